@@ -1,0 +1,27 @@
+package custody.api;
+
+import java.util.Locale;
+
+/** Who is calling, as their TLS certificate says. */
+public record Caller(String site, Role role, String name) {
+  /** The name of the sink's site. */
+  public static final String SINK = "sink";
+
+  /** What a certificate's holder is to its own site. A replica is a peer to other sites. */
+  public enum Role {
+    PEER,
+    WORKER,
+    OPERATOR,
+    AUDITOR;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return site + "/" + role + "/" + name;
+  }
+}

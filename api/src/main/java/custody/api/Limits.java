@@ -1,0 +1,22 @@
+package custody.api;
+
+/** The sizes past which a request is refused. */
+public final class Limits {
+  public static final int STATE_BYTES = 4 << 20;
+
+  /** Any one gRPC message. */
+  public static final int MESSAGE_BYTES = 16 << 20;
+
+  /** A job id, kind, request id, drain id, or label key or value. */
+  public static final int NAME_CHARS = 128;
+
+  public static final int LABELS_CHARS = 2048;
+  public static final int REASON_CHARS = 1024;
+  public static final int RULE_CHARS = 4096;
+  public static final int PAGE_ITEMS = 1000;
+  public static final int WRITES_PER_REQUEST = 5000;
+  public static final int EFFECTS_PER_STEP = 1000;
+  public static final int EFFECT_BYTES_PER_STEP = 64 << 10;
+
+  private Limits() {}
+}

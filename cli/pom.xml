@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>custody</groupId>
+    <artifactId>custody-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>custody-cli</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>custody</groupId>
+      <artifactId>custody-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>custody</groupId>
+      <artifactId>custody-drill</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>custody</groupId>
+      <artifactId>custody-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

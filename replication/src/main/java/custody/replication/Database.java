@@ -1,0 +1,28 @@
+package custody.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine's sorted rows, for use on the loop. Writes are encoded and stored behind it;
+ * the log makes them durable. Keys that begin with a zero byte are reserved.
+ */
+public interface Database {
+  <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);
+
+  /** Only while applying an entry. */
+  void put(ByteString key, MessageLite value);
+
+  /** Only while applying an entry. */
+  void delete(ByteString key);
+
+  /**
+   * Visits in order the rows whose key has the prefix and is not below {@code from}, until the
+   * visitor returns false. Never while applying an entry.
+   */
+  <V extends MessageLite> void scan(
+      ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor);
+}

@@ -1,0 +1,54 @@
+package custody.replication;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ServerServiceDefinition;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One member of a replicated group. Its methods may be called from any thread, and never block. */
+public interface Replica extends AutoCloseable {
+  /**
+   * A replica's view of itself.
+   *
+   * @param leader the leader's address, or empty if none is known
+   * @param waitingFor what keeps it from voting, signing and serving, or empty if nothing does
+   */
+  record Status(boolean leading, String leader, long term, long appliedIndex, String waitingFor) {}
+
+  /** The service that the other replicas call. The host must let nobody else reach it. */
+  ServerServiceDefinition service();
+
+  /** Joins the group. Call once the service is being served. */
+  void start();
+
+  /**
+   * Appends an entry of at most 16 MiB, if this replica still leads in that term. A term's entries
+   * are applied in the order proposed, and none is skipped unless the replica is deposed first. The
+   * caller bounds how many are in flight.
+   */
+  void propose(long term, ByteString entry);
+
+  /**
+   * Runs the action on the loop once a majority has confirmed, after this call, that this replica
+   * leads in that term, and it has applied all that was committed. Never runs it if deposed first.
+   */
+  void afterBarrier(long term, Runnable action);
+
+  /** Sends another replica a message, which may be lost. */
+  void tell(int member, ByteString message);
+
+  /** The group's current members: each one's address by its number. */
+  Map<Integer, String> members();
+
+  /** Changes the members, once any new ones have caught up. Only on the leader. */
+  CompletableFuture<Void> changeMembers(Map<Integer, String> members);
+
+  /** Takes an operator's word that this replica's disk is current. */
+  void vouch();
+
+  Status status();
+
+  /** Hands over leadership, if this replica has it, and stops. Blocks; not for the loop. */
+  @Override
+  void close();
+}

@@ -1,0 +1,28 @@
+package custody.replication;
+
+import io.grpc.ManagedChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * How to run one replica.
+ *
+ * @param members each replica's address by its number, used until the log says otherwise
+ * @param dialer opens a new authenticated channel to an address
+ * @param loop the one thread that owns the state machine
+ * @param cacheBytes the memory that the database may use for rows that it has read
+ * @param onFailure told when the disk or the state machine fails; the replica has stopped acting
+ */
+public record ReplicaConfig(
+    int number,
+    Map<Integer, String> members,
+    Path directory,
+    Function<String, ManagedChannel> dialer,
+    Executor loop,
+    Duration electionTimeout,
+    long cacheBytes,
+    Consumer<Throwable> onFailure) {}

@@ -1,0 +1,28 @@
+package custody.replication;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * What a {@link Replica} replicates. Every method but {@link #decode} is called on the loop.
+ *
+ * @param <E> a decoded log entry
+ */
+public interface StateMachine<E> {
+  /** Does the work on a committed entry that needs no state. Called off the loop, on any thread. */
+  E decode(ByteString entry);
+
+  /** Drops everything held in memory and reads the state anew: at start, and after a snapshot. */
+  void load(Database database);
+
+  /** Applies the next entry. Its writes survive a crash together or not at all. */
+  void apply(E entry);
+
+  /** This replica leads, and has applied every entry of earlier terms. */
+  void onLeading(long term);
+
+  /** This replica no longer leads. Called before any entry of a later term is applied. */
+  void onDeposed();
+
+  /** Delivers what another replica passed to {@link Replica#tell}. Never called while waiting. */
+  void onMessage(int from, ByteString message);
+}
