@@ -1,0 +1,73 @@
+package custody.cli;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Turns whatever ended a command into one message and an exit code. */
+public final class Errors {
+  private Errors() {}
+
+  static int report(Throwable error) {
+    Failure failure = explain(error);
+    System.err.println("custody: " + Text.printableLines(messageOf(failure)));
+    if (failure.exitCode() == Exit.BUG) {
+      LoggerFactory.getLogger(Errors.class).error("This is a bug in Custody", error);
+    }
+    return failure.exitCode();
+  }
+
+  static int reportUsage(ParameterException error, String[] args) {
+    var line = error.getCommandLine();
+    line.getErr().println("custody: " + Text.printableLines(messageOf(error)));
+    UnmatchedArgumentException.printSuggestions(error, line.getErr());
+    line.getErr().printf("See `%s --help`.%n", line.getCommandSpec().qualifiedName());
+    return Exit.BAD_INPUT;
+  }
+
+  /** Libraries refuse bad input with IllegalArgumentException, and sites with a gRPC status. */
+  public static Failure explain(Throwable error) {
+    Throwable cause = error.getCause();
+    if (cause != null
+        && (error instanceof CompletionException
+            || error instanceof ExecutionException
+            || error instanceof UncheckedIOException)) {
+      return explain(cause);
+    }
+    return switch (error) {
+      case Failure failure -> failure;
+      case StatusRuntimeException refused -> explain(refused.getStatus());
+      case TimeoutException _ -> explain(Status.DEADLINE_EXCEEDED.withDescription("no answer"));
+      case NoSuchFileException e -> Failure.badInput("%s does not exist", messageOf(e));
+      case FileAlreadyExistsException e -> Failure.badInput("%s already exists", messageOf(e));
+      case AccessDeniedException e -> Failure.badInput("no permission for %s", messageOf(e));
+      case IllegalArgumentException _ -> new Failure(Exit.BAD_INPUT, messageOf(error));
+      case IOException _ -> new Failure(Exit.FAILED, messageOf(error));
+      default -> new Failure(Exit.BUG, error.toString());
+    };
+  }
+
+  private static Failure explain(Status status) {
+    String message = Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
+    return switch (status.getCode()) {
+      case INVALID_ARGUMENT, NOT_FOUND -> new Failure(Exit.BAD_INPUT, message);
+      case DEADLINE_EXCEEDED, UNAVAILABLE -> new Failure(Exit.NO_ANSWER, message);
+      default -> new Failure(Exit.FAILED, message);
+    };
+  }
+
+  public static String messageOf(Throwable error) {
+    return Objects.requireNonNullElse(error.getMessage(), error.toString());
+  }
+}

@@ -1,0 +1,80 @@
+package custody.cli;
+
+import com.google.common.base.Throwables;
+import com.google.gson.JsonObject;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.logging.ConsoleHandler;
+import java.util.logging.Formatter;
+import java.util.logging.Level;
+import java.util.logging.LogManager;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+
+/** Sends the logs of SLF4J and of gRPC, through the JDK's own logger, to standard error. */
+public final class Logging {
+  private static final Map<String, Level> LEVELS =
+      Map.of("error", Level.SEVERE, "warn", Level.WARNING, "info", Level.INFO, "debug", Level.FINE);
+
+  private static final Formatter MESSAGES = new SimpleFormatter();
+
+  private Logging() {}
+
+  /** For commands that a person waits for: only errors, as plain lines. */
+  static void forPeople() {
+    install(
+        Level.SEVERE,
+        entry -> levelOf(entry) + ": " + Text.printable(messageOf(entry)) + "\n" + traceOf(entry));
+  }
+
+  /** For servers: one JSON object a line. */
+  public static void asJsonLines(String process) {
+    install(
+        Level.INFO,
+        entry -> {
+          var json = new JsonObject();
+          json.addProperty("time", entry.getInstant().toString());
+          json.addProperty("level", levelOf(entry));
+          json.addProperty("process", process);
+          json.addProperty("logger", entry.getLoggerName());
+          json.addProperty("message", messageOf(entry));
+          if (entry.getThrown() != null) {
+            json.addProperty("error", traceOf(entry));
+          }
+          return json + "\n";
+        });
+  }
+
+  private static void install(Level usual, Function<LogRecord, String> format) {
+    LogManager.getLogManager().reset();
+    Logger root = Logger.getLogger("");
+    root.setLevel(LEVELS.getOrDefault(System.getenv().getOrDefault("CUSTODY_LOG", ""), usual));
+    var handler = new ConsoleHandler();
+    handler.setLevel(Level.ALL);
+    handler.setFormatter(
+        new Formatter() {
+          @Override
+          public String format(LogRecord entry) {
+            return format.apply(entry);
+          }
+        });
+    root.addHandler(handler);
+  }
+
+  private static String messageOf(LogRecord entry) {
+    return String.valueOf(MESSAGES.formatMessage(entry));
+  }
+
+  private static String levelOf(LogRecord entry) {
+    int level = entry.getLevel().intValue();
+    if (level >= Level.WARNING.intValue()) {
+      return level >= Level.SEVERE.intValue() ? "error" : "warn";
+    }
+    return level >= Level.INFO.intValue() ? "info" : "debug";
+  }
+
+  private static String traceOf(LogRecord entry) {
+    return entry.getThrown() == null ? "" : Throwables.getStackTraceAsString(entry.getThrown());
+  }
+}

@@ -1,0 +1,59 @@
+package custody.cli;
+
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of every Custody process. */
+@Command(
+    name = "custody",
+    description = "Moves long-running jobs between trust zones, never running one in two places.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = "%nNew here? Try `custody demo`.")
+public final class Main {
+  /** In the order of the help. */
+  private static final List<Class<?>> COMMANDS = List.of(CompletionCommand.class);
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  public static void main(String[] args) {
+    Logging.forPeople();
+    System.exit(args.length == 0 ? run("--help") : run(args));
+  }
+
+  /** Runs one command, and returns its exit code. */
+  static int run(String... args) {
+    // Picocli reflects on each command that it is given, which takes longer than running one.
+    List<Class<?>> named =
+        COMMANDS.stream().filter(c -> args.length > 0 && nameOf(c).equals(args[0])).toList();
+    return with(named.isEmpty() ? COMMANDS : named).execute(args);
+  }
+
+  static CommandLine withEveryCommand() {
+    return with(COMMANDS);
+  }
+
+  private static CommandLine with(List<Class<?>> commands) {
+    var line = new CommandLine(new Main());
+    line.getCommandSpec().version("custody " + Main.class.getPackage().getImplementationVersion());
+    commands.forEach(line::addSubcommand);
+    return line.setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(Errors::reportUsage)
+        .setExecutionExceptionHandler((error, _, _) -> Errors.report(error));
+  }
+
+  private static String nameOf(Class<?> command) {
+    return command.getAnnotation(Command.class).name();
+  }
+}

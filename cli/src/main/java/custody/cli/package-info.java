@@ -1,0 +1,5 @@
+/** The `custody` command. */
+@NullMarked
+package custody.cli;
+
+import org.jspecify.annotations.NullMarked;

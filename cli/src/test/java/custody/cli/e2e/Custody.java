@@ -1,0 +1,103 @@
+package custody.cli.e2e;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs the real command, as built, in processes of its own.
+ *
+ * @param directory where it runs, and so where it looks for the home directory `.custody`
+ */
+public record Custody(Path launcher, Path directory) {
+  /** The root of the checkout. */
+  public static final Path ROOT =
+      Path.of(System.getProperty("custody.root", "..")).toAbsolutePath();
+
+  public static Custody in(Path directory) {
+    return new Custody(ROOT.resolve("cli/src/main/sh/custody"), directory);
+  }
+
+  /** Runs a command to its end, whatever its exit code. */
+  public Result run(Object... args) {
+    try (Running running = start(args)) {
+      return running.await();
+    }
+  }
+
+  /** Runs a command that must exit with 0. */
+  public Result ok(Object... args) {
+    return run(args).exits(0);
+  }
+
+  /** Starts a command, such as a server, that the test must close. */
+  public Running start(Object... args) {
+    var command = new ArrayList<>(List.of(launcher.toString()));
+    for (Object arg : args) {
+      command.add(arg.toString());
+    }
+    try {
+      Path out = Files.createTempFile(directory, "stdout", ".txt");
+      Path err = Files.createTempFile(directory, "stderr", ".txt");
+      var builder = new ProcessBuilder(command).directory(directory.toFile());
+      builder.environment().keySet().removeIf(name -> name.equals("CUSTODY_HOME"));
+      if (equals(in(directory))) {
+        builder.environment().put("CUSTODY_LIB", ROOT.toRealPath() + "/cli/target/lib");
+      }
+      Process process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+      process.getOutputStream().close();
+      return new Running(String.join(" ", command.subList(1, command.size())), process, out, err);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A command under way. Closing it kills it, if it has not ended. */
+  public record Running(String command, Process process, Path outFile, Path errFile)
+      implements AutoCloseable {
+    public String out() {
+      return read(outFile);
+    }
+
+    public String err() {
+      return read(errFile);
+    }
+
+    public Result await() {
+      try {
+        if (!process.waitFor(10, MINUTES)) {
+          throw new AssertionError("`custody " + command + "` did not end:\n" + out() + err());
+        }
+        return new Result(command, process.exitValue(), out(), err());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new AssertionError(e);
+      }
+    }
+
+    /** Sends SIGTERM, and waits for the end. */
+    public Result terminate() {
+      process.destroy();
+      return await();
+    }
+
+    @Override
+    public void close() {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly().onExit().join();
+    }
+
+    private static String read(Path file) {
+      try {
+        return Files.readString(file);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
