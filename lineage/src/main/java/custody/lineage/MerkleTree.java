@@ -1,0 +1,154 @@
+package custody.lineage;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * An append-only RFC 6962 tree that can prove any size it has had. Memory does not grow with it:
+ * only recently used tiles, which include the right edge, are kept. Not thread-safe.
+ */
+public final class MerkleTree {
+  /** Covers the newest 15,000 leaves or so, in about 2 MiB. */
+  private static final int CACHED_TILES = 1024;
+
+  private record TileId(int level, long index) {}
+
+  private final TileStore store;
+  private final Map<TileId, Tile> unflushed = new LinkedHashMap<>();
+  private final LinkedHashMap<TileId, Tile> recent = new LinkedHashMap<>(16, 0.75f, true);
+  private long size;
+
+  /** Opens the tree whose first {@code size} leaves were flushed to the store. */
+  public MerkleTree(TileStore store, long size) {
+    this.store = store;
+    this.size = size;
+  }
+
+  public long size() {
+    return size;
+  }
+
+  /** Adds a leaf and returns its index. */
+  public long append(ByteString leafHash) {
+    if (leafHash.size() != Hashes.BYTES) {
+      throw new IllegalArgumentException("a leaf hash has 32 bytes, not " + leafHash.size());
+    }
+    ByteString hash = leafHash;
+    for (int level = 0; ; level++) {
+      var id = new TileId(level, countAt(level) / Tile.WIDTH);
+      Tile tile = tile(id);
+      tile.add(hash);
+      unflushed.put(id, tile);
+      if (!tile.isFull()) {
+        return size++;
+      }
+      hash = tile.node(Tile.HEIGHT, 0);
+    }
+  }
+
+  /** Writes the tiles that changed since the last flush. */
+  public void flush() {
+    unflushed.forEach((id, tile) -> store.write(id.level(), id.index(), tile.hashes()));
+    unflushed.clear();
+  }
+
+  /** The root over the first {@code size} leaves. */
+  public ByteString root(long size) {
+    Objects.checkFromToIndex(0, size, this.size);
+    return size == 0 ? Proofs.EMPTY_ROOT : hash(0, size);
+  }
+
+  /** A bundle's proof of these leaves, in the tree of the first {@code size}. */
+  public ByteString prove(long size, long[] ascendingIndexes) {
+    Objects.checkFromToIndex(0, size, this.size);
+    if (!Proofs.ascendWithin(ascendingIndexes, size)) {
+      throw new IllegalArgumentException("the indexes must ascend within a tree of " + size);
+    }
+    var proof = new ArrayList<ByteString>();
+    prove(0, size, ascendingIndexes, 0, ascendingIndexes.length, proof);
+    return Proofs.concatenate(proof);
+  }
+
+  private void prove(long start, long end, long[] indexes, int from, int to, List<ByteString> out) {
+    if (from == to) {
+      out.add(hash(start, end));
+    } else if (to - from < end - start) {
+      long split = Proofs.split(start, end);
+      int middle = Proofs.firstAtLeast(split, indexes, from, to);
+      prove(start, split, indexes, from, middle, out);
+      prove(split, end, indexes, middle, to, out);
+    }
+  }
+
+  /** RFC 6962's proof that one size extends another. Empty if the old is 0 or they are equal. */
+  public List<ByteString> proveConsistency(long oldSize, long size) {
+    Objects.checkFromToIndex(oldSize, size, this.size);
+    if (oldSize == 0) {
+      return List.of();
+    }
+    var downwards = new ArrayList<ByteString>();
+    long start = 0;
+    long end = size;
+    while (end != oldSize) {
+      long split = Proofs.split(start, end);
+      if (oldSize <= split) {
+        downwards.add(hash(split, end));
+        end = split;
+      } else {
+        downwards.add(hash(start, split));
+        start = split;
+      }
+    }
+    if (start > 0) {
+      downwards.add(hash(start, end));
+    }
+    return List.copyOf(downwards.reversed());
+  }
+
+  /** The root of the subtree over the leaves from {@code start} up to {@code end}. */
+  private ByteString hash(long start, long end) {
+    if (Long.bitCount(end - start) > 1) {
+      long split = Proofs.split(start, end);
+      return Hashes.node(hash(start, split), hash(split, end));
+    }
+    int height = Long.numberOfTrailingZeros(end - start);
+    int level = height / Tile.HEIGHT;
+    long first = start >> (level * Tile.HEIGHT);
+    return tile(new TileId(level, first / Tile.WIDTH))
+        .node(height % Tile.HEIGHT, (int) (first % Tile.WIDTH));
+  }
+
+  private Tile tile(TileId id) {
+    Tile tile = recent.get(id);
+    if (tile == null) {
+      tile = Objects.requireNonNullElseGet(unflushed.get(id), () -> load(id));
+      recent.put(id, tile);
+      if (recent.size() > CACHED_TILES) {
+        recent.pollFirstEntry();
+      }
+    }
+    return tile;
+  }
+
+  private Tile load(TileId id) {
+    int width = (int) Math.min(Tile.WIDTH, countAt(id.level()) - id.index() * Tile.WIDTH);
+    ByteString stored = width == 0 ? ByteString.EMPTY : store.read(id.level(), id.index());
+    if (stored.size() < width * Hashes.BYTES) {
+      throw new IllegalStateException("the store has lost hashes of " + id);
+    }
+    var tile = new Tile();
+    for (int i = 0; i < width; i++) {
+      tile.add(Proofs.hashAt(stored, i));
+    }
+    return tile;
+  }
+
+  /** How many hashes a tile level has. */
+  private long countAt(int level) {
+    return size >> (level * Tile.HEIGHT);
+  }
+}

@@ -1,0 +1,115 @@
+package custody.lineage;
+
+import static custody.api.RecordType.ABORT;
+import static custody.api.RecordType.ADMIT;
+import static custody.api.RecordType.CREATE;
+import static custody.api.RecordType.REASSIGN;
+import static custody.api.RecordType.RETIRE;
+import static custody.api.RecordType.RETURN;
+import static custody.api.RecordType.SEAL;
+
+import custody.api.CustodyRecord;
+import custody.api.Head;
+import custody.api.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/** Which record may follow which. Zones, the sink and auditors all judge by this one rule. */
+public final class Succession {
+  private Succession() {}
+
+  /** Why {@code next} may not follow {@code head} (null for an empty chain), or null if it may. */
+  public static @Nullable String objection(@Nullable Head head, HashedRecord next) {
+    CustodyRecord record = next.record();
+    if (head == null) {
+      return objectionToFirst(record);
+    }
+    if (!record.getJob().equals(head.getJob())) {
+      return "it belongs to the job " + record.getJob() + ", not " + head.getJob();
+    }
+    if (record.getPosition() != head.getPosition() + 1) {
+      return "its position is " + record.getPosition() + ", not " + (head.getPosition() + 1);
+    }
+    if (!record.getPrevious().equals(head.getHash())) {
+      return "it does not cite the hash of the record before it";
+    }
+    if (!mayFollow(head.getType(), record.getType())) {
+      return record.getType() + " cannot follow " + head.getType();
+    }
+    long epoch = head.getEpoch() + (opensEpoch(record.getType()) ? 1 : 0);
+    if (record.getEpoch() != epoch) {
+      return "its epoch is " + record.getEpoch() + ", not " + epoch;
+    }
+    String writer = nextWriter(head);
+    if (!record.getZone().equals(writer)) {
+      return "it was written by " + record.getZone() + ", and only " + writer + " may write it";
+    }
+    if (!opensEpoch(head.getType()) && !record.getPeer().equals(head.getZone())) {
+      return "it answers " + head.getZone() + " but names " + record.getPeer() + " as its peer";
+    }
+    return record.getType() == SEAL ? objectionToSeal(head, record) : null;
+  }
+
+  /**
+   * The head once {@code next} is added, whether or not it may be. Only a Create or a Seal names
+   * the kind and labels, so a chain picked up midway should start at a Seal.
+   */
+  public static Head headAfter(@Nullable Head head, HashedRecord next) {
+    CustodyRecord record = next.record();
+    Head.Builder after =
+        Head.newBuilder()
+            .setJob(record.getJob())
+            .setType(record.getType())
+            .setPosition(record.getPosition())
+            .setEpoch(record.getEpoch())
+            .setZone(record.getZone())
+            .setPeer(record.getPeer())
+            .setHash(next.hash());
+    if (head == null || record.getType() == CREATE || record.getType() == SEAL) {
+      return after.setKind(record.getKind()).setLabels(record.getLabels()).build();
+    }
+    return after.setKind(head.getKind()).setLabels(head.getLabels()).build();
+  }
+
+  /** Whether a record of this type lets its writer run the job. */
+  public static boolean opensEpoch(RecordType type) {
+    return type == CREATE || type == ADMIT || type == RETURN || type == REASSIGN;
+  }
+
+  /** The highest epoch that can no longer write. */
+  public static long endedEpoch(Head head) {
+    return opensEpoch(head.getType()) ? head.getEpoch() - 1 : head.getEpoch();
+  }
+
+  /** The only zone that may write the record after this head. */
+  public static String nextWriter(Head head) {
+    return head.getType() == SEAL || head.getType() == ABORT ? head.getPeer() : head.getZone();
+  }
+
+  private static boolean mayFollow(RecordType before, RecordType after) {
+    return switch (before) {
+      case CREATE, ADMIT, RETURN, REASSIGN -> after == SEAL || after == REASSIGN || after == RETIRE;
+      case SEAL -> after == ADMIT || after == ABORT;
+      case ABORT -> after == RETURN;
+      case RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED -> false;
+    };
+  }
+
+  private static @Nullable String objectionToFirst(CustodyRecord record) {
+    boolean begins =
+        record.getType() == CREATE
+            && record.getPosition() == 0
+            && record.getEpoch() == 1
+            && record.getPrevious().isEmpty();
+    return begins ? null : "a chain starts with a CREATE at position 0 and epoch 1, citing nothing";
+  }
+
+  private static @Nullable String objectionToSeal(Head head, CustodyRecord seal) {
+    if (seal.getPeer().isEmpty() || seal.getPeer().equals(seal.getZone())) {
+      return "it does not name another zone as its destination";
+    }
+    if (!seal.getKind().equals(head.getKind()) || !seal.getLabels().equals(head.getLabels())) {
+      return "it changes the job's kind or labels";
+    }
+    return null;
+  }
+}
