@@ -1,0 +1,167 @@
+package baseline;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** The two experiments: steady open-loop traffic, and a drain. */
+final class Workload {
+  private static final long SECOND = 1_000_000_000L;
+  private static final int DRAIN_WINDOW = 32_768;
+
+  /** Extra jobs that warm up a drain, so that the drained ones are untouched. */
+  private static final int SPARE_JOBS = 5_000;
+
+  private record Cpu(double servers, double driver) {}
+
+  private final Options options;
+  private final List<Zone> zones;
+  private final Custody custody;
+  private final SplittableRandom random;
+  private final AtomicInteger open = new AtomicInteger();
+  private final AtomicLong admitted = new AtomicLong();
+  private volatile @Nullable Throwable failure;
+
+  Workload(Options options, List<Zone> zones) {
+    this.options = options;
+    this.zones = zones;
+    custody = new Custody(zones, options, options.jobs + (options.drain ? SPARE_JOBS : 0));
+    random = new SplittableRandom(options.seed);
+  }
+
+  /** Adds the figures to {@code report}, and returns whether the final check passed. */
+  boolean run(Map<String, Object> report) throws InterruptedException, TimeoutException {
+    if (options.drain) {
+      drain(report);
+    } else {
+      steady(report);
+    }
+    return custody.check();
+  }
+
+  private void steady(Map<String, Object> report) throws InterruptedException, TimeoutException {
+    custody.createJobs(id -> id % options.zones);
+    var zipf = new Zipf(options.jobs, options.zipf);
+    IntSupplier pick = () -> zipf.next(random);
+    long warmupStart = System.nanoTime();
+    offer(warmupStart, options.warmup, options.rate, pick, new ConcurrentHistogram(3));
+
+    var micros = new ConcurrentHistogram(3);
+    long admittedBefore = admitted.get();
+    Cpu before = cpu();
+    long skipped =
+        offer(warmupStart + options.warmup * SECOND, options.seconds, options.rate, pick, micros);
+    long admittedInWindow = admitted.get() - admittedBefore;
+    Cpu after = cpu();
+    awaitIdle();
+
+    report.put("zipf", options.zipf);
+    report.put("seconds", options.seconds);
+    report.put("offered_per_s", options.rate);
+    report.put("moves_per_s", admittedInWindow / options.seconds);
+    report.put("moves", micros.getTotalCount());
+    report.put("skipped", skipped);
+    report.put("p50_ms", micros.getValueAtPercentile(50) / 1e3);
+    report.put("p99_ms", micros.getValueAtPercentile(99) / 1e3);
+    report.put("max_ms", micros.getMaxValue() / 1e3);
+    reportCpu(report, before, after, admittedInWindow);
+  }
+
+  private void drain(Map<String, Object> report) throws InterruptedException, TimeoutException {
+    custody.createJobs(_ -> 0);
+    IntSupplier spare = () -> options.jobs + random.nextInt(SPARE_JOBS);
+    offer(System.nanoTime(), options.warmup, 2_000, spare, new ConcurrentHistogram(3));
+    awaitIdle();
+
+    var window = new Semaphore(DRAIN_WINDOW);
+    var lastAdmission = new AtomicLong();
+    Cpu before = cpu();
+    long start = System.nanoTime();
+    for (int id = 0; id < options.jobs; id++) {
+      if (!window.tryAcquire(60, TimeUnit.SECONDS)) throw new TimeoutException("the drain stalled");
+      move(
+          id,
+          () -> lastAdmission.accumulateAndGet(System.nanoTime() - start, Math::max),
+          window::release);
+    }
+    awaitIdle();
+
+    double seconds = lastAdmission.get() / 1e9;
+    report.put("drain_s", seconds);
+    report.put("closed_s", (System.nanoTime() - start) / 1e9);
+    report.put("moves_per_s", Math.round(options.jobs / seconds));
+    reportCpu(report, before, cpu(), options.jobs);
+  }
+
+  /** Offers Poisson arrivals, timing each from when it was due. Returns how many were skipped. */
+  private long offer(long start, int seconds, int rate, IntSupplier pick, Histogram micros) {
+    long skipped = 0;
+    for (double at = 0; at < seconds; at += random.nextExponential() / rate) {
+      long due = start + (long) (at * SECOND);
+      for (long wait; (wait = due - System.nanoTime()) > 0; ) LockSupport.parkNanos(wait);
+      int id = pick.getAsInt();
+      if (custody.isMoving(id)) {
+        skipped++;
+      } else {
+        move(id, () -> micros.recordValue((System.nanoTime() - due) / 1_000), () -> {});
+      }
+    }
+    return skipped;
+  }
+
+  private void move(int id, Runnable onAdmitted, Runnable onEnded) {
+    throwIfFailed();
+    open.incrementAndGet();
+    var _ =
+        custody
+            .move(
+                id,
+                random.nextInt(1, options.zones),
+                () -> {
+                  admitted.incrementAndGet();
+                  onAdmitted.run();
+                })
+            .whenComplete((_, error) -> {
+              if (error != null) failure = error;
+              onEnded.run();
+              open.decrementAndGet();
+            });
+  }
+
+  private void awaitIdle() throws InterruptedException, TimeoutException {
+    long deadline = System.nanoTime() + 120 * SECOND;
+    while (open.get() > 0 && failure == null) {
+      if (System.nanoTime() > deadline) throw new TimeoutException(open + " moves never ended");
+      Thread.sleep(1);
+    }
+    throwIfFailed();
+  }
+
+  private void throwIfFailed() {
+    if (failure != null)
+      throw new IllegalStateException("a move failed: " + failure.getMessage(), failure);
+  }
+
+  private Cpu cpu() {
+    return new Cpu(
+        zones.stream().mapToDouble(Zone::cpuSeconds).sum(),
+        Zone.cpuSeconds(ProcessHandle.current()));
+  }
+
+  private static void reportCpu(Map<String, Object> report, Cpu before, Cpu after, long moves) {
+    double thousands = Math.max(moves, 1) / 1e3;
+    double driver = (after.driver - before.driver) / thousands;
+    report.put("cpu_s_per_1000", (after.servers - before.servers) / thousands + driver);
+    report.put("driver_cpu_s_per_1000", driver);
+  }
+}
