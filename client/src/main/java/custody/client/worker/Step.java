@@ -1,0 +1,34 @@
+package custody.client.worker;
+
+import com.google.protobuf.ByteString;
+import custody.api.Effect;
+import java.time.Duration;
+import java.util.List;
+
+/** What one step of a {@link Job} pays, and what comes after it. */
+public sealed interface Step {
+  /** The sink takes these all together, exactly once. */
+  List<Effect> effects();
+
+  /**
+   * The job goes on.
+   *
+   * @param delay from when this step fell due until the next does; a job that starts on a worker
+   *     steps at once, however much of the delay is left
+   */
+  record Continue(List<Effect> effects, ByteString state, Duration delay) implements Step {
+    public Continue {
+      effects = List.copyOf(effects);
+      if (delay.isNegative()) {
+        throw new IllegalArgumentException("the delay is negative: use Duration.ZERO or more");
+      }
+    }
+  }
+
+  /** The job's last step. Its zone then retires it. */
+  record Finish(List<Effect> effects) implements Step {
+    public Finish {
+      effects = List.copyOf(effects);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package custody.client.worker;
+
+import com.google.protobuf.CodedOutputStream;
+import custody.api.HeldJob;
+import custody.api.Inventory;
+import custody.api.JobReport;
+import custody.api.Limits;
+import custody.api.WorkerReport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Packs what a worker has to tell its zone into messages, and times its inventories. */
+final class ZoneReports {
+  static final long INVENTORY_EVERY_MS = 500;
+
+  /** A message is closed once it reaches this size, so the largest holds one state more. */
+  private static final int MESSAGE_BYTES = 256 << 10;
+
+  private static final int INVENTORY_BYTES = Limits.MESSAGE_BYTES - (1 << 20);
+  private static final int INVENTORY_PROBLEM_CHARS = 1 << 20;
+
+  private final List<JobReport> waiting = new ArrayList<>();
+  private boolean connected;
+  private boolean introduced;
+  private boolean completeWanted;
+  private long inventoryAtMs;
+
+  void onConnected() {
+    connected = true;
+    introduced = false;
+    waiting.clear();
+  }
+
+  void onDisconnected() {
+    connected = false;
+    waiting.clear();
+  }
+
+  void sendCompleteInventory() {
+    completeWanted = true;
+  }
+
+  /** Returns false, and drops the report, if there is no stream. */
+  boolean add(JobReport report) {
+    return connected && waiting.add(report);
+  }
+
+  List<WorkerReport> poll(long nowMs, Supplier<Inventory.Builder> heading, Collection<Run> runs) {
+    var out = new ArrayList<WorkerReport>();
+    if (!connected) {
+      return out;
+    }
+    pack(out);
+    boolean complete = completeWanted || !introduced;
+    if (complete || nowMs >= inventoryAtMs) {
+      Inventory.Builder inventory = heading.get().setCount(runs.size());
+      if (complete) {
+        list(runs, inventory);
+      }
+      // A stream opens with an inventory. Later ones follow the reports that explain their count.
+      out.add(
+          introduced ? out.size() : 0, WorkerReport.newBuilder().setInventory(inventory).build());
+      introduced = true;
+      completeWanted = false;
+      inventoryAtMs = nowMs + INVENTORY_EVERY_MS;
+    }
+    return out;
+  }
+
+  long nextInventoryMs() {
+    return connected ? inventoryAtMs : Long.MAX_VALUE;
+  }
+
+  private void pack(List<WorkerReport> out) {
+    int next = 0;
+    while (next < waiting.size()) {
+      var message = WorkerReport.newBuilder();
+      for (int bytes = 0; next < waiting.size() && bytes < MESSAGE_BYTES; next++) {
+        message.addJobs(waiting.get(next));
+        bytes += waiting.get(next).getSerializedSize();
+      }
+      out.add(message.build());
+    }
+    waiting.clear();
+  }
+
+  /**
+   * Jobs that would not fit in a message are left out. That is safe: the zone starts them again,
+   * and the worker ignores a Start for an epoch that it has.
+   */
+  private static void list(Collection<Run> runs, Inventory.Builder inventory) {
+    inventory.setComplete(true);
+    int bytes = 0;
+    long problemChars = 0;
+    for (Run run : runs) {
+      var held = HeldJob.newBuilder().setJob(run.job).setEpoch(run.epoch);
+      if (run.phase == Run.Phase.FAILED) {
+        problemChars += run.problem.length();
+        held.setProblem(
+            problemChars <= INVENTORY_PROBLEM_CHARS ? run.problem : "one of many failures");
+      }
+      HeldJob entry = held.build();
+      bytes += CodedOutputStream.computeMessageSize(Inventory.JOBS_FIELD_NUMBER, entry);
+      if (bytes > INVENTORY_BYTES) {
+        return;
+      }
+      inventory.addJobs(entry);
+    }
+  }
+}
