@@ -1,0 +1,49 @@
+# Models of the handoff and of restarts
+
+**Problem.** Sampling misses interleavings. BookKeeper lost data to one dropped fence request, and
+only a model checker found it. Two parts of this design depend on ordering alone: the handoff, and
+the rule for a replica that restarts (R11).
+
+**Tool.** spin is in Debian and searches exhaustively. TLC and Apalache are not packaged, and
+Quint without them only samples.
+
+## Making the searches end
+
+| Model | Attempt | Result |
+| --- | --- | --- |
+| Restart | Separate steps for the election, the commit, each probe round and taking the floor | Unfinished at 19 million states (3 replicas, 2 terms, 2 entries, 2 restarts) |
+| Restart | Those folded into the step that enables them; the first round's answers dropped; replica 0 campaigns first | 2.8 million states, 7 s |
+| Restart | 5 replicas, 1 term, 1 entry, any may campaign | Unfinished at 4 million |
+| Restart | The same with two candidates and two replicas that restart | 3.4 million, 16 s |
+| Handoff | 3 moves and a Reassign | Too large for CI, so CI has 3 moves, and 2 moves with a Reassign |
+
+Folding loses nothing: acting at once on an answer allows every behaviour that acting later does.
+The handoff model has no message queue, since a committed record makes its messages deliverable for
+ever. spin's `COLLAPSE` mode was a wrong guess: all the state is global, so it saved no memory and
+halved the speed.
+
+## What they found
+
+**A leader must answer a probe with entries that it has sent but not yet synced.** R11 first said
+that replicas answer "from disk". JRaft's leader writes its own log while followers write theirs.
+So B acknowledges an entry, loses its disk and asks the leader, whose disk lacks the entry. B's floor
+is then too low. The leader syncs, counts B's old acknowledgement and commits an entry that only it
+has, and B and C elect C. `WITHOUT=AnswerUnsynced` is that trace.
+
+**The second round matters only with five replicas.** With three, taking it out breaks nothing in
+3.1 million states. With five, a candidate that holds B's lost vote can be elected, and then lose
+its own disk, between two of B's questions, and the term gets a second leader.
+
+**Asking again is needed for progress,** and it takes three restarts to show: two replicas take
+their floor from an uncommitted entry, whose only holder then loses it.
+
+**A leader need not forget acknowledgements for safety,** given the first finding: the model's
+leaders never do. It must forget them to resend what the replica lost.
+
+The handoff model found no flaw in the design.
+
+## What they leave out
+
+Messages from a leader that has since restarted, snapshots, membership changes, signing, and an
+operator's vouching. The handoff model has one job, and no Retire, relay or limit on unconfirmed
+records. The simulator runs those on the real code.
