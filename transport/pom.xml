@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>custody</groupId>
-      <artifactId>custody-api</artifactId>
+      <artifactId>custody-lineage</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -21,6 +21,11 @@
     <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java-util</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

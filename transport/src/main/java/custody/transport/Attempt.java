@@ -1,0 +1,131 @@
+package custody.transport;
+
+import com.google.protobuf.MessageLite;
+import custody.api.Limits;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to one replica, and the stream on it. Confined to its stream's thread. */
+final class Attempt<O extends MessageLite, I extends MessageLite> {
+  interface Events<O extends MessageLite, I extends MessageLite> {
+    void onHeard(Attempt<O, I> attempt, I message);
+
+    /** The leader is null unless the replica said that it does not lead. */
+    void onEnded(Attempt<O, I> attempt, Status status, @Nullable String leader);
+  }
+
+  final String address;
+  final long dialledNanos = System.nanoTime();
+
+  private final ManagedChannel channel;
+  private final MethodDescriptor<O, I> method;
+  private final Executor thread;
+  private final Events<O, I> events;
+  private final AtomicLong bufferedBytes = new AtomicLong();
+  private long writtenBytes;
+  private @Nullable ClientCall<O, I> call;
+  private long askedNanos = dialledNanos;
+  private boolean answered;
+  private boolean closed;
+
+  Attempt(
+      String address,
+      ManagedChannel channel,
+      MethodDescriptor<O, I> method,
+      Executor thread,
+      Events<O, I> events) {
+    this.address = address;
+    this.channel = channel;
+    this.method = method;
+    this.thread = thread;
+    this.events = events;
+  }
+
+  /** Opens the stream: at first, and again after each "I do not lead". */
+  void ask() {
+    if (closed) {
+      return;
+    }
+    // From the root context, or the call would end with whichever call happened to cause it.
+    var previous = Context.ROOT.attach();
+    try {
+      call = channel.newCall(method, CallOptions.DEFAULT.withExecutor(thread));
+      askedNanos = System.nanoTime();
+      call.start(new Callbacks(), new Metadata());
+      call.request(Integer.MAX_VALUE);
+    } finally {
+      Context.ROOT.detach(previous);
+    }
+  }
+
+  /** How long the open question has gone unanswered. */
+  long waitedNanos(long now) {
+    return call == null ? 0 : now - askedNanos;
+  }
+
+  /** Whether the replica has ever answered on this connection. */
+  boolean answered() {
+    return answered;
+  }
+
+  /** Makes room for a message, if the buffer is not full. Any thread may call this. */
+  boolean reserve(int bytes) {
+    if (bufferedBytes.get() >= Limits.MESSAGE_BYTES) {
+      return false;
+    }
+    bufferedBytes.addAndGet(bytes);
+    return true;
+  }
+
+  void write(O message) {
+    if (call != null && !closed) {
+      call.sendMessage(message);
+      writtenBytes += message.getSerializedSize();
+      releaseIfFlushed();
+    }
+  }
+
+  void close() {
+    closed = true;
+    channel.shutdownNow();
+  }
+
+  private void releaseIfFlushed() {
+    if (call != null && call.isReady()) {
+      bufferedBytes.addAndGet(-writtenBytes);
+      writtenBytes = 0;
+    }
+  }
+
+  private final class Callbacks extends ClientCall.Listener<I> {
+    @Override
+    public void onMessage(I message) {
+      if (!closed) {
+        events.onHeard(Attempt.this, message);
+      }
+    }
+
+    @Override
+    public void onReady() {
+      releaseIfFlushed();
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (!closed) {
+        String leader = trailers.get(Listener.LEADER);
+        call = null;
+        answered |= leader != null;
+        events.onEnded(Attempt.this, status, leader);
+      }
+    }
+  }
+}

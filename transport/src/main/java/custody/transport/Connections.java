@@ -1,0 +1,75 @@
+package custody.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
+import java.security.cert.CertificateException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import org.slf4j.LoggerFactory;
+
+/** Open sockets, each ended once its far end's certificate is revoked or expires. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for a socket to close.
+final class Connections implements AutoCloseable {
+  private static final int EXPIRY_CHECK_SECONDS = 30;
+
+  private final Directory directory;
+  private final Set<Channel> open = ConcurrentHashMap.newKeySet();
+  private final Runnable review = this::reviewAll;
+  private final Future<?> timer;
+
+  Connections(Directory directory) {
+    this.directory = directory;
+    directory.watch(review);
+    timer =
+        Network.LOOPS.scheduleWithFixedDelay(
+            review, EXPIRY_CHECK_SECONDS, EXPIRY_CHECK_SECONDS, SECONDS);
+  }
+
+  Channel add(Channel socket) {
+    open.add(socket);
+    socket.closeFuture().addListener(_ -> open.remove(socket));
+    return socket;
+  }
+
+  /** Closes every socket too. */
+  @Override
+  public void close() {
+    directory.unwatch(review);
+    timer.cancel(false);
+    open.stream().filter(Channel::isRegistered).forEach(Connections::drop);
+  }
+
+  private void reviewAll() {
+    open.forEach(this::review);
+  }
+
+  private void review(Channel socket) {
+    var tls = socket.pipeline().get(SslHandler.class);
+    if (tls == null) {
+      return;
+    }
+    tls.handshakeFuture()
+        .addListener(handshake -> {
+          try {
+            if (handshake.isSuccess() && socket.isActive()) {
+              directory.trust().identify(tls.engine().getSession());
+            }
+          } catch (CertificateException e) {
+            LoggerFactory.getLogger(Connections.class)
+                .warn("Closing a connection: {}", e.getMessage());
+            drop(socket);
+          }
+        });
+  }
+
+  // From the head of the pipeline: gRPC's own handler would wait for open streams to finish.
+  private static void drop(Channel socket) {
+    var first = socket.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
+  }
+}

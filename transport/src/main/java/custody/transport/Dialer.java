@@ -1,0 +1,107 @@
+package custody.transport;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.MoreExecutors;
+import custody.api.Limits;
+import io.grpc.HttpConnectProxiedSocketAddress;
+import io.grpc.ManagedChannel;
+import io.grpc.ProxiedSocketAddress;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to replicas, as one holder of credentials. Thread-safe. */
+public final class Dialer implements AutoCloseable {
+  private final Credentials credentials;
+  private final Directory directory;
+  private final Route route;
+  private final Connections connections;
+  private final Map<String, SslContext> tlsBySite = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  public Dialer(Credentials credentials, Directory directory, Route route) {
+    this.credentials = credentials;
+    this.directory = directory;
+    this.route = route;
+    this.connections = new Connections(directory);
+  }
+
+  /**
+   * A new connection, made on the first call, whose far end must be a replica of that site. Its
+   * callbacks run on a network thread and must not block. The caller shuts it down.
+   */
+  public ManagedChannel dial(String site, String address) {
+    return dial(site, address, Network.LOOPS.next());
+  }
+
+  ManagedChannel dial(String site, String address, EventLoop loop) {
+    var target = Addresses.parse(address);
+    var proxy = route.proxyFor(site.equals(credentials.caller().site()));
+    var builder =
+        NettyChannelBuilder.forAddress(target.getHost(), target.getPort())
+            .proxyDetector(unresolved -> through(proxy, unresolved))
+            .eventLoopGroup(loop)
+            .channelFactory(() -> connections.add(Network.newSocket()))
+            .withOption(ChannelOption.ALLOCATOR, Network.BUFFERS)
+            .sslContext(tlsBySite.computeIfAbsent(site, this::tls))
+            .flowControlWindow(Network.WINDOW_BYTES)
+            .maxInboundMessageSize(Limits.MESSAGE_BYTES)
+            .directExecutor()
+            .disableRetry()
+            .disableServiceConfigLookUp();
+    if (proxy != null || InetAddresses.isInetAddress(target.getHost())) {
+      // There is no name to look up, so nothing can block and no thread is needed.
+      builder.offloadExecutor(MoreExecutors.directExecutor());
+    }
+    return builder.build();
+  }
+
+  /** The network threads, shared by the whole process. Tasks must not block. */
+  public ScheduledExecutorService scheduler() {
+    return Network.LOOPS;
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  public Credentials credentials() {
+    return credentials;
+  }
+
+  /** Drops this dialer's open connections, and ends its leader streams. */
+  @Override
+  public void close() {
+    closed = true;
+    connections.close();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  private SslContext tls(String site) {
+    return Network.tls(
+        SslContextBuilder.forClient()
+            .keyManager(credentials.keyManager())
+            .trustManager(directory.trust().ofReplicas(site)));
+  }
+
+  private static @Nullable ProxiedSocketAddress through(
+      @Nullable InetSocketAddress proxy, SocketAddress target) {
+    return proxy == null
+        ? null
+        : HttpConnectProxiedSocketAddress.newBuilder()
+            .setProxyAddress(proxy)
+            .setTargetAddress((InetSocketAddress) target)
+            .build();
+  }
+}

@@ -1,0 +1,131 @@
+package custody.transport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import custody.api.Caller;
+import custody.api.Federation;
+import custody.api.Site;
+import custody.api.SiteOrBuilder;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.util.Collection;
+import java.util.HashSet;
+
+/**
+ * The federation file and a site's {@code site.json}. Anything malformed is an {@link
+ * IllegalArgumentException} that names the cause.
+ */
+public final class FederationFile {
+  private static final int FORMAT = 1;
+
+  private FederationFile() {}
+
+  /** Puts the sink and the zones each in their place. */
+  public static Federation of(Collection<Site> sites) {
+    var federation = Federation.newBuilder().setFormat(FORMAT);
+    for (var site : sites) {
+      if (site.getName().equals(Caller.SINK)) {
+        require(!federation.hasSink(), "there are two sinks: keep one");
+        federation.setSink(site);
+      } else {
+        federation.addZones(site);
+      }
+    }
+    return federation.build();
+  }
+
+  public static Federation read(Path file) {
+    var federation = Federation.newBuilder();
+    parse(file, federation, () -> check(federation.build()));
+    return federation.build();
+  }
+
+  public static Site readSite(Path file) {
+    var site = Site.newBuilder();
+    parse(file, site, () -> check(site.build()));
+    return site.build();
+  }
+
+  public static void write(Path file, Federation federation) {
+    check(federation);
+    print(file, federation);
+  }
+
+  public static void writeSite(Path file, Site site) {
+    check(site);
+    print(file, site);
+  }
+
+  /** Throws unless the site's description is whole. */
+  public static void check(Site site) {
+    String name = Subjects.checkName(site.getName());
+    require(
+        name.equals(Caller.SINK) || !site.getRootKey().isEmpty(),
+        name + " has no rootKey: copy it from the zone's site.json");
+    checkReplicas(site);
+    try {
+      Pem.certificates(site.getTlsAuthority());
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(
+          "the tlsAuthority of " + name + " is damaged: copy it from the site's site.json", e);
+    }
+  }
+
+  static void checkReplicas(SiteOrBuilder site) {
+    String name = site.getName();
+    require(site.getReplicasCount() > 0, name + " has no replicas: list their addresses");
+    var numbers = new HashSet<Integer>();
+    var addresses = new HashSet<String>();
+    for (var replica : site.getReplicasList()) {
+      require(
+          replica.getNumber() > 0 && numbers.add(replica.getNumber()),
+          "each replica of " + name + " needs a number of its own, from 1");
+      require(
+          addresses.add(Addresses.parse(replica.getAddress()).toString())
+              && addresses.add(Addresses.https(replica.getAddress())),
+          "replicas of %s collide at %s: each needs its port and the next one"
+              .formatted(name, replica.getAddress()));
+    }
+  }
+
+  private static void check(Federation federation) {
+    require(
+        federation.getFormat() == FORMAT,
+        "its format is %d, and this version reads %d".formatted(federation.getFormat(), FORMAT));
+    require(
+        federation.getSink().getName().equals(Caller.SINK),
+        "it needs a sink, named \"sink\": add the sink's site.json");
+    check(federation.getSink());
+    var names = new HashSet<String>();
+    names.add(Caller.SINK);
+    for (var zone : federation.getZonesList()) {
+      check(zone);
+      require(names.add(zone.getName()), zone.getName() + " is listed twice: keep one");
+    }
+  }
+
+  private static void parse(Path file, Message.Builder into, Runnable check) {
+    String json = KeyFiles.read(file);
+    try {
+      JsonFormat.parser().merge(json, into);
+      check.run();
+    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + " is not valid: " + e.getMessage(), e);
+    }
+  }
+
+  private static void print(Path file, Message message) {
+    try {
+      KeyFiles.write(file, JsonFormat.printer().print(message) + "\n");
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

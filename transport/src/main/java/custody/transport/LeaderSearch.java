@@ -1,0 +1,171 @@
+package custody.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Decides whom to dial while a stream has no leader that it can hear. A connection opened during a
+ * cut sits out TCP's backoff after the heal, so fresh ones overlap it. Confined to one thread.
+ */
+final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
+  private static final long ROUND_MIN_NANOS = MILLISECONDS.toNanos(300);
+  private static final long ROUND_MAX_NANOS = MILLISECONDS.toNanos(450);
+  // Processes that start together are slow, not cut off, and more dials would slow them further.
+  private static final long FIRST_DIAL_GRACE_NANOS = SECONDS.toNanos(1);
+  // Four round trips of the longest link, with room to spare.
+  private static final long LIFE_NANOS = SECONDS.toNanos(3);
+  // The oldest attempt at each address gets this long, so that a slow machine still connects.
+  private static final long PATIENT_LIFE_NANOS = SECONDS.toNanos(20);
+  private static final long ASK_AGAIN_MIN_NANOS = MILLISECONDS.toNanos(20);
+  private static final long ASK_AGAIN_MAX_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Supplier<List<String>> replicas;
+  private final Function<String, Attempt<O, I>> dialer;
+  private final List<Attempt<O, I>> attempts = new ArrayList<>();
+  private final Map<String, Long> lastDialNanos = new HashMap<>();
+  private String likelyLeader = "";
+  private boolean active;
+  private long beganNanos;
+  private long nextRoundNanos;
+  private int round;
+
+  LeaderSearch(Supplier<List<String>> replicas, Function<String, Attempt<O, I>> dialer) {
+    this.replicas = replicas;
+    this.dialer = dialer;
+  }
+
+  boolean active() {
+    return active;
+  }
+
+  /** Dials every replica at once, so that whichever wins an election is already connected. */
+  void begin(long now) {
+    if (active) {
+      return;
+    }
+    boolean first = round == 0;
+    active = true;
+    beganNanos = now;
+    nextRoundNanos = now + (first ? FIRST_DIAL_GRACE_NANOS : ROUND_MIN_NANOS);
+    round = 1;
+    if (!first || likelyLeader.isEmpty()) {
+      replicas.get().forEach(address -> dialIfDue(address, now));
+    }
+    dialIfDue(likelyLeader, now);
+  }
+
+  /** Takes note of where the leader is said to be, without dialling. */
+  void expect(String leader) {
+    likelyLeader = leader;
+  }
+
+  /** Tries an address that is said to be the leader's, unless it is being tried. */
+  void follow(String leader, long now) {
+    likelyLeader = leader;
+    if (attempts.stream()
+        .noneMatch(attempt -> attempt.address.equals(leader) && fresh(attempt, now))) {
+      dialIfDue(leader, now);
+    }
+  }
+
+  /** Does what is due, and returns the nanoseconds until more is. */
+  long tick(long now) {
+    closeIf(attempt -> attempt.waitedNanos(now) > life(attempt));
+    if (!active) {
+      return attempts.isEmpty() ? Long.MAX_VALUE : LIFE_NANOS;
+    }
+    if (now - nextRoundNanos >= 0) {
+      dialNext(now);
+      nextRoundNanos = now + ThreadLocalRandom.current().nextLong(ROUND_MIN_NANOS, ROUND_MAX_NANOS);
+    }
+    return nextRoundNanos - now;
+  }
+
+  /** How long to wait before asking a follower again: briefly while an election is likely. */
+  long askAgainNanos(long now) {
+    return Math.clamp((now - beganNanos) / 25, ASK_AGAIN_MIN_NANOS, ASK_AGAIN_MAX_NANOS);
+  }
+
+  /** A replica has answered on this attempt, so others to its address are of no use. */
+  void keepOnly(Attempt<O, I> answered) {
+    closeIf(attempt -> attempt != answered && attempt.address.equals(answered.address));
+  }
+
+  void discard(Attempt<O, I> failed) {
+    closeIf(attempt -> attempt == failed);
+  }
+
+  /** Hands the attempt over to the caller, and closes the rest. */
+  void found(Attempt<O, I> leader) {
+    attempts.remove(leader);
+    likelyLeader = leader.address;
+    end();
+  }
+
+  void end() {
+    active = false;
+    closeIf(_ -> true);
+  }
+
+  // One dial a round. Every other round goes to the likely leader, and the rest take turns.
+  private void dialNext(long now) {
+    var silent = replicas.get().stream().filter(address -> !answering(address, now)).toList();
+    round = round % 1_000_000 + 1;
+    if (round % 2 == 0 && dialIfDue(likelyLeader, now)) {
+      return;
+    }
+    for (int i = 0; i < silent.size(); i++) {
+      if (dialIfDue(silent.get((round / 2 + i) % silent.size()), now)) {
+        return;
+      }
+    }
+  }
+
+  private boolean dialIfDue(String address, long now) {
+    Long last = lastDialNanos.get(address);
+    if (address.isEmpty()
+        || answering(address, now)
+        || (last != null && now - last < ROUND_MIN_NANOS)) {
+      return false;
+    }
+    lastDialNanos.put(address, now);
+    var attempt = dialer.apply(address);
+    attempts.add(attempt);
+    attempt.ask();
+    return true;
+  }
+
+  private boolean answering(String address, long now) {
+    return attempts.stream()
+        .anyMatch(it -> it.address.equals(address) && it.answered() && fresh(it, now));
+  }
+
+  private boolean fresh(Attempt<O, I> attempt, long now) {
+    return attempt.waitedNanos(now) < FIRST_DIAL_GRACE_NANOS;
+  }
+
+  private long life(Attempt<O, I> attempt) {
+    boolean oldest =
+        attempts.stream()
+            .noneMatch(it ->
+                it.address.equals(attempt.address) && it.dialledNanos - attempt.dialledNanos < 0);
+    return oldest ? PATIENT_LIFE_NANOS : LIFE_NANOS;
+  }
+
+  private void closeIf(Predicate<Attempt<O, I>> useless) {
+    for (var attempt : attempts.stream().filter(useless).toList()) {
+      attempts.remove(attempt);
+      attempt.close();
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package custody.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Throwables;
+import custody.api.Caller;
+import custody.api.Limits;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.cert.CertificateException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A gRPC server behind mutual TLS. Services run on network threads, and must not block. */
+public final class Listener implements AutoCloseable {
+  /** The trailer in which a replica that does not lead names the one that does. */
+  public static final Metadata.Key<String> LEADER =
+      Metadata.Key.of("custody-leader", Metadata.ASCII_STRING_MARSHALLER);
+
+  private static final Context.Key<Caller> CALLER = Context.key("caller");
+  // A cut leaves sockets that never close. Pings find them.
+  private static final int PING_AFTER_SECONDS = 20;
+  private static final int PING_TIMEOUT_SECONDS = 20;
+  private static final int CALLS_PER_CONNECTION = 1024;
+
+  private final Server server;
+  private final Connections connections;
+
+  private Listener(Server server, Connections connections) {
+    this.server = server;
+    this.connections = connections;
+  }
+
+  /**
+   * Listens until closed.
+   *
+   * @throws UncheckedIOException if the address is taken or is not this machine's
+   */
+  public static Listener start(
+      String address,
+      Credentials credentials,
+      Directory directory,
+      List<ServerServiceDefinition> services) {
+    var tls =
+        SslContextBuilder.forServer(credentials.keyManager())
+            .trustManager(directory.trust().ofClients())
+            .clientAuth(ClientAuth.REQUIRE);
+    var connections = new Connections(directory);
+    var server =
+        NettyServerBuilder.forAddress(Addresses.resolve(address))
+            .bossEventLoopGroup(Network.LOOPS)
+            .workerEventLoopGroup(Network.LOOPS)
+            .channelFactory(() -> acceptInto(connections))
+            .withOption(ChannelOption.SO_REUSEADDR, true)
+            .withChildOption(ChannelOption.ALLOCATOR, Network.BUFFERS)
+            .sslContext(Network.tls(tls))
+            .flowControlWindow(Network.WINDOW_BYTES)
+            .maxInboundMessageSize(Limits.MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
+            .keepAliveTime(PING_AFTER_SECONDS, SECONDS)
+            .keepAliveTimeout(PING_TIMEOUT_SECONDS, SECONDS)
+            .permitKeepAliveTime(1, SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .directExecutor()
+            .addServices(services)
+            .intercept(new Identify(directory.trust()))
+            .build();
+    try {
+      return new Listener(server.start(), connections);
+    } catch (IOException e) {
+      connections.close();
+      throw cannotListen(address, e);
+    }
+  }
+
+  /** Who made the call that this thread is serving. */
+  public static Caller caller() {
+    return Objects.requireNonNull(CALLER.get(), "not inside a call");
+  }
+
+  /** How a replica that does not lead ends a call. The address is empty if it knows no leader. */
+  public static StatusRuntimeException notLeader(String leaderAddress) {
+    var trailers = new Metadata();
+    trailers.put(LEADER, leaderAddress);
+    return Status.UNAVAILABLE
+        .withDescription(
+            leaderAddress.isEmpty()
+                ? "this replica knows of no leader: try again"
+                : "this replica does not lead: ask " + leaderAddress)
+        .asRuntimeException(trailers);
+  }
+
+  /** The address given to {@link #notLeader}, or null for any other failure. */
+  public static @Nullable String leaderNamedBy(Throwable failure) {
+    var trailers = Status.trailersFromThrowable(failure);
+    return trailers == null ? null : trailers.get(LEADER);
+  }
+
+  /** Explains a failure to bind. */
+  public static UncheckedIOException cannotListen(String address, IOException failure) {
+    return new UncheckedIOException(
+        "cannot listen on %s (%s): stop whatever uses it, or give this replica another address"
+            .formatted(address, Throwables.getRootCause(failure).getMessage()),
+        failure);
+  }
+
+  public int port() {
+    return server.getPort();
+  }
+
+  /** Ends every call, and returns once the port is free. */
+  @Override
+  public void close() {
+    server.shutdownNow();
+    connections.close();
+    try {
+      server.awaitTermination(5, SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static ServerChannel acceptInto(Connections connections) {
+    var socket = Network.newServerSocket();
+    socket
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object accepted) {
+                context.fireChannelRead(connections.add((Channel) accepted));
+              }
+            });
+    return socket;
+  }
+
+  // On every call, since a resumed TLS session skips the handshake's check.
+  private record Identify(Trust trust) implements ServerInterceptor {
+    @Override
+    public <I, O> ServerCall.Listener<I> interceptCall(
+        ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
+      try {
+        var session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+        var caller = trust.identify(Objects.requireNonNull(session));
+        return Contexts.interceptCall(
+            Context.current().withValue(CALLER, caller), call, headers, next);
+      } catch (CertificateException e) {
+        call.close(Status.UNAUTHENTICATED.withDescription(e.getMessage()), new Metadata());
+        return new ServerCall.Listener<>() {};
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package custody.transport;
+
+import custody.api.Limits;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.buffer.PooledByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
+import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSslSessionContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import javax.net.ssl.SSLException;
+
+/** The threads, buffers and settings that all of a process's connections share. */
+final class Network {
+  /** Fixed and large, so that a big state never waits a round trip for HTTP/2's permission. */
+  static final int WINDOW_BYTES = Limits.MESSAGE_BYTES;
+
+  private static final int THREADS =
+      Integer.getInteger(
+          "custody.network.threads", Math.min(4, Runtime.getRuntime().availableProcessors()));
+  private static final int PAGE_BYTES = 8192;
+  // Chunks of 2^7 pages: 1 MiB, where Netty's default is 4.
+  private static final int CHUNK_ORDER = 7;
+
+  static final EventLoopGroup LOOPS =
+      new MultiThreadIoEventLoopGroup(
+          THREADS,
+          new DefaultThreadFactory("network", true),
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+  static final ByteBufAllocator BUFFERS =
+      new PooledByteBufAllocator(true, 1, THREADS, PAGE_BYTES, CHUNK_ORDER, 64, 16, false);
+
+  private Network() {}
+
+  static Channel newSocket() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  static ServerChannel newServerSocket() {
+    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  static SslContext tls(SslContextBuilder builder) {
+    try {
+      var context = GrpcSslContexts.configure(builder).protocols("TLSv1.3").build();
+      if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+        // A resumed session would keep presenting a certificate that has since been replaced.
+        sessions.setSessionCacheEnabled(false);
+      }
+      return context;
+    } catch (SSLException e) {
+      throw new IllegalStateException("cannot set up TLS: " + e, e);
+    }
+  }
+}

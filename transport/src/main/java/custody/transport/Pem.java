@@ -1,0 +1,64 @@
+package custody.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.ByteArrayInputStream;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
+
+/** Keys and certificates as text. The JDK's own PEM classes are still a preview. */
+final class Pem {
+  private static final String PRIVATE = "PRIVATE KEY";
+
+  private Pem() {}
+
+  static String of(PrivateKey key) {
+    return block(PRIVATE, key.getEncoded());
+  }
+
+  static String of(X509Certificate certificate) throws CertificateException {
+    return block("CERTIFICATE", certificate.getEncoded());
+  }
+
+  static PrivateKey privateKey(String algorithm, String pem) throws GeneralSecurityException {
+    return KeyFactory.getInstance(algorithm)
+        .generatePrivate(new PKCS8EncodedKeySpec(contents(PRIVATE, pem)));
+  }
+
+  /** Returns at least one. */
+  static List<X509Certificate> certificates(String pem) throws CertificateException {
+    var certificates =
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(new ByteArrayInputStream(pem.getBytes(US_ASCII)));
+    if (certificates.isEmpty()) {
+      throw new CertificateException("it holds no certificate");
+    }
+    return certificates.stream().map(X509Certificate.class::cast).toList();
+  }
+
+  private static String block(String label, byte[] der) {
+    String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+    return "-----BEGIN " + label + "-----\n" + lines + "\n-----END " + label + "-----\n";
+  }
+
+  private static byte[] contents(String label, String pem) throws GeneralSecurityException {
+    String opening = "-----BEGIN " + label + "-----";
+    int begin = pem.indexOf(opening);
+    int end = pem.indexOf("-----END " + label + "-----", begin);
+    if (begin < 0 || end < 0) {
+      throw new GeneralSecurityException("it holds no " + label + " block");
+    }
+    try {
+      return Base64.getMimeDecoder().decode(pem.substring(begin + opening.length(), end));
+    } catch (IllegalArgumentException e) {
+      throw new GeneralSecurityException("its " + label + " block is damaged", e);
+    }
+  }
+}

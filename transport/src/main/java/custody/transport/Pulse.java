@@ -1,0 +1,68 @@
+package custody.transport;
+
+import custody.transport.LeaderStream.Timing;
+
+/** Says when an accepted stream is due a heartbeat, and when its silence is suspect. */
+final class Pulse {
+  // A big message holds up the heartbeats behind it. Allow for a link of 1 MB/s.
+  private static final long NANOS_PER_BYTE = 1000;
+
+  private final long heartbeatNanos;
+  private final long suspectNanos;
+  private long quietSinceNanos;
+  private long sentNanos;
+  private long beatNanos;
+  private long allowanceNanos;
+  private boolean expectingAnswer;
+
+  Pulse(Timing timing) {
+    heartbeatNanos = timing.heartbeat().toNanos();
+    suspectNanos = timing.suspectAfter().toNanos();
+  }
+
+  void restart(long now) {
+    sentNanos = now;
+    beatNanos = now;
+    allowanceNanos = 0;
+    quietSinceNanos = now;
+    heard(now);
+  }
+
+  void heard(long now) {
+    allowanceNanos = Math.max(0, allowanceNanos - (now - quietSinceNanos));
+    quietSinceNanos = now;
+    expectingAnswer = heartbeatNanos > 0;
+  }
+
+  /** Returns true if this starts the clock on a stream that was idle. */
+  boolean sent(int bytes, long now) {
+    sentNanos = now;
+    allowanceNanos = Math.max(allowanceNanos, bytes * NANOS_PER_BYTE);
+    if (expectingAnswer) {
+      return false;
+    }
+    expectingAnswer = true;
+    quietSinceNanos = now;
+    return true;
+  }
+
+  void beat(long now) {
+    sentNanos = now;
+    beatNanos = now;
+  }
+
+  /** A heartbeat is due when either direction has been quiet. */
+  long nanosUntilHeartbeat(long now) {
+    if (heartbeatNanos == 0) {
+      return Long.MAX_VALUE;
+    }
+    long unasked = Math.min(now - quietSinceNanos, now - beatNanos);
+    return heartbeatNanos - Math.max(now - sentNanos, unasked);
+  }
+
+  long nanosUntilSuspect(long now) {
+    return expectingAnswer
+        ? suspectNanos + allowanceNanos - (now - quietSinceNanos)
+        : Long.MAX_VALUE;
+  }
+}

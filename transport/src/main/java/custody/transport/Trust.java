@@ -1,0 +1,159 @@
+package custody.transport;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import custody.api.Caller;
+import custody.api.Site;
+import java.net.Socket;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.function.Function;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says who holds a certificate. A certificate counts only if the site that it names issued it, so
+ * no site can mint another's identity.
+ */
+public final class Trust {
+  private record Issued(ByteString certificate, String authorities) {}
+
+  private final Function<String, @Nullable Site> sites;
+  // A P-256 check in Java costs more than the rest of a handshake.
+  private final Cache<Issued, Boolean> verified =
+      CacheBuilder.newBuilder().maximumSize(4096).build();
+
+  Trust(Function<String, @Nullable Site> sites) {
+    this.sites = sites;
+  }
+
+  /** Who is at the far end of the session, if they are still trusted now. */
+  public Caller identify(SSLSession session) throws CertificateException {
+    try {
+      return identify((X509Certificate) session.getPeerCertificates()[0]);
+    } catch (SSLPeerUnverifiedException e) {
+      throw new CertificateException("no certificate was presented", e);
+    }
+  }
+
+  /** Throws unless the sites that share this view will believe these credentials. */
+  public void check(Credentials credentials) throws CertificateException {
+    identify(credentials.certificate());
+  }
+
+  /** For a server: accepts any holder from any known site. */
+  public X509ExtendedTrustManager ofClients() {
+    return new Manager(null);
+  }
+
+  /** For a client: accepts only that site's replicas, whatever their host names. */
+  public X509ExtendedTrustManager ofReplicas(String site) {
+    return new Manager(site);
+  }
+
+  private Caller identify(X509Certificate certificate) throws CertificateException {
+    var caller = Subjects.claimedBy(certificate);
+    var site = sites.apply(caller.site());
+    if (site == null) {
+      throw new CertificateException(
+          "the certificate of %s is from a site that is not in the federation".formatted(caller));
+    }
+    try {
+      certificate.checkValidity();
+    } catch (CertificateException e) {
+      throw new CertificateException(
+          "the certificate of %s is out of date: renew it, or check the clock".formatted(caller),
+          e);
+    }
+    var issued = new Issued(ByteString.copyFrom(certificate.getEncoded()), site.getTlsAuthority());
+    if (verified.getIfPresent(issued) == null) {
+      checkIssuer(certificate, caller, issued.authorities());
+      verified.put(issued, true);
+    }
+    return caller;
+  }
+
+  private static void checkIssuer(X509Certificate certificate, Caller caller, String authorities)
+      throws CertificateException {
+    try {
+      var anchors = Pem.certificates(authorities).stream().map(ca -> new TrustAnchor(ca, null));
+      var parameters = new PKIXParameters(anchors.collect(toSet()));
+      parameters.setRevocationEnabled(false);
+      var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate));
+      CertPathValidator.getInstance("PKIX").validate(path, parameters);
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException(
+          ("the certificate of %s is not from an authority that the federation lists for %s:"
+                  + " renew it, or update the federation file")
+              .formatted(caller, caller.site()),
+          e);
+    }
+  }
+
+  private final class Manager extends X509ExtendedTrustManager {
+    private final @Nullable String dialled;
+
+    Manager(@Nullable String dialled) {
+      this.dialled = dialled;
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type)
+        throws CertificateException {
+      identify(chain[0]);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
+        throws CertificateException {
+      checkClientTrusted(chain, type);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+        throws CertificateException {
+      checkClientTrusted(chain, type);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type)
+        throws CertificateException {
+      var server = identify(chain[0]);
+      if (server.role() != Caller.Role.PEER || !server.site().equals(dialled)) {
+        throw new CertificateException(
+            "%s answered, and is not a replica of %s: check the addresses in the federation file"
+                .formatted(server, dialled));
+      }
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
+        throws CertificateException {
+      checkServerTrusted(chain, type);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+        throws CertificateException {
+      checkServerTrusted(chain, type);
+    }
+
+    // Naming none keeps the handshake small, and tells a stranger nothing of the federation.
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return new X509Certificate[0];
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package custody.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Replies;
+import custody.api.Reply;
+import custody.api.Requests;
+import custody.api.SessionGrpc;
+import custody.api.Site;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A zone "z01" of three echoing replicas, a zone "z02" and a sink. */
+final class Fixture implements AutoCloseable {
+  final Path home;
+  final List<String> addresses = new ArrayList<>();
+  final List<Site> sites;
+  final Directory directory;
+  final AtomicInteger heartbeats = new AtomicInteger();
+  final AtomicInteger accepted = new AtomicInteger();
+  volatile String leader;
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+
+  Fixture(Path home) throws IOException {
+    this.home = home;
+    while (addresses.size() < 3) {
+      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        int port = socket.getLocalPort();
+        if (addresses.stream().allMatch(it -> Math.abs(Addresses.parse(it).getPort() - port) > 1)) {
+          addresses.add("127.0.0.1:" + port);
+        }
+      }
+    }
+    leader = addresses.getLast();
+    sites =
+        List.of(
+            SiteKeys.create(home.resolve("z01"), "z01", addresses),
+            SiteKeys.create(home.resolve("z02"), "z02", addresses),
+            SiteKeys.create(home.resolve("sink"), "sink", addresses));
+    directory = new Directory(FederationFile.of(sites));
+  }
+
+  Credentials credentials(String path) {
+    return Credentials.load(home.resolve(path));
+  }
+
+  Dialer dialer(String credentials, Route route) {
+    return keep(new Dialer(credentials(credentials), directory, route));
+  }
+
+  Listener startReplica(int number) {
+    String address = addresses.get(number - 1);
+    var credentials = credentials("z01/replica-" + number);
+    return keep(
+        Listener.start(address, credentials, directory, List.of(new Echo(address).bindService())));
+  }
+
+  <T extends AutoCloseable> T keep(T resource) {
+    opened.push(resource);
+    return resource;
+  }
+
+  static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
+    T item = queue.poll(30, SECONDS);
+    assertThat(item).as("the next event").isNotNull();
+    return item;
+  }
+
+  @Override
+  public void close() throws Exception {
+    while (!opened.isEmpty()) {
+      opened.pop().close();
+    }
+  }
+
+  private final class Echo extends SessionGrpc.SessionImplBase {
+    private final String address;
+
+    Echo(String address) {
+      this.address = address;
+    }
+
+    @Override
+    public StreamObserver<Requests> open(StreamObserver<Replies> out) {
+      boolean leads = address.equals(leader);
+      if (leads) {
+        accepted.incrementAndGet();
+        out.onNext(Replies.getDefaultInstance());
+      } else {
+        out.onError(Listener.notLeader(leader));
+      }
+      return new StreamObserver<>() {
+        @Override
+        public void onNext(Requests requests) {
+          if (requests.getRequestsCount() == 0) {
+            heartbeats.incrementAndGet();
+          }
+          var replies = Replies.newBuilder();
+          requests
+              .getRequestsList()
+              .forEach(it -> replies.addReplies(Reply.newBuilder().setId(it.getId())));
+          out.onNext(replies.build());
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+      };
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package custody.transport;
+
+import static custody.transport.Fixture.next;
+import static java.time.Duration.ofMillis;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import custody.api.CreateJobRequest;
+import custody.api.Limits;
+import custody.api.Replies;
+import custody.api.Request;
+import custody.api.Requests;
+import custody.api.SessionGrpc;
+import custody.transport.LeaderStream.Timing;
+import io.grpc.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeaderStreamTest {
+  private static final Timing WATCHFUL = new Timing(ofMillis(50), ofMillis(500));
+  private static final Timing TRUSTING = new Timing(ofMillis(50), Duration.ofMinutes(5));
+  private static final Timing IDLE = new Timing(Duration.ZERO, Duration.ofMinutes(5));
+
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
+  private Fixture zone;
+  private Listener third;
+
+  @BeforeEach
+  void startZone(@TempDir Path home) throws Exception {
+    zone = new Fixture(home);
+    zone.startReplica(1);
+    zone.startReplica(2);
+    third = zone.startReplica(3);
+  }
+
+  @AfterEach
+  void stopZone() throws Exception {
+    zone.close();
+  }
+
+  @Test
+  void findsTheLeaderAndHidesHeartbeats() throws Exception {
+    var stream = connect(Route.DIRECT, TRUSTING);
+    assertThat(stream.address()).isEqualTo(zone.leader);
+    Thread.sleep(200);
+    assertThat(stream.send(request(7, Limits.STATE_BYTES))).isTrue();
+    assertThat(next(events)).isEqualTo("reply 7");
+    assertThat(zone.heartbeats.get()).isPositive();
+  }
+
+  @Test
+  void waitsOutAnElectionOnTheFollowersConnections() throws Exception {
+    var stream = connect(Route.DIRECT, TRUSTING);
+    zone.leader = "";
+    third.close();
+    assertThat(next(events)).isEqualTo("disconnected");
+    assertThat(stream.send(request(1, 0))).isFalse();
+    Thread.sleep(300);
+    zone.leader = zone.addresses.get(1);
+    assertThat(next(events)).isEqualTo("connected");
+    assertThat(stream.address()).isEqualTo(zone.leader);
+  }
+
+  @Test
+  void keepsDiallingThroughACutAndKeepsTheSuspectStreamUntilReplaced() throws Exception {
+    var link = zone.keep(new BlackHole());
+    var stream = connect(link.route(), WATCHFUL);
+    link.cut();
+    assertThat(link.swallowed.tryAcquire(7, 60, SECONDS)).isTrue();
+    assertThat(stream.address()).isEqualTo(zone.leader);
+    link.heal();
+    assertThat(next(events)).isEqualTo("disconnected");
+    assertThat(next(events)).isEqualTo("connected");
+    stream.send(request(2, 0));
+    assertThat(next(events)).isEqualTo("reply 2");
+  }
+
+  @Test
+  void aHandshakeSlowerThanTheRedialsStillFinishes() throws Exception {
+    var link = zone.keep(new BlackHole());
+    link.delayHandshakes(4500);
+    assertThat(connect(link.route(), TRUSTING).address()).isEqualTo(zone.leader);
+  }
+
+  @Test
+  void refusesToBufferWithoutBound() throws Exception {
+    var link = zone.keep(new BlackHole());
+    var stream = connect(link.route(), TRUSTING);
+    link.cut();
+    int taken = 0;
+    while (taken < 100 && stream.send(request(taken, Limits.STATE_BYTES))) {
+      taken++;
+    }
+    assertThat(taken).isBetween(4, 12);
+  }
+
+  @Test
+  void anIdleLaneSendsNothingAndFollowsHints() throws Exception {
+    var stream = connect(Route.DIRECT, IDLE);
+    zone.leader = zone.addresses.getFirst();
+    Thread.sleep(400);
+    stream.hint(zone.leader);
+    assertThat(next(events)).isEqualTo("disconnected");
+    assertThat(next(events)).isEqualTo("connected");
+    assertThat(stream.address()).isEqualTo(zone.leader);
+    assertThat(zone.heartbeats.get()).isZero();
+  }
+
+  @Test
+  void anIdleLaneIsReplacedWhenAMessageGoesUnanswered() throws Exception {
+    var link = zone.keep(new BlackHole());
+    var stream = connect(link.route(), new Timing(Duration.ZERO, ofMillis(200)));
+    link.cut();
+    link.heal();
+    stream.send(request(1, 0));
+    assertThat(next(events)).isEqualTo("disconnected");
+    assertThat(next(events)).isEqualTo("connected");
+  }
+
+  @Test
+  void anotherSitesReplicaIsNotTheOneDialled() throws Exception {
+    open("z02/worker", "z02", Route.DIRECT, TRUSTING);
+    assertThat(next(failures)).contains("is not a replica of z02");
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void revokingAnAuthorityEndsItsConnectionsAndRenewalRestoresThem() throws Exception {
+    connect(Route.DIRECT, TRUSTING);
+    Path keys = zone.home.resolve("z02");
+    zone.directory.learn(Rotation.addAuthority(keys));
+    zone.directory.learn(Rotation.dropOldAuthorities(keys));
+    assertThat(next(events)).isEqualTo("disconnected");
+    assertThat(events.poll(1, SECONDS)).isNull();
+    Rotation.renewCertificates(keys);
+    assertThat(next(events)).isEqualTo("connected");
+  }
+
+  private LeaderStream<Requests, Replies> connect(Route route, Timing timing) throws Exception {
+    var stream = open("z02/worker", "z01", route, timing);
+    assertThat(next(events)).isEqualTo("connected");
+    return stream;
+  }
+
+  private LeaderStream<Requests, Replies> open(String as, String site, Route route, Timing timing) {
+    var handler =
+        new LeaderStream.Handler<Replies>() {
+          @Override
+          public void onConnected() {
+            events.add("connected");
+          }
+
+          @Override
+          public void onMessage(Replies message) {
+            events.add("reply " + message.getReplies(0).getId());
+          }
+
+          @Override
+          public void onDisconnected() {
+            events.add("disconnected");
+          }
+
+          @Override
+          public void onAttemptFailed(String address, Status status) {
+            failures.add(Throwables.getStackTraceAsString(status.asException()));
+          }
+        };
+    var stream =
+        new LeaderStream<>(
+            zone.dialer(as, route), site, SessionGrpc.getOpenMethod(), timing, handler);
+    zone.keep(stream).start();
+    return stream;
+  }
+
+  private static Requests request(long id, int bytes) {
+    var create = CreateJobRequest.newBuilder().setState(ByteString.copyFrom(new byte[bytes]));
+    return Requests.newBuilder()
+        .addRequests(Request.newBuilder().setId(id).setCreateJob(create))
+        .build();
+  }
+}
