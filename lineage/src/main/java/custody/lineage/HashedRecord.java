@@ -32,6 +32,14 @@ public record HashedRecord(ByteString bytes, CustodyRecord record, ByteString ha
     }
   }
 
+  /** A zone's certificate speaks only for that zone's own records. */
+  void checkWrittenBy(String certifyingZone) {
+    if (!record.getZone().equals(certifyingZone)) {
+      throw new LineageException(
+          certifyingZone + " cannot certify a record of " + record.getZone());
+    }
+  }
+
   private static HashedRecord checked(ByteString bytes, CustodyRecord record) {
     if (record.getFormat() != FORMAT) {
       throw new LineageException(

@@ -102,10 +102,7 @@ public final class OpenBundle {
     var records = new ArrayList<HashedRecord>(bundle.getRecordsCount());
     for (ByteString bytes : bundle.getRecordsList()) {
       HashedRecord parsed = HashedRecord.parse(bytes);
-      if (!parsed.record().getZone().equals(zone)) {
-        throw new LineageException(
-            zone + " cannot certify a record of " + parsed.record().getZone());
-      }
+      parsed.checkWrittenBy(zone);
       records.add(parsed);
     }
     return Collections.unmodifiableList(records);
