@@ -1,0 +1,122 @@
+package custody.client.audit;
+
+import custody.api.Caller;
+import custody.api.GetSinkRequest;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.client.audit.Census.Page;
+import custody.client.audit.Finding.Check;
+import custody.client.audit.ZoneRecords.Scope;
+import custody.lineage.LineageException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over every job that the sink knows, a few pages at a time. */
+final class Audit {
+  static final int PAGES_IN_FLIGHT = 16;
+
+  private static final int FINDINGS_KEPT = 1000;
+
+  private final Inquiry inquiry;
+  private final @Nullable String onlyZone;
+  private final List<Finding> findings = new ArrayList<>();
+  private long findingCount;
+  private long passed;
+  private long jobs;
+  private long incompleteJobs;
+  private long records;
+
+  private record Checked(int passed, List<Lineage> lineages, List<Finding> holderFindings) {}
+
+  Audit(Inquiry inquiry, @Nullable String onlyZone) {
+    this.inquiry = inquiry;
+    this.onlyZone = onlyZone;
+  }
+
+  AuditReport run(Auditor.Progress progress) {
+    Reply sink =
+        inquiry.ask(
+            Caller.SINK, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
+    long total = sink == null ? 0 : sink.getGetSink().getJobs();
+    progress.passed(0, total);
+    TreeCheck.Result trees =
+        new TreeCheck(inquiry).run(onlyZone == null ? inquiry.zones() : List.of(onlyZone));
+    trees.findings().forEach(this::report);
+    var census = new Census(inquiry);
+    Stream.generate(census::nextPage)
+        .takeWhile(Objects::nonNull)
+        .gather(Gatherers.mapConcurrent(PAGES_IN_FLIGHT, this::check))
+        .forEach(checked -> {
+          tally(checked);
+          progress.passed(passed, Math.max(passed, total));
+        });
+    return new AuditReport(
+        jobs,
+        incompleteJobs,
+        records,
+        trees.checkpoints(),
+        findingCount,
+        List.copyOf(findings),
+        inquiry.unreachable());
+  }
+
+  private Checked check(Page whole) {
+    Page page = onlyZone == null ? whole : whole.only(jobsKnownTo(onlyZone, whole));
+    return new Checked(
+        whole.heads().size(),
+        new LineageFetcher(inquiry).fetchUpTo(page.heads()),
+        new HolderCheck(inquiry).run(page));
+  }
+
+  /** The page's jobs that the zone has a record of, or should have. */
+  private Set<String> jobsKnownTo(String zone, Page page) {
+    var known = new HashSet<String>();
+    for (SinkJob job : page.heads()) {
+      if (job.getReservedBy().equals(zone) || job.getHead().getZone().equals(zone)) {
+        known.add(job.getJob());
+      }
+    }
+    page.claims().stream()
+        .filter(claim -> claim.getZone().equals(zone))
+        .forEach(claim -> known.add(claim.getJob()));
+    List<String> all = page.heads().stream().map(SinkJob::getJob).toList();
+    try {
+      if (!all.isEmpty()) {
+        ZoneRecords.fetch(inquiry, zone, all, Scope.OWN)
+            .forEach(found -> known.add(found.record().getJob()));
+      }
+    } catch (LineageException e) {
+      // Tracing every chain meets the false evidence again, and names the jobs that it spoils.
+      known.addAll(all);
+    }
+    return known;
+  }
+
+  private void tally(Checked checked) {
+    passed += checked.passed();
+    for (Lineage lineage : checked.lineages()) {
+      jobs++;
+      records += lineage.records().size();
+      switch (lineage.status()) {
+        case VERIFIED -> {}
+        case INCOMPLETE -> incompleteJobs++;
+        case BROKEN, UNKNOWN_JOB ->
+            report(new Finding(Check.CHAIN, lineage.job(), lineage.problem()));
+      }
+    }
+    checked.holderFindings().forEach(this::report);
+  }
+
+  private void report(Finding finding) {
+    if (findingCount++ < FINDINGS_KEPT) {
+      findings.add(finding);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package custody.client.audit;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * What an audit saw.
+ *
+ * @param jobs how many chains it examined
+ * @param incompleteJobs how many of those lack an unreachable zone's records
+ * @param records how many certified records those chains hold
+ * @param checkpoints how many checkpoints kept by peers it compared with their zone's tree
+ * @param findingCount how many faults it found
+ * @param findings the first 1,000 of them
+ * @param unreachable each site that could not be read, with a reason that names it
+ */
+public record AuditReport(
+    long jobs,
+    long incompleteJobs,
+    long records,
+    long checkpoints,
+    long findingCount,
+    List<Finding> findings,
+    SortedMap<String, String> unreachable) {
+
+  /** A fault outweighs a site that could not be read. */
+  public enum Verdict {
+    PASSED,
+    INCOMPLETE,
+    FAILED
+  }
+
+  public Verdict verdict() {
+    if (findingCount > 0) {
+      return Verdict.FAILED;
+    }
+    return unreachable.isEmpty() ? Verdict.PASSED : Verdict.INCOMPLETE;
+  }
+}

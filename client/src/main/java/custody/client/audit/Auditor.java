@@ -1,0 +1,95 @@
+package custody.client.audit;
+
+import custody.api.Federation;
+import custody.api.Limits;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.lineage.Rosters;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and checks a live federation's history, changing nothing. It believes a record only if it
+ * leads to a root key in the federation file. Its methods block, and are thread-safe.
+ */
+public final class Auditor {
+  /** Calls a site's leader, as {@code CustodyClient::call} does. */
+  @FunctionalInterface
+  public interface Calls {
+    CompletableFuture<Reply> call(String site, Request request);
+  }
+
+  /** Told, on the calling thread, how many of the sink's jobs an audit has passed. */
+  @FunctionalInterface
+  public interface Progress {
+    void passed(long jobs, long total);
+  }
+
+  private final Calls calls;
+  private final Federation federation;
+  private final Rosters rosters;
+  private final Duration patience;
+
+  /** A site that leaves a call unanswered for {@code patience} counts as unreachable. */
+  public Auditor(Calls calls, Federation federation, Duration patience) {
+    this.calls = calls;
+    this.federation = federation;
+    this.rosters = new Rosters(federation);
+    this.patience = patience;
+  }
+
+  /** The job's lineage up to the head that the sink has now. */
+  public Lineage lineage(String job) {
+    return newFetcher().fetch(List.of(job)).getFirst();
+  }
+
+  /** Passes on each job's lineage, in order, on the calling thread. */
+  public void lineages(List<String> jobs, Consumer<Lineage> each) {
+    LineageFetcher fetcher = newFetcher();
+    jobs.stream()
+        .gather(Gatherers.windowFixed(Limits.PAGE_ITEMS))
+        .gather(Gatherers.mapConcurrent(Audit.PAGES_IN_FLIGHT, fetcher::fetch))
+        .forEach(page -> page.forEach(each));
+  }
+
+  /**
+   * Checks every chain, tree and holder in the federation or, given a zone, that zone's tree and
+   * every job that has a record there.
+   */
+  public AuditReport audit(@Nullable String zone, Progress progress) {
+    Inquiry inquiry = newInquiry();
+    if (zone != null) {
+      inquiry.requireZone(zone);
+    }
+    return new Audit(inquiry, zone).run(progress);
+  }
+
+  /**
+   * Passes on each Seal that the zone wrote from {@code from} until just before {@code until}, by
+   * its own clock, in the order of its tree.
+   *
+   * @throws IncompleteException if the zone stops answering
+   * @throws custody.lineage.LineageException if a zone sends false evidence
+   */
+  public void departures(String zone, Instant from, Instant until, Consumer<Departure> each) {
+    Inquiry inquiry = newInquiry();
+    inquiry.requireZone(zone);
+    if (until.isBefore(from)) {
+      throw new IllegalArgumentException("the period ends before it starts; swap its two times");
+    }
+    new Departures(inquiry, zone).scan(from, until, each);
+  }
+
+  private LineageFetcher newFetcher() {
+    return new LineageFetcher(newInquiry());
+  }
+
+  private Inquiry newInquiry() {
+    return new Inquiry(calls, federation, rosters, patience);
+  }
+}

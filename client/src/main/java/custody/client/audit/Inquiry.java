@@ -1,0 +1,148 @@
+package custody.client.audit;
+
+import custody.api.Caller;
+import custody.api.Federation;
+import custody.api.GetHeadsRequest;
+import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.api.Site;
+import custody.lineage.Rosters;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls made to answer one question. A site that fails to answer is given up on for the rest of
+ * it, so a dead zone costs one wait and not one for each page. Thread-safe.
+ */
+final class Inquiry {
+  private static final int CALLS_IN_FLIGHT = 64;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+  private final Auditor.Calls calls;
+  private final List<String> zones;
+  private final Rosters rosters;
+  private final Duration patience;
+  private final Map<String, String> unreachable = new ConcurrentHashMap<>();
+
+  Inquiry(Auditor.Calls calls, Federation federation, Rosters rosters, Duration patience) {
+    this.calls = calls;
+    this.zones = federation.getZonesList().stream().map(Site::getName).toList();
+    this.rosters = rosters;
+    this.patience = patience;
+  }
+
+  List<String> zones() {
+    return zones;
+  }
+
+  Rosters rosters() {
+    return rosters;
+  }
+
+  void requireZone(String zone) {
+    if (!zones.contains(zone)) {
+      throw new IllegalArgumentException(
+          "there is no zone " + zone + "; the federation file has " + String.join(", ", zones));
+    }
+  }
+
+  /** The site's answer, or null if it is unreachable or refuses. NOT_FOUND counts as an answer. */
+  @Nullable Reply ask(String site, Request.Builder request) {
+    if (!site.equals(Caller.SINK) && !zones.contains(site)) {
+      unreachable.putIfAbsent(site, site + " is not in the federation file");
+    }
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (!unreachable.containsKey(site)) {
+      Reply reply = await(site, calls.call(site, request.build()));
+      if (reply == null || !reply.hasRefusal()) {
+        return reply;
+      }
+      Refusal refusal = reply.getRefusal();
+      if (refusal.getCode() == Refusal.Code.NOT_FOUND) {
+        return reply;
+      }
+      if (refusal.getCode() != Refusal.Code.RESOURCE_EXHAUSTED || !pauseBefore(deadlineNanos)) {
+        unreachable.putIfAbsent(site, site + " refused: " + refusal.getMessage());
+      }
+    }
+    return null;
+  }
+
+  /** What the sink has for each job that it knows, or null if it is unreachable. */
+  @Nullable List<SinkJob> heads(Collection<String> jobs) {
+    var request = GetHeadsRequest.newBuilder().addAllJobs(jobs);
+    Reply reply = ask(Caller.SINK, Request.newBuilder().setGetHeads(request));
+    return reply == null ? null : reply.getGetHeads().getJobsList();
+  }
+
+  /** Repeats an attempt until it succeeds or the patience runs out, and says which. */
+  boolean persist(BooleanSupplier attempt) {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (!attempt.getAsBoolean()) {
+      if (!pauseBefore(deadlineNanos)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Why the site was given up on, naming it, or null if it was not. */
+  @Nullable String whyUnreachable(String site) {
+    return unreachable.get(site);
+  }
+
+  SortedMap<String, String> unreachable() {
+    return new TreeMap<>(unreachable);
+  }
+
+  /** Runs blocking calls side by side, and keeps their order. */
+  static <T, R> List<R> concurrently(Collection<T> items, Function<T, R> call) {
+    return items.stream().gather(Gatherers.mapConcurrent(CALLS_IN_FLIGHT, call)).toList();
+  }
+
+  private @Nullable Reply await(String site, CompletableFuture<Reply> answer) {
+    try {
+      return answer.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      unreachable.putIfAbsent(site, site + " did not answer within " + patience.toMillis() + " ms");
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      unreachable.putIfAbsent(site, site + " cannot be reached: " + cause.getMessage());
+    } catch (InterruptedException e) {
+      throw interrupted();
+    } finally {
+      answer.cancel(false);
+    }
+    return null;
+  }
+
+  private static boolean pauseBefore(long deadlineNanos) {
+    try {
+      Thread.sleep(RETRY_PAUSE);
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+    return System.nanoTime() - deadlineNanos < 0;
+  }
+
+  private static CancellationException interrupted() {
+    Thread.currentThread().interrupt();
+    return new CancellationException("the audit was interrupted");
+  }
+}

@@ -1,0 +1,64 @@
+package custody.client.audit;
+
+import custody.api.Head;
+import custody.lineage.CertifiedRecord;
+import custody.lineage.ExportWriter;
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's history, and how far it can be believed.
+ *
+ * @param problem why it is not verified, naming the record or the zone; otherwise empty
+ * @param head the sink's head, if the sink gave one
+ * @param records the certified records up to that head, in order; if it is not verified, whichever
+ *     were found
+ */
+public record Lineage(
+    String job, Status status, String problem, @Nullable Head head, List<CertifiedRecord> records) {
+
+  /** The verdict on a lineage. */
+  public enum Status {
+    /** One unbroken, certified chain leads from the Create to the sink's head. */
+    VERIFIED,
+    /** Nothing was found wrong, but a site that holds part of it could not be read. */
+    INCOMPLETE,
+    /** It has a fork, a forbidden link, false evidence, or a record that its zone has lost. */
+    BROKEN,
+    /** The sink has no record of the job. */
+    UNKNOWN_JOB
+  }
+
+  public boolean isVerified() {
+    return status == Status.VERIFIED;
+  }
+
+  /** Writes a verified lineage in the form that {@code ExportVerifier} checks offline. */
+  public void export(Writer out) throws IOException {
+    ExportWriter.write(verifiedHead(), records, out);
+  }
+
+  /**
+   * Where a verified lineage puts the job at a time, by its zones' clocks. If they disagree the
+   * chain's order wins: a record counts only once all before it do.
+   */
+  public Whereabouts at(Instant time) {
+    var _ = verifiedHead();
+    return records.stream()
+        .map(CertifiedRecord::record)
+        .takeWhile(record -> !Instant.ofEpochMilli(record.getTimeMs()).isAfter(time))
+        .reduce((_, later) -> later)
+        .map(Whereabouts::after)
+        .orElse(Whereabouts.NOT_CREATED);
+  }
+
+  private Head verifiedHead() {
+    if (head == null || !isVerified()) {
+      throw new IllegalStateException("the lineage of " + job + " is not verified: " + problem);
+    }
+    return head;
+  }
+}

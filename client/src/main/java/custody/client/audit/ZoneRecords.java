@@ -1,0 +1,70 @@
+package custody.client.audit;
+
+import com.google.protobuf.ByteString;
+import custody.api.Bundle;
+import custody.api.Certificate;
+import custody.api.GetRecordsRequest;
+import custody.api.RecordsReply;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.lineage.CertifiedRecord;
+import custody.lineage.LineageException;
+import custody.lineage.OpenBundle;
+import custody.lineage.Roster;
+import custody.lineage.Rosters;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Fetches records from zones, and lets through only those that are certified. */
+final class ZoneRecords {
+  /** Whether to ask also for the copies that a zone keeps of its peers' records. */
+  enum Scope {
+    OWN,
+    WITH_COPIES
+  }
+
+  private ZoneRecords() {}
+
+  /**
+   * What the zone has of these jobs: all of it, unless the zone is unreachable by the end.
+   *
+   * @throws LineageException if it sends false evidence
+   */
+  static List<CertifiedRecord> fetch(
+      Inquiry inquiry, String zone, Collection<String> jobs, Scope scope) {
+    var request =
+        GetRecordsRequest.newBuilder().addAllJobs(jobs).setWithCopies(scope == Scope.WITH_COPIES);
+    var records = new ArrayList<CertifiedRecord>();
+    do {
+      Reply reply = inquiry.ask(zone, Request.newBuilder().setGetRecords(request));
+      if (reply == null) {
+        break;
+      }
+      records.addAll(check(inquiry, zone, reply.getGetRecords()));
+      ByteString next = reply.getGetRecords().getNext();
+      if (!next.isEmpty() && next.equals(request.getAfter())) {
+        throw new LineageException(zone + " keeps sending the same page of records");
+      }
+      request.setAfter(next);
+    } while (!request.getAfter().isEmpty());
+    return records;
+  }
+
+  /** The records in a zone's reply, once its proofs and signatures are checked. */
+  static List<CertifiedRecord> check(Inquiry inquiry, String zone, RecordsReply reply) {
+    try {
+      List<Roster> rosters = reply.getRostersList().stream().map(inquiry.rosters()::open).toList();
+      var records = new ArrayList<CertifiedRecord>();
+      for (Bundle bundle : reply.getBundlesList()) {
+        Certificate certificate = bundle.getCertificate();
+        Roster roster =
+            Rosters.find(rosters, certificate.getZone(), certificate.getRosterVersion());
+        records.addAll(CertifiedRecord.allOf(OpenBundle.open(bundle), roster));
+      }
+      return records;
+    } catch (LineageException e) {
+      throw new LineageException(zone + " sent false evidence: " + e.getMessage(), e);
+    }
+  }
+}
