@@ -1,0 +1,160 @@
+package custody.drill.proxy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import custody.api.Federation;
+import custody.api.Member;
+import custody.api.Site;
+import custody.transport.Addresses;
+import custody.transport.Directory;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links between a drill's sites. Each process dials through a {@link #gate} of its own, which
+ * is how the network knows who is calling. Thread-safe.
+ */
+public final class Network implements AutoCloseable {
+  private record Host(String site, String process) {}
+
+  private record Target(Host host, InetSocketAddress address, @Nullable Impostor impostor) {}
+
+  private final Set<SitePair> intercepted = new HashSet<>();
+  private final Map<SitePair, Link> links = new HashMap<>();
+  private final Map<String, Target> targets = new HashMap<>();
+  private final Map<Host, Outage> isolations = new ConcurrentHashMap<>();
+  private final Map<Host, InetSocketAddress> ports = new ConcurrentHashMap<>();
+  private final Gates gates = new Gates();
+  private final Disguises disguises;
+
+  /**
+   * Starts a network whose links are all perfect.
+   *
+   * @param siteDirectories each site's keys, by its name; read only for the sites in {@code
+   *     messageLevel}
+   * @param messageLevel the sites between which messages are ever to be lost, repeated or cut one
+   *     way; a pair covers both directions
+   */
+  public Network(
+      Federation federation,
+      Map<String, Path> siteDirectories,
+      Set<SitePair> messageLevel,
+      long seed) {
+    disguises = new Disguises(siteDirectories, new Directory(federation));
+    List<Site> sites = new ArrayList<>(federation.getZonesList());
+    sites.add(federation.getSink());
+    var seeds = new SplittableRandom(seed);
+    for (Site from : sites) {
+      for (Site to : sites) {
+        links.put(new SitePair(from.getName(), to.getName()), new Link(seeds.nextLong()));
+      }
+    }
+    for (SitePair pair : messageLevel) {
+      if (!pair.from().equals(pair.to())) {
+        intercepted.addAll(List.of(pair, pair.reversed()));
+      }
+    }
+    try {
+      for (Site site : sites) {
+        addReplicas(site);
+      }
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** The HTTP CONNECT proxy for one process, such as "replica-2". It is the same each time. */
+  public InetSocketAddress gate(String site, String process) {
+    return ports.computeIfAbsent(
+        host(site, process), caller -> gates.open(address -> way(caller, address)));
+  }
+
+  /** Sets the link between two different sites, both ways. */
+  public void setLink(String a, String b, LinkSettings settings) {
+    checkArgument(!a.equals(b), "a link joins two different sites, but both are %s", a);
+    checkArgument(
+        !settings.needsMessages() || intercepted.contains(new SitePair(a, b)),
+        "to lose or repeat messages between %s and %s, name the pair when the network starts",
+        a,
+        b);
+    link(a, b).set(settings);
+    link(b, a).set(settings);
+  }
+
+  /** Silently drops what one site sends to another. A two-way cut is two of these. */
+  public Fault cut(String from, String to) {
+    checkArgument(!from.equals(to), "a cut parts two different sites, but both are %s", from);
+    return link(from, to).outage().begin();
+  }
+
+  /** Silently drops all that passes through any gate to or from a process. */
+  public Fault isolate(String site, String process) {
+    return isolation(host(site, process)).begin();
+  }
+
+  @Override
+  public void close() {
+    gates.close();
+    for (Target target : targets.values()) {
+      if (target.impostor() != null) {
+        target.impostor().close();
+      }
+    }
+    disguises.close();
+  }
+
+  private void addReplicas(Site site) {
+    String name = site.getName();
+    boolean needsImpostors = intercepted.stream().anyMatch(pair -> pair.to().equals(name));
+    for (Member member : site.getReplicasList()) {
+      var host = new Host(name, "replica-" + member.getNumber());
+      Impostor impostor = needsImpostors ? new Impostor(name, member, disguises, this::link) : null;
+      targets.put(
+          member.getAddress(), new Target(host, Addresses.resolve(member.getAddress()), impostor));
+    }
+  }
+
+  private @Nullable Way way(Host caller, String address) {
+    Target target = targets.get(address);
+    if (target == null) {
+      return null;
+    }
+    var pair = new SitePair(caller.site(), target.host().site());
+    Impostor impostor = intercepted.contains(pair) ? target.impostor() : null;
+    return new Way(
+        isolation(caller),
+        isolation(target.host()),
+        link(pair.from(), pair.to()),
+        link(pair.to(), pair.from()),
+        impostor == null ? target.address() : impostor.address(),
+        impostor != null);
+  }
+
+  private Host host(String site, String process) {
+    checkArgument(links.containsKey(new SitePair(site, site)), "there is no site %s", site);
+    return new Host(site, process);
+  }
+
+  private Link link(String from, String to) {
+    Link link = links.get(new SitePair(from, to));
+    if (link == null) {
+      throw new IllegalArgumentException(
+          "there is no link from %s to %s: name two sites of the federation".formatted(from, to));
+    }
+    return link;
+  }
+
+  private Outage isolation(Host host) {
+    return isolations.computeIfAbsent(host, _ -> new Outage());
+  }
+}
