@@ -1,0 +1,116 @@
+package custody.client.worker;
+
+import static custody.api.JobReport.Event.FAILED;
+import static custody.api.JobReport.Event.STOPPED;
+import static java.time.Duration.ZERO;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
+
+import com.google.protobuf.ByteString;
+import custody.api.Effect;
+import custody.api.Limits;
+import custody.api.Order;
+import custody.client.worker.ScriptedJob.Script;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A bad job is reported, pays nothing wrong and harms no other. */
+class BadJobTest {
+  private static final ByteString BAD = ByteString.copyFromUtf8("bad");
+
+  @SuppressWarnings("NullAway") // A job that nobody has checked may return null.
+  static Stream<Arguments> badSteps() {
+    var calls = new AtomicLong();
+    Effect big = Effect.newBuilder().setReference("x".repeat(64 << 10)).build();
+    ByteString huge = ByteString.copyFrom(new byte[Limits.STATE_BYTES + 1]);
+    return Stream.of(
+        bad("threw java.io.IOException: no", (_, _) -> raise(new IOException("no"))),
+        bad("threw java.lang.StackOverflowError", (_, _) -> raise(new StackOverflowError())),
+        bad("threw java.lang.Exception: xx", (_, _) -> raise(new Exception("x".repeat(9999)))),
+        bad("returned null", (_, _) -> null),
+        bad("is negative", (s, _) -> new Step.Continue(List.of(), s, Duration.ofMillis(-1))),
+        bad("1001 effects", (_, _) -> new Step.Finish(Collections.nCopies(1001, big))),
+        bad("bytes of effects", (_, _) -> new Step.Finish(List.of(big))),
+        bad("bytes of state", (_, _) -> new Step.Continue(List.of(), huge, ZERO)),
+        bad("different results", (_, _) -> new Step.Finish(Counter.pay(calls.incrementAndGet()))),
+        bad(
+            "gave different results",
+            (_, _) ->
+                new Step.Continue(List.of(), Counter.stateAfter(calls.incrementAndGet()), ZERO)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("badSteps")
+  void failsAlone(String problem, Script script) {
+    Job good = Counter.every(1000);
+    var bench =
+        new Bench(
+            new ScriptedJob(
+                Counter.KIND, (s, n) -> s.equals(BAD) ? script.step(s, n) : good.step(s, n)));
+    Order.Builder start = Orders.start("bad", 1, 0, 0).toBuilder();
+    start.getStartBuilder().setState(BAD);
+    bench.sink.open("bad", 1);
+    bench.order(start.build());
+    bench.create("good");
+
+    bench.runFor(2000);
+    bench.order(Orders.stop("bad", 1));
+
+    assertThat(bench.reports(FAILED)).hasSize(1);
+    assertThat(bench.reports(FAILED).getFirst().getProblem())
+        .startsWith("step 1 ")
+        .contains(problem)
+        .hasSizeLessThanOrEqualTo(Limits.REASON_CHARS);
+    assertThat(bench.reports(STOPPED).getFirst().getState()).isEqualTo(BAD);
+    assertThat(bench.sink.lastStep("bad")).isZero();
+    assertThat(bench.sink.lastStep("good")).isEqualTo(3);
+  }
+
+  @Test
+  void theSinkCatchesAStepThatChangedBetweenRuns() {
+    var amount = new AtomicLong(1);
+    var bench =
+        new Bench(
+            new ScriptedJob(Counter.KIND, (_, _) -> new Step.Finish(Counter.pay(amount.get()))));
+    bench.create("j");
+    bench.runFor(0);
+    amount.set(2);
+    bench.order(Orders.stop("j", 1), Orders.start("j", 1, 0, 0));
+    bench.runFor(0);
+    assertThat(bench.reports(FAILED).getFirst().getProblem()).contains("paid with other effects");
+  }
+
+  @Test
+  void replayCatchesAJobThatEndsTooSoon() {
+    var bench = new Bench(new Counter(ZERO, 2));
+    bench.order(Orders.start("j", 2, 0, 5));
+    bench.compute();
+    assertThat(bench.reports(FAILED).getFirst().getProblem()).contains("later steps were paid");
+  }
+
+  @Test
+  void anUnknownKindFails() {
+    var bench = new Bench(Counter.every(1000));
+    Order.Builder start = Orders.start("j", 1, 0, 0).toBuilder();
+    start.getStartBuilder().setKind("other");
+    bench.order(start.build());
+    assertThat(bench.reports(FAILED).getFirst().getProblem()).contains("no job of kind \"other\"");
+    assertThat(bench.tasks).isEmpty();
+  }
+
+  private static Arguments bad(String problem, Script script) {
+    return argumentSet(problem, problem, script);
+  }
+
+  private static <T extends Throwable> Step raise(T thrown) throws T {
+    throw thrown;
+  }
+}

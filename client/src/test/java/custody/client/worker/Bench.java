@@ -1,0 +1,98 @@
+package custody.client.worker;
+
+import custody.api.JobReport;
+import custody.api.Order;
+import custody.api.Requests;
+import custody.api.WorkerReport;
+import custody.api.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A connected core with a hand-stepped clock. What it puts out waits until a test passes it on. */
+final class Bench {
+  final WorkerCore core = new WorkerCore("w", List.of(Counter.KIND));
+  final ModelSink sink = new ModelSink();
+  final List<WorkerReport> toZone = new ArrayList<>();
+  final List<Requests> toSink = new ArrayList<>();
+  final List<Task> tasks = new ArrayList<>();
+  long nowMs;
+
+  private final Job job;
+  private long sequence;
+
+  Bench(Job job) {
+    this.job = job;
+    core.onZoneConnected();
+    core.onSinkConnected();
+    poll();
+  }
+
+  /** Opens epoch 1 of a new job, and starts it. */
+  void create(String name) {
+    sink.open(name, 1);
+    order(Orders.start(name, 1, 0, 0));
+  }
+
+  void order(Order... orders) {
+    core.onOrders(Orders.of(1, ++sequence, orders), nowMs);
+    poll();
+  }
+
+  void poll() {
+    WorkerCore.Output output = core.poll(nowMs);
+    toZone.addAll(output.toZone());
+    toSink.addAll(output.toSink());
+    tasks.addAll(output.tasks());
+  }
+
+  void compute() {
+    take(tasks).forEach(task -> core.onComputed(task.compute(job), nowMs));
+    poll();
+  }
+
+  void pay() {
+    take(toSink).forEach(requests -> core.onReplies(sink.answer(requests), nowMs));
+    poll();
+  }
+
+  /** Lets time pass, polling only when the core asks, with a sink that answers at once. */
+  void runFor(long ms) {
+    long endMs = nowMs + ms;
+    while (true) {
+      poll();
+      while (!tasks.isEmpty() || !toSink.isEmpty()) {
+        compute();
+        pay();
+      }
+      if (nowMs == endMs) {
+        return;
+      }
+      nowMs = Math.min(endMs, core.nextPollMs());
+    }
+  }
+
+  void skip(long ms) {
+    nowMs += ms;
+    poll();
+  }
+
+  List<JobReport> reports(JobReport.Event event) {
+    return toZone.stream()
+        .flatMap(message -> message.getJobsList().stream())
+        .filter(report -> report.getEvent() == event)
+        .toList();
+  }
+
+  List<Write> writes() {
+    return toSink.stream()
+        .flatMap(message -> message.getRequestsList().stream())
+        .flatMap(request -> request.getWrite().getWritesList().stream())
+        .toList();
+  }
+
+  static <T> List<T> take(List<T> list) {
+    List<T> taken = List.copyOf(list);
+    list.clear();
+    return taken;
+  }
+}

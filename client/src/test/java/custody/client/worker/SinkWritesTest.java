@@ -1,0 +1,103 @@
+package custody.client.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Order;
+import custody.api.Refusal;
+import custody.api.Replies;
+import custody.api.Reply;
+import custody.api.Requests;
+import custody.api.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Payments over a link that loses messages and goes dark. */
+class SinkWritesTest {
+  private final Bench bench = new Bench(Counter.every(1000));
+
+  @Test
+  void resendsWithBackoffAndTakesALateAnswerToTheFirstCopy() {
+    bench.create("j");
+    bench.compute();
+    Requests first = Bench.take(bench.toSink).getFirst();
+    var resentAtMs = new ArrayList<Long>();
+    while (resentAtMs.size() < 4) {
+      bench.skip(bench.core.nextPollMs() - bench.nowMs);
+      Bench.take(bench.toSink).forEach(_ -> resentAtMs.add(bench.nowMs));
+    }
+    assertThat(resentAtMs).containsExactly(750L, 2250L, 5250L, 8250L);
+
+    bench.core.onReplies(bench.sink.answer(first), bench.nowMs);
+    bench.poll();
+    bench.compute();
+    assertThat(bench.writes()).extracting(Write::getStep).containsExactly(2L);
+  }
+
+  @Test
+  void aRefusedBatchIsSentAgain() {
+    bench.create("j");
+    bench.compute();
+    long id = Bench.take(bench.toSink).getFirst().getRequests(0).getId();
+    var overload = Refusal.newBuilder().setCode(Refusal.Code.RESOURCE_EXHAUSTED);
+    bench.core.onReplies(
+        Replies.newBuilder().addReplies(Reply.newBuilder().setId(id).setRefusal(overload)).build(),
+        0);
+    bench.runFor(SinkWrites.FIRST_RESEND_MS);
+    assertThat(bench.sink.lastStep("j")).isEqualTo(1);
+  }
+
+  @Test
+  void resendsAtOnceOnANewStreamButNotForStoppedJobs() {
+    List.of("a", "b").forEach(bench::create);
+    bench.compute();
+    Requests first = Bench.take(bench.toSink).getFirst();
+    bench.core.onSinkDisconnected();
+    bench.order(Orders.stop("a", 1));
+    bench.core.onSinkConnected();
+    bench.poll();
+    assertThat(bench.writes()).extracting(Write::getJob).containsExactly("b");
+    assertThat(bench.toSink.getFirst().getRequests(0).getId())
+        .isNotEqualTo(first.getRequests(0).getId());
+  }
+
+  @Test
+  void stepsThatFallDueTogetherShareAMessage() {
+    for (int i = 0; i < 40; i++) {
+      bench.runFor(1);
+      bench.create("j" + i);
+    }
+    bench.runFor(1000);
+    bench.skip(10);
+    bench.compute();
+    assertThat(bench.toSink).hasSize(1);
+    assertThat(bench.writes()).hasSize(40);
+  }
+
+  @Test
+  void aBacklogIsBoundedInFlightAndAnArrivalOvertakesIt() {
+    List<String> jobs = IntStream.range(0, 100_000).mapToObj(i -> "job-" + i).toList();
+    jobs.forEach(job -> bench.sink.open(job, 1));
+    bench.order(jobs.stream().map(job -> Orders.start(job, 1, 0, 0)).toArray(Order[]::new));
+    bench.runFor(0);
+    bench.core.onSinkDisconnected();
+    bench.skip(60_000);
+    bench.compute();
+    assertThat(bench.toSink).isEmpty();
+
+    bench.core.onSinkConnected();
+    bench.poll();
+    List<Requests> backlog = Bench.take(bench.toSink);
+    assertThat(backlog.stream().mapToInt(Requests::getSerializedSize).sum())
+        .isLessThan(SinkWrites.WINDOW_BYTES / 4 + SinkWrites.BATCH_BYTES);
+
+    bench.create("new");
+    bench.compute();
+    assertThat(bench.writes()).extracting(Write::getJob).containsExactly("new");
+
+    bench.toSink.addAll(backlog);
+    bench.runFor(0);
+    assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) >= 2);
+  }
+}

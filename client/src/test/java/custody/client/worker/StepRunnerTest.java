@@ -1,0 +1,94 @@
+package custody.client.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Start;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class StepRunnerTest {
+  private static final ByteString HANG = ByteString.copyFromUtf8("hang");
+
+  private final CompletableFuture<Step> release = new CompletableFuture<>();
+  private final Semaphore hanging = new Semaphore(0);
+  private final Semaphore wakes = new Semaphore(0);
+  private final List<Computed> results = new ArrayList<>();
+  private final Job job =
+      new ScriptedJob(
+          Counter.KIND,
+          (state, number) -> {
+            if (!state.equals(HANG)) {
+              return Counter.every(1).step(state, number);
+            }
+            hanging.release();
+            return release.join(); // Deaf to interrupts.
+          });
+  private StepRunner runner = new StepRunner(job, Duration.ofDays(1), wakes::release);
+  private long nowMs;
+
+  @AfterEach
+  void endThreads() {
+    release.complete(new Step.Finish(List.of()));
+    runner.close();
+  }
+
+  @Test
+  void aHealthyJobGetsPastACrowdOfHangingOnes() throws Exception {
+    for (int i = 0; i < 100; i++) {
+      add("hung-" + i, HANG);
+    }
+    add("good", Counter.stateAfter(0));
+    superviseUntil(1);
+    assertThat(results).singleElement().isInstanceOf(Computed.Stepped.class);
+  }
+
+  @Test
+  void aHungStepFailsButAPauseOfTheWholeProcessDoesNotCount() throws Exception {
+    runner = new StepRunner(job, Duration.ofSeconds(1), wakes::release);
+    add("hung", HANG);
+    runner.supervise(nowMs);
+    hanging.acquire();
+    for (int i = 0; i < 3; i++) {
+      nowMs += 60_000;
+      runner.supervise(nowMs);
+    }
+    runner.collect(results::add);
+    assertThat(results).isEmpty();
+
+    superviseUntil(1);
+    assertThat(((Computed.Failed) results.getFirst()).problem()).contains("step 1 hung for 1000");
+  }
+
+  @Test
+  void whenEveryThreadIsLostTheRestAreToldWhy() throws Exception {
+    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    for (int i = 0; i <= StepRunner.MAX_THREADS; i++) {
+      add("hung-" + i, HANG);
+    }
+    superviseUntil(StepRunner.MAX_THREADS + 1);
+    assertThat(((Computed.Failed) results.getLast()).problem()).contains("restart the worker");
+  }
+
+  private void add(String name, ByteString state) {
+    var start = Start.newBuilder().setJob(name).setState(state).build();
+    runner.add(new Task(new Run(start, Counter.KIND, 0), 0));
+  }
+
+  private void superviseUntil(int count) throws InterruptedException {
+    while (results.size() < count) {
+      nowMs += StepRunner.CHECK_EVERY_MS;
+      runner.supervise(nowMs);
+      wakes.tryAcquire(5, TimeUnit.MILLISECONDS);
+      runner.collect(results::add);
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package custody.client.worker;
+
+import static custody.api.JobReport.Event.CHECKPOINT;
+import static custody.api.JobReport.Event.FAILED;
+import static custody.api.JobReport.Event.FENCED;
+import static custody.api.JobReport.Event.FINISHED;
+import static custody.api.JobReport.Event.STOPPED;
+import static custody.client.worker.Orders.start;
+import static custody.client.worker.Orders.stop;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.JobReport;
+import custody.api.Replies;
+import custody.api.Write;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A job's life on one worker, and the races in it. */
+class WorkerCoreTest {
+  private final Bench bench = new Bench(Counter.every(1000));
+
+  @Test
+  void paysOnArrivingAndThenFollowsTheDelay() {
+    bench.create("j");
+    bench.runFor(999);
+    assertThat(bench.sink.amounts("j")).containsExactly(1L);
+    bench.runFor(1001);
+    assertThat(bench.sink.amounts("j")).containsExactly(1L, 3L, 6L);
+  }
+
+  @Test
+  void aSlowSinkDoesNotStretchThePeriod() {
+    bench.create("j");
+    bench.compute();
+    bench.skip(340);
+    bench.runFor(660);
+    assertThat(bench.sink.lastStep("j")).isEqualTo(2);
+  }
+
+  @Test
+  void theLongestDelayDoesNotOverflow() {
+    var patient = new Bench(new Counter(Duration.ofSeconds(Long.MAX_VALUE), 3));
+    patient.skip(5);
+    patient.create("j");
+    patient.runFor(10_000);
+    assertThat(patient.sink.lastStep("j")).isEqualTo(1);
+  }
+
+  @Test
+  void replayEmitsNothingHoweverLongItIs() {
+    bench.order(start("j", 2, 3, 1000));
+    while (!bench.tasks.isEmpty()) {
+      bench.compute();
+    }
+    Write write = bench.writes().getFirst();
+    assertThat(bench.writes()).hasSize(1);
+    assertThat(write.getStep()).isEqualTo(1001);
+    assertThat(write.getEffectsList()).isEqualTo(Counter.pay(Counter.sumAfter(1001)));
+  }
+
+  @Test
+  void aStopDoesNotWaitForAPaymentInFlight() {
+    bench.create("j");
+    bench.runFor(1000);
+    bench.skip(1000);
+    bench.compute();
+    assertThat(bench.writes()).extracting(Write::getStep).containsExactly(3L);
+
+    bench.order(stop("j", 1));
+
+    JobReport stopped = bench.reports(STOPPED).getFirst();
+    assertThat(stopped.getStep()).isEqualTo(2);
+    assertThat(stopped.getState()).isEqualTo(Counter.stateAfter(2));
+  }
+
+  @Test
+  void aStepThatEndsAfterTheStopIsNotPaid() {
+    bench.create("j");
+    bench.order(stop("j", 1));
+    assertThat(bench.reports(STOPPED)).hasSize(1);
+    bench.runFor(5000);
+    assertThat(bench.sink.lastStep("j")).isZero();
+  }
+
+  @Test
+  void everyStopIsAnsweredButOnlyItsOwnEpochGivesAState() {
+    bench.order(start("later", 3, 0, 0), start("earlier", 1, 0, 0));
+    bench.order(stop("later", 2), stop("earlier", 2), stop("unknown", 2));
+    assertThat(bench.reports(STOPPED))
+        .hasSize(3)
+        .allMatch(report -> report.getEpoch() == 2 && !report.hasState());
+    assertThat(bench.core.epochOf("later")).isEqualTo(3);
+    assertThat(bench.core.jobCount()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyALaterEpochReplacesARun() {
+    bench.order(start("j", 2, 0, 0), start("j", 2, 5, 5), start("j", 1, 6, 6));
+    bench.compute();
+    bench.order(start("j", 3, 7, 7));
+    bench.compute();
+    assertThat(bench.writes()).extracting(Write::getStep).containsExactly(1L, 8L);
+  }
+
+  @Test
+  void anEpochThatStartsAgainFromAnOlderStateCatchesUp() {
+    bench.create("j");
+    bench.runFor(4000);
+    bench.order(stop("j", 1), start("j", 1, 0, 0));
+    bench.compute();
+    bench.pay();
+    bench.compute();
+    assertThat(bench.writes()).extracting(Write::getStep).containsExactly(6L);
+    bench.pay();
+    assertThat(bench.sink.amounts("j")).containsExactly(1L, 3L, 6L, 10L, 15L, 21L);
+  }
+
+  @Test
+  void aReplyToAnEarlierRunOfTheSameEpochConfirmsNothing() {
+    bench.create("j");
+    bench.runFor(1000);
+    bench.skip(1000);
+    bench.compute();
+    Replies late = bench.sink.answer(Bench.take(bench.toSink).getFirst());
+    bench.order(stop("j", 1), start("j", 1, 0, 0));
+    bench.compute();
+
+    bench.core.onReplies(late, bench.nowMs);
+    bench.order(stop("j", 1));
+
+    assertThat(bench.reports(STOPPED)).extracting(JobReport::getStep).containsExactly(2L, 0L);
+  }
+
+  @Test
+  void aRepeatedReplyDoesNotConfirmTheNextStep() {
+    bench.create("j");
+    bench.compute();
+    Replies reply = bench.sink.answer(Bench.take(bench.toSink).getFirst());
+    bench.core.onReplies(reply, bench.nowMs);
+    bench.skip(1000);
+    bench.compute();
+
+    bench.core.onReplies(reply, bench.nowMs);
+    bench.order(stop("j", 1));
+
+    assertThat(bench.reports(STOPPED)).extracting(JobReport::getStep).containsExactly(1L);
+  }
+
+  @Test
+  void recoversWhenTheSinkIsFurtherOnThanTheStartSaid() {
+    bench.create("j");
+    bench.runFor(2000);
+    bench.sink.open("j", 2);
+    bench.order(start("j", 2, 0, 1));
+    bench.runFor(0);
+    assertThat(bench.sink.amounts("j")).containsExactly(1L, 3L, 6L, 10L);
+  }
+
+  @Test
+  void failsWhenItsStateIsAheadOfTheSink() {
+    bench.sink.open("j", 1);
+    bench.order(start("j", 1, 5, 5));
+    bench.runFor(0);
+    assertThat(bench.reports(FAILED).getFirst().getProblem())
+        .isEqualTo("step 6 cannot follow the sink's last step, 0");
+  }
+
+  /** Orleans #11030 left the losing activation running. */
+  @Test
+  void aWorkerThatWakesAfterItsJobMovedStopsWithoutPaying() {
+    bench.create("j");
+    bench.runFor(0);
+    bench.sink.open("j", 2);
+
+    bench.skip(60_000);
+    bench.runFor(5000);
+
+    assertThat(bench.sink.lastStep("j")).isEqualTo(1);
+    assertThat(bench.reports(FENCED)).extracting(JobReport::getEpoch).containsExactly(1L);
+    assertThat(bench.core.jobCount()).isZero();
+  }
+
+  /** etcd #11456 granted a lock after its lease had expired. */
+  @Test
+  void aStartThatArrivesAfterTheJobLeftRunsNothing() {
+    bench.core.onOrders(Orders.of(2, 5, stop("j", 1)), 0);
+    bench.core.onOrders(Orders.of(2, 5, start("j", 1, 0, 0)), 0);
+    bench.core.onOrders(Orders.of(2, 4, start("j", 1, 0, 0)), 0);
+    bench.core.onOrders(Orders.of(1, 9, start("j", 1, 0, 0)), 0);
+    bench.poll();
+    assertThat(bench.tasks).isEmpty();
+    assertThat(bench.core.jobCount()).isZero();
+  }
+
+  @Test
+  void aLateStartThatLooksNewIsFencedByTheSink() {
+    bench.sink.open("j", 2);
+    bench.order(start("j", 1, 0, 0));
+    bench.runFor(5000);
+    assertThat(bench.sink.lastStep("j")).isZero();
+    assertThat(bench.core.jobCount()).isZero();
+  }
+
+  @Test
+  void keepsPayingWithoutItsZoneAndThenOffersTheMissedCheckpoint() {
+    bench.create("j");
+    bench.runFor(100_000);
+    bench.core.onZoneDisconnected();
+    bench.runFor(149_000);
+    bench.core.onZoneConnected();
+    bench.runFor(1000);
+    assertThat(bench.reports(CHECKPOINT))
+        .allMatch(report -> report.getState().equals(Counter.stateAfter(report.getStep())))
+        .extracting(JobReport::getStep)
+        .containsExactly(100L, 250L);
+  }
+
+  @Test
+  void repeatsFinishedUntilItIsStopped() {
+    var brief = new Bench(new Counter(Duration.ZERO, 2));
+    brief.core.onZoneDisconnected();
+    brief.create("j");
+    brief.runFor(100);
+    brief.core.onZoneConnected();
+    brief.runFor(2 * WorkerCore.REPEAT_FINISHED_MS);
+    brief.order(stop("j", 1));
+    brief.runFor(60_000);
+    assertThat(brief.reports(FINISHED)).hasSize(2);
+    assertThat(brief.sink.amounts("j")).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void aJobThatMovesAfterItsFinalStepFinishesThereWithoutPaying() {
+    var sender = new Bench(new Counter(Duration.ZERO, 2));
+    sender.create("j");
+    sender.runFor(0);
+    sender.order(stop("j", 1));
+
+    var receiver = new Bench(new Counter(Duration.ZERO, 2));
+    receiver.order(start("j", 2, sender.reports(STOPPED).getFirst().getStep(), 2));
+    receiver.compute();
+
+    assertThat(receiver.writes()).isEmpty();
+    assertThat(receiver.reports(FINISHED)).hasSize(1);
+  }
+}

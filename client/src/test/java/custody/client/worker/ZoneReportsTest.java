@@ -1,0 +1,91 @@
+package custody.client.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.ByteString;
+import custody.api.HeldJob;
+import custody.api.Inventory;
+import custody.api.JobReport;
+import custody.api.Limits;
+import custody.api.Order;
+import custody.api.WorkerReport;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the zone hears, and in which order. */
+class ZoneReportsTest {
+  private final Bench bench = new Bench(Counter.every(1000));
+
+  @Test
+  void aStreamOpensWithEveryJobAndTheFailuresThatTheZoneMissed() {
+    bench.core.onZoneDisconnected();
+    bench.create("good");
+    bench.sink.open("bad", 4);
+    bench.order(Orders.start("bad", 4, 5, 5));
+    bench.runFor(100);
+    bench.toZone.clear();
+
+    bench.core.onZoneConnected();
+    bench.order(Orders.stop("other", 1));
+
+    Inventory inventory = bench.toZone.getFirst().getInventory();
+    assertThat(inventory.getComplete()).isTrue();
+    assertThat(inventory.getKindsList()).containsExactly(Counter.KIND);
+    assertThat(inventory.getSequence()).isEqualTo(3);
+    assertThat(inventory.getJobsList())
+        .extracting(HeldJob::getJob, HeldJob::getEpoch, held -> !held.getProblem().isEmpty())
+        .containsExactlyInAnyOrder(tuple("good", 1L, false), tuple("bad", 4L, true));
+  }
+
+  @Test
+  void countsTwiceASecondAndListsOnlyWhenAsked() {
+    bench.create("j");
+    bench.toZone.clear();
+    bench.runFor(1000);
+    bench.core.onOrders(Orders.of(1, 2).toBuilder().setSendInventory(true).build(), 1000);
+    bench.poll();
+    assertThat(bench.toZone)
+        .extracting(WorkerReport::getInventory)
+        .extracting(Inventory::getCount, Inventory::getComplete, Inventory::getJobsCount)
+        .containsExactly(tuple(1L, false, 0), tuple(1L, false, 0), tuple(1L, true, 1));
+  }
+
+  @Test
+  void aCountFollowsTheReportThatExplainsIt() {
+    bench.order(Orders.start("stale", 1, 0, 0));
+    bench.compute();
+    bench.toZone.clear();
+    bench.nowMs += ZoneReports.INVENTORY_EVERY_MS;
+    bench.pay();
+    assertThat(bench.toZone).extracting(WorkerReport::hasInventory).containsExactly(false, true);
+  }
+
+  @Test
+  void theLargestStatesAreSpreadOverMessages() {
+    ByteString state = ByteString.copyFrom(new byte[Limits.STATE_BYTES]);
+    List<String> jobs = List.of("a", "b", "c", "d", "e");
+    for (String job : jobs) {
+      Order.Builder start = Orders.start(job, 1, 0, 0).toBuilder();
+      start.getStartBuilder().setState(state);
+      bench.order(start.build());
+    }
+    bench.order(jobs.stream().map(job -> Orders.stop(job, 1)).toArray(Order[]::new));
+    assertThat(bench.reports(JobReport.Event.STOPPED)).hasSize(5);
+    assertThat(bench.toZone).allMatch(m -> m.getSerializedSize() < Limits.MESSAGE_BYTES);
+  }
+
+  @Test
+  void anInventoryOfTheLongestNamesStillFitsInAMessage() {
+    String prefix = "x".repeat(Limits.NAME_CHARS - 6);
+    bench.order(
+        IntStream.range(0, 200_000)
+            .mapToObj(i -> Orders.start(prefix + i, 1, 0, 0))
+            .toArray(Order[]::new));
+    bench.core.onZoneConnected();
+    bench.poll();
+    assertThat(bench.toZone.getLast().getInventory().getCount()).isEqualTo(200_000);
+    assertThat(bench.toZone.getLast().getSerializedSize()).isLessThan(Limits.MESSAGE_BYTES);
+  }
+}
