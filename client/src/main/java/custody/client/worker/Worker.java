@@ -1,0 +1,92 @@
+package custody.client.worker;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import custody.api.Caller;
+import custody.transport.Credentials;
+import custody.transport.Dialer;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the jobs that its zone gives it. It keeps nothing on disk, so it may be killed at any time:
+ * the zone then gives its jobs to another worker, under a new epoch.
+ */
+public final class Worker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+  private final String id;
+  private final WorkerLoop loop;
+  private final FutureTask<Void> running;
+  private final Thread thread;
+
+  private Worker(String id, WorkerLoop loop) {
+    this.id = id;
+    this.loop = loop;
+    this.running = new FutureTask<>(loop::run, null);
+    this.thread = Thread.ofPlatform().name("worker").start(running);
+  }
+
+  /**
+   * Returns at once, and connects in the background for as long as it takes.
+   *
+   * @throws IllegalArgumentException if the jobs, certificate or federation file will not do
+   */
+  public static Worker start(WorkerConfig config, Collection<? extends Job> jobs) {
+    Map<String, Job> kinds = Jobs.byKind(jobs);
+    if (kinds.isEmpty()) {
+      throw new IllegalArgumentException("a worker needs at least one kind of job: give it a jar");
+    }
+    var credentials = Credentials.load(config.directory());
+    Caller caller = credentials.caller();
+    if (caller.role() != Caller.Role.WORKER) {
+      throw new IllegalArgumentException(
+          "%s holds the certificate of %s: use the zone's worker directory"
+              .formatted(config.directory(), caller));
+    }
+    var directory = new Directory(FederationFile.read(config.federationFile()));
+    for (String site : List.of(caller.site(), Caller.SINK)) {
+      if (directory.site(site) == null) {
+        throw new IllegalArgumentException(
+            "%s does not list %s: add its site.json".formatted(config.federationFile(), site));
+      }
+    }
+    String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    LOG.info("Worker {} of {} runs {}", id, caller.site(), kinds.keySet());
+    var dialer = new Dialer(credentials, directory, config.route());
+    return new Worker(id, new WorkerLoop(id, kinds, dialer, config));
+  }
+
+  /** Drawn at random on each start. The zone's log and the ledger know the worker by it. */
+  public String id() {
+    return id;
+  }
+
+  /**
+   * Waits until the worker is closed.
+   *
+   * @throws IllegalStateException if it broke down first
+   */
+  public void awaitEnd() throws InterruptedException {
+    try {
+      running.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("the worker broke down: start it again", e.getCause());
+    }
+  }
+
+  /** Ends both streams and drops every job. */
+  @Override
+  public void close() {
+    loop.end();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}

@@ -1,0 +1,188 @@
+package custody.client.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import custody.api.Caller;
+import custody.api.JobReport;
+import custody.api.Replies;
+import custody.api.Reply;
+import custody.api.Requests;
+import custody.api.SessionGrpc;
+import custody.api.WorkerOrders;
+import custody.api.WorkerReport;
+import custody.api.WorkersGrpc;
+import custody.transport.Dialer;
+import custody.transport.LeaderStream;
+import io.grpc.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The thread that owns a {@link WorkerCore}, and joins it to its streams, steps and clock. */
+final class WorkerLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+  private static final long RETRY_FULL_STREAM_MS = 2;
+
+  private final long startNanos = System.nanoTime();
+  private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+  private final Map<String, StepRunner> runners = new HashMap<>();
+  private final WorkerCore core;
+  private final Dialer dialer;
+  private final LeaderStream<WorkerReport, WorkerOrders> zone;
+  private final LeaderStream<Requests, Replies> sink;
+
+  /** Reports that the stream had no room for. They belong to that stream, and end with it. */
+  private final Queue<WorkerReport> unsent = new ArrayDeque<>();
+
+  private boolean ended;
+
+  WorkerLoop(String id, Map<String, Job> jobs, Dialer dialer, WorkerConfig config) {
+    this.core = new WorkerCore(id, jobs.keySet());
+    this.dialer = dialer;
+    jobs.forEach((kind, job) ->
+        runners.put(kind, new StepRunner(job, config.stepTimeout(), () -> inbox.add(() -> {}))));
+    String site = dialer.credentials().caller().site();
+    var fromZone = new Post<>(site, core::onZoneConnected, this::onOrders, this::onZoneLost);
+    var fromSink =
+        new Post<>(Caller.SINK, core::onSinkConnected, this::onReplies, core::onSinkDisconnected);
+    zone =
+        new LeaderStream<>(dialer, site, WorkersGrpc.getAttachMethod(), config.timing(), fromZone);
+    sink =
+        new LeaderStream<>(
+            dialer, Caller.SINK, SessionGrpc.getOpenMethod(), config.timing(), fromSink);
+  }
+
+  void run() {
+    try (dialer;
+        zone;
+        sink) {
+      zone.start();
+      sink.start();
+      while (!ended) {
+        takeInputs(carryOut());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (RuntimeException | Error e) {
+      LOG.error("The worker broke down", e);
+      throw e;
+    } finally {
+      runners.values().forEach(StepRunner::close);
+    }
+  }
+
+  /** May be called on any thread. */
+  void end() {
+    inbox.add(() -> ended = true);
+  }
+
+  private void takeInputs(long untilMs) throws InterruptedException {
+    Runnable first = inbox.poll(untilMs - nowMs(), MILLISECONDS);
+    if (first != null) {
+      var inputs = new ArrayList<Runnable>();
+      inputs.add(first);
+      inbox.drainTo(inputs);
+      inputs.forEach(Runnable::run);
+    }
+    long nowMs = nowMs();
+    runners.values().forEach(runner -> runner.collect(result -> core.onComputed(result, nowMs)));
+  }
+
+  /** Does what the core asks, and returns when to ask it again. */
+  private long carryOut() {
+    long nowMs = nowMs();
+    WorkerCore.Output output = core.poll(nowMs);
+    unsent.addAll(output.toZone());
+    while (!unsent.isEmpty() && zone.send(unsent.element())) {
+      logFailures(unsent.remove());
+    }
+    // A write that finds no room is as good as lost on the way, and the core sends it again.
+    output.toSink().forEach(sink::send);
+    output.tasks().forEach(task -> Objects.requireNonNull(runners.get(task.kind())).add(task));
+    long nextMs = unsent.isEmpty() ? core.nextPollMs() : nowMs + RETRY_FULL_STREAM_MS;
+    for (StepRunner runner : runners.values()) {
+      nextMs = Math.min(nextMs, runner.supervise(nowMs));
+    }
+    return nextMs;
+  }
+
+  private void onOrders(WorkerOrders orders) {
+    core.onOrders(orders, nowMs());
+  }
+
+  private void onZoneLost() {
+    unsent.clear();
+    core.onZoneDisconnected();
+  }
+
+  private void onReplies(Replies replies) {
+    for (Reply reply : replies.getRepliesList()) {
+      if (reply.hasRefusal()) {
+        LOG.warn("The sink refused payments, which will wait: {}", reply.getRefusal().getMessage());
+      }
+    }
+    core.onReplies(replies, nowMs());
+  }
+
+  private static void logFailures(WorkerReport report) {
+    for (JobReport job : report.getJobsList()) {
+      if (job.getEvent() == JobReport.Event.FAILED) {
+        LOG.warn("Job {} failed: {}", job.getJob(), job.getProblem());
+      }
+    }
+  }
+
+  private long nowMs() {
+    return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  /** Carries one stream's events from its network thread to the loop. */
+  private final class Post<I> implements LeaderStream.Handler<I> {
+    private final String site;
+    private final Runnable connected;
+    private final Consumer<I> message;
+    private final Runnable disconnected;
+    private final Map<String, Status.Code> logged = new HashMap<>();
+
+    Post(String site, Runnable connected, Consumer<I> message, Runnable disconnected) {
+      this.site = site;
+      this.connected = connected;
+      this.message = message;
+      this.disconnected = disconnected;
+    }
+
+    @Override
+    public void onConnected() {
+      LOG.info("Connected to {}", site);
+      logged.clear();
+      inbox.add(connected);
+    }
+
+    @Override
+    public void onMessage(I received) {
+      inbox.add(() -> message.accept(received));
+    }
+
+    @Override
+    public void onDisconnected() {
+      inbox.add(disconnected);
+    }
+
+    @Override
+    public void onAttemptFailed(String address, Status status) {
+      if (logged.put(address, status.getCode()) != status.getCode()) {
+        String cause = status.getCause() == null ? "" : ": " + status.getCause().getMessage();
+        LOG.info("No stream to {} at {}: {}{}", site, address, status.getDescription(), cause);
+      }
+    }
+  }
+}

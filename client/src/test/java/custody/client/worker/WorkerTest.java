@@ -1,0 +1,129 @@
+package custody.client.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ByteString;
+import custody.api.HeldJob;
+import custody.api.Inventory;
+import custody.api.JobReport;
+import custody.api.JobReport.Event;
+import custody.api.Limits;
+import custody.api.Order;
+import custody.transport.Route;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.JarOutputStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The whole worker, with its threads and streams. */
+@Timeout(120)
+class WorkerTest {
+  private static final List<Job> THREE_STEPS = List.of(new Counter(Duration.ofMillis(10), 3));
+
+  @TempDir Path home;
+  private StandIns sites;
+
+  @BeforeEach
+  void listen() {
+    sites = new StandIns(home);
+  }
+
+  @AfterEach
+  void close() {
+    sites.close();
+  }
+
+  @Test
+  void runsAJobToItsEndAndListsItOnTheNextStream() throws Exception {
+    try (var worker = Worker.start(sites.config, THREE_STEPS)) {
+      assertThat(awaitCompleteInventory().getWorker()).isEqualTo(worker.id());
+      sites.sink.open("j", 1);
+      sites.order(Orders.of(1, 1, Orders.start("j", 1, 0, 0)));
+      awaitReports(Event.FINISHED, 1);
+      assertThat(sites.sink.amounts("j")).containsExactly(1L, 3L, 6L);
+
+      sites.endStream();
+
+      assertThat(awaitCompleteInventory().getJobsList())
+          .extracting(HeldJob::getJob)
+          .containsExactly("j");
+    }
+  }
+
+  @Test
+  void answersEveryStopEvenWhenTheStatesOverfillTheStream() throws Exception {
+    ByteString state = ByteString.copyFrom(new byte[Limits.STATE_BYTES]);
+    List<String> jobs = IntStream.range(0, 20).mapToObj(i -> "big-" + i).toList();
+    try (var _ = Worker.start(sites.config, THREE_STEPS)) {
+      awaitCompleteInventory();
+      long sequence = 0;
+      for (String job : jobs) {
+        Order.Builder start = Orders.start(job, 1, 0, 0).toBuilder();
+        start.getStartBuilder().setState(state).setKind("idle");
+        sites.order(Orders.of(1, ++sequence, start.build()));
+      }
+      Order[] stops = jobs.stream().map(job -> Orders.stop(job, 1)).toArray(Order[]::new);
+      sites.order(Orders.of(1, ++sequence, stops));
+
+      assertThat(awaitReports(Event.STOPPED, jobs.size()))
+          .map(report -> report.getState().equals(state) ? report.getJob() : "another state")
+          .isEqualTo(jobs);
+    }
+  }
+
+  @Test
+  void badSetUpIsRefusedWithItsCause() throws IOException {
+    Path federation = sites.config.federationFile();
+    Path empty = home.resolve("empty.jar");
+    new JarOutputStream(Files.newOutputStream(empty)).close();
+    var operator = new WorkerConfig(home.resolve("z01/operator"), federation);
+    var twins = List.of(Counter.every(1), Counter.every(2));
+
+    assertRefused(() -> Worker.start(operator, THREE_STEPS), "use the zone's worker directory");
+    assertRefused(() -> Worker.start(sites.config, List.of()), "at least one kind");
+    assertRefused(() -> Worker.start(sites.config, twins), "both have the kind");
+    assertRefused(() -> Jobs.load(List.of(federation)), "as a jar");
+    assertRefused(() -> Jobs.load(List.of(empty)), "META-INF/services/custody.client.worker.Job");
+    assertRefused(() -> configure("timeout", "1"), "no setting \"timeout\"");
+    assertRefused(() -> configure("step_timeout_ms", "1s"), "a whole number");
+    assertRefused(() -> configure("heartbeat_ms", "5000"), "more than heartbeat_ms");
+  }
+
+  private WorkerConfig configure(String name, String value) {
+    return new WorkerConfig(home, home, Map.of(name, value), Route.DIRECT);
+  }
+
+  private static void assertRefused(Runnable call, String cause) {
+    assertThatIllegalArgumentException().isThrownBy(call::run).withMessageContaining(cause);
+  }
+
+  private Inventory awaitCompleteInventory() throws InterruptedException {
+    while (true) {
+      Inventory inventory = sites.reports.take().getInventory();
+      if (inventory.getComplete()) {
+        return inventory;
+      }
+    }
+  }
+
+  private List<JobReport> awaitReports(Event event, int count) throws InterruptedException {
+    var found = new ArrayList<JobReport>();
+    while (found.size() < count) {
+      sites.reports.take().getJobsList().stream()
+          .filter(report -> report.getEvent() == event)
+          .forEach(found::add);
+    }
+    return found;
+  }
+}
