@@ -1,0 +1,249 @@
+package custody.client;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import custody.api.CreateJobReply;
+import custody.api.CreateJobRequest;
+import custody.api.GetReplicaRequest;
+import custody.api.JobInfo;
+import custody.api.MoveReply;
+import custody.api.MoveRequest;
+import custody.api.ReplicaInfo;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.RetireJobReply;
+import custody.api.Site;
+import custody.api.VouchRequest;
+import custody.transport.Credentials;
+import custody.transport.Dialer;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import custody.transport.Route;
+import io.grpc.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A client of a whole federation. It finds each site's leader, batches the calls that are waiting,
+ * and repeats those that go unanswered. Thread-safe, and meant to be shared.
+ *
+ * <p>Futures fail with {@link CustodyException}. They may complete on a network thread, so a stage
+ * that blocks belongs in an {@code ...Async} method.
+ */
+public final class CustodyClient implements AutoCloseable {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+
+  private record Way(Credentials credentials, Route route) {}
+
+  private final Directory directory;
+  private final List<Credentials> credentials;
+  private final Function<String, Route> routes;
+  private final Duration timeout;
+  private final Map<Way, Dialer> dialers = new ConcurrentHashMap<>();
+  private final Map<String, Session> sessions = new ConcurrentHashMap<>();
+  private final Replicas replicas = new Replicas();
+  private final Locator locator = new Locator(this);
+  private final Mover mover = new Mover(this, locator);
+  private boolean closed;
+
+  /** With each site it uses the first of that site's own credentials, or else the first of all. */
+  public CustodyClient(Directory directory, List<Credentials> credentials, Route route) {
+    this(directory, credentials, _ -> route, DEFAULT_TIMEOUT);
+  }
+
+  /** Takes the route to each site, and how long a call may wait for its answer. */
+  public CustodyClient(
+      Directory directory,
+      List<Credentials> credentials,
+      Function<String, Route> routes,
+      Duration timeout) {
+    if (credentials.isEmpty()) {
+      throw new IllegalArgumentException("a client needs credentials: give it at least one");
+    }
+    this.directory = directory;
+    this.credentials = List.copyOf(credentials);
+    this.routes = routes;
+    this.timeout = timeout;
+  }
+
+  /** Reads a federation file, and directories that each hold a TLS key and certificate. */
+  public static CustodyClient open(Path federationFile, Path... credentials) {
+    return new CustodyClient(
+        new Directory(FederationFile.read(federationFile)),
+        List.of(credentials).stream().map(Credentials::load).toList(),
+        Route.DIRECT);
+  }
+
+  /** Waits for a result, and throws its failure unwrapped. */
+  public static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      if (e.getCause() != null) {
+        Throwables.throwIfUnchecked(e.getCause());
+      }
+      throw e;
+    }
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  public Duration timeout() {
+    return timeout;
+  }
+
+  /** Connects ahead of the first call. Completes, with no deadline, when a leader has accepted. */
+  public CompletableFuture<?> connect(String site) {
+    return attempt(() -> session(site).connected());
+  }
+
+  /** Makes any call of a zone or the sink. Waits out overload; any other refusal is a failure. */
+  public CompletableFuture<Reply> call(String site, Request request) {
+    return call(site, request, timeout);
+  }
+
+  public CompletableFuture<Reply> call(String site, Request request, Duration timeout) {
+    return attempt(() -> session(site).submit(request, timeout, true))
+        .thenApply(reply -> {
+          if (reply.hasRefusal()) {
+            throw CustodyException.refused(reply.getRefusal());
+          }
+          return reply;
+        });
+  }
+
+  /** Like {@link #call}, but a refusal, even for overload, is returned as the reply. */
+  public CompletableFuture<Reply> exchange(String site, Request request, Duration timeout) {
+    return attempt(() -> session(site).submit(request, timeout, false));
+  }
+
+  public ZoneClient zone(String name) {
+    return new ZoneClient(this, name);
+  }
+
+  public SinkClient sink() {
+    return new SinkClient(this);
+  }
+
+  public CompletableFuture<CreateJobReply> create(
+      String zone, String job, String kind, Map<String, String> labels, ByteString state) {
+    var request = CreateJobRequest.newBuilder().setJob(job).setKind(kind);
+    return create(zone, request.putAllLabels(labels).setState(state).build());
+  }
+
+  /** Draws a request id if the request has none. */
+  public CompletableFuture<CreateJobReply> create(String zone, CreateJobRequest request) {
+    var create = request.toBuilder().setRequestId(orNew(request.getRequestId()));
+    return call(zone, Request.newBuilder().setCreateJob(create).build())
+        .thenApply(Reply::getCreateJob);
+  }
+
+  /** The job as the zone that holds it, sealed it or retired it sees it. Needs no sink. */
+  public CompletableFuture<JobInfo> locate(String job) {
+    return inBackground(() -> locator.locate(job));
+  }
+
+  /** Moves a job from wherever it is, at most once. */
+  public CompletableFuture<MoveReply> move(String job, String to, String reason) {
+    return move(MoveRequest.newBuilder().setJob(job).setTo(to).setReason(reason).build());
+  }
+
+  /** Fills in the epoch, request id and patience that the request leaves out. */
+  public CompletableFuture<MoveReply> move(MoveRequest request) {
+    var move = request.toBuilder().setRequestId(orNew(request.getRequestId())).build();
+    return inBackground(() -> mover.move(move));
+  }
+
+  /** Ends a job wherever it is. If it is in a move, waits for that to settle. */
+  public CompletableFuture<RetireJobReply> retire(String job, String reason) {
+    return inBackground(() -> mover.retire(job, reason));
+  }
+
+  /** Asks one replica about itself, whether or not it leads. */
+  public CompletableFuture<ReplicaInfo> replica(String site, String address, Duration timeout) {
+    var request = GetReplicaRequest.getDefaultInstance();
+    return attempt(() ->
+        replicas.call(
+            dialer(site),
+            site,
+            address,
+            timeout,
+            (stub, reply) -> stub.getReplica(request, reply)));
+  }
+
+  /** Lets a waiting replica trust its disk. If that is old or empty, done moves can be lost. */
+  public CompletableFuture<ReplicaInfo> vouch(String site, String address) {
+    var request = VouchRequest.getDefaultInstance();
+    return attempt(() ->
+        replicas.call(
+            dialer(site), site, address, timeout, (stub, reply) -> stub.vouch(request, reply)));
+  }
+
+  /** Fails the calls that are still unanswered. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    sessions.values().forEach(Session::close);
+    replicas.close();
+    dialers.values().forEach(Dialer::close);
+  }
+
+  void requireKnown(String site) {
+    if (directory.site(site) == null) {
+      throw CustodyException.refused(
+          Status.Code.NOT_FOUND,
+          "there is no zone \"%s\": the federation has %s"
+              .formatted(
+                  site, directory.zones().stream().map(Site::getName).collect(joining(", "))));
+    }
+  }
+
+  private Session session(String site) {
+    var session = sessions.get(site);
+    return session != null ? session : openSession(site);
+  }
+
+  private synchronized Session openSession(String site) {
+    var dialer = dialer(site);
+    return sessions.computeIfAbsent(site, _ -> new Session(site, dialer));
+  }
+
+  private synchronized Dialer dialer(String site) {
+    if (closed) {
+      throw CustodyException.refused(Status.Code.CANCELLED, "the client is closed");
+    }
+    requireKnown(site);
+    var own = credentials.stream().filter(it -> it.caller().site().equals(site)).findFirst();
+    return dialers.computeIfAbsent(
+        new Way(own.orElse(credentials.getFirst()), routes.apply(site)),
+        way -> new Dialer(way.credentials(), directory, way.route()));
+  }
+
+  private static String orNew(String requestId) {
+    return requestId.isEmpty() ? UUID.randomUUID().toString() : requestId;
+  }
+
+  private static <T> CompletableFuture<T> attempt(Supplier<CompletableFuture<T>> call) {
+    try {
+      return call.get();
+    } catch (CustodyException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static <T> CompletableFuture<T> inBackground(Supplier<T> steps) {
+    return CompletableFuture.supplyAsync(steps, Thread::startVirtualThread);
+  }
+}

@@ -1,0 +1,135 @@
+package custody.client;
+
+import static custody.client.CustodyClient.await;
+
+import com.google.common.collect.Comparators;
+import custody.api.Caller;
+import custody.api.GetHeadsRequest;
+import custody.api.JobInfo;
+import custody.api.Request;
+import custody.api.SinkJob;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a job: by the sink's head, or by asking every zone. Its methods block. */
+final class Locator {
+  private static final Duration SINK_PATIENCE = Duration.ofSeconds(3);
+  private static final int MAX_HOPS = 8;
+  private static final int MAX_SEARCHES = 5;
+
+  private final CustodyClient client;
+
+  Locator(CustodyClient client) {
+    this.client = client;
+  }
+
+  JobInfo locate(String job) {
+    return locate(job, askSink(job));
+  }
+
+  JobInfo locate(String job, @Nullable SinkJob atSink) {
+    if (atSink == null) {
+      return askEveryZone(job);
+    }
+    return follow(job, atSink.hasHead() ? atSink.getHead().getZone() : atSink.getReservedBy());
+  }
+
+  /** Null if the sink does not answer soon. Throws if it has never heard of the job. */
+  @Nullable SinkJob askSink(String job) {
+    var request = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(job));
+    List<SinkJob> heads;
+    try {
+      var patience = Comparators.min(client.timeout(), SINK_PATIENCE);
+      heads =
+          await(client.call(Caller.SINK, request.build(), patience)).getGetHeads().getJobsList();
+    } catch (CustodyException e) {
+      return null;
+    }
+    if (heads.isEmpty()
+        || (heads.getFirst().getReservedBy().isEmpty() && !heads.getFirst().hasHead())) {
+      throw unknown(job);
+    }
+    return heads.getFirst();
+  }
+
+  /** Starts at a zone that may have had the job, and goes where each says that it went. */
+  JobInfo follow(String job, String zone) {
+    for (int hop = 0; hop < MAX_HOPS && !zone.isEmpty(); hop++) {
+      var info = await(ask(zone, job));
+      if (info.getStatus() != JobInfo.Status.DEPARTED) {
+        return info;
+      }
+      zone = info.getDestination();
+    }
+    return askEveryZone(job);
+  }
+
+  private JobInfo askEveryZone(String job) {
+    // Zones answer at different moments, so a job on the move can slip between them.
+    for (int search = 0; search < MAX_SEARCHES; search++) {
+      var answers = client.directory().zones().stream().map(it -> ask(it.getName(), job)).toList();
+      var holder = firstHolder(answers);
+      if (holder != null) {
+        return holder;
+      }
+      var heard =
+          answers.stream()
+              .filter(it -> !it.isCompletedExceptionally())
+              .map(CompletableFuture::join)
+              .toList();
+      var inDoubt =
+          heard.stream()
+              .filter(info -> info.getStatus() != JobInfo.Status.DEPARTED)
+              .max(Comparator.comparingLong(JobInfo::getEpoch));
+      if (inDoubt.isPresent()) {
+        return inDoubt.get();
+      }
+      answers.forEach(CustodyClient::await); // A zone that did not answer may hold it.
+      if (heard.stream().allMatch(info -> info.getDestination().isEmpty())) {
+        throw unknown(job);
+      }
+    }
+    throw CustodyException.refused(
+        Status.Code.UNAVAILABLE,
+        "the job \"" + job + "\" moves faster than it can be found: try again");
+  }
+
+  /** Returns as soon as one zone has the job for certain, or null once all have answered. */
+  private static @Nullable JobInfo firstHolder(List<CompletableFuture<JobInfo>> answers) {
+    var holder = new CompletableFuture<@Nullable JobInfo>();
+    var checked =
+        answers.stream()
+            .map(answer -> answer.thenApply(info -> isSettled(info) && holder.complete(info)))
+            .toArray(CompletableFuture[]::new);
+    var _ = CompletableFuture.allOf(checked).handle((_, _) -> holder.complete(null));
+    return holder.join();
+  }
+
+  private static boolean isSettled(JobInfo info) {
+    return switch (info.getStatus()) {
+      case WAITING, RUNNING, FAILED, RETIRED -> true;
+      case SEALED, DEPARTED, DISPUTED, STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
+    };
+  }
+
+  private CompletableFuture<JobInfo> ask(String zone, String job) {
+    return client
+        .zone(zone)
+        .job(job)
+        .exceptionallyCompose(failure ->
+            Status.fromThrowable(failure).getCode() == Status.Code.NOT_FOUND
+                    && client.directory().site(zone) != null
+                ? CompletableFuture.completedFuture(
+                    JobInfo.newBuilder().setStatus(JobInfo.Status.DEPARTED).build())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private static CustodyException unknown(String job) {
+    return CustodyException.refused(
+        Status.Code.NOT_FOUND, "there is no job \"" + job + "\": check the id, or create it");
+  }
+}

@@ -1,0 +1,107 @@
+package custody.client;
+
+import static custody.client.CustodyClient.await;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import custody.api.JobInfo;
+import custody.api.MoveReply;
+import custody.api.MoveRequest;
+import custody.api.Request;
+import custody.api.RetireJobReply;
+import custody.api.RetireJobRequest;
+import custody.lineage.Succession;
+import io.grpc.Status;
+import java.time.Duration;
+
+/** Moves and retires jobs wherever they are. Its methods block. */
+final class Mover {
+  private static final int REMEMBERED_JOBS = 250_000;
+  private static final int MAX_PINS = 16;
+  private static final Duration SETTLE_POLL = Duration.ofMillis(100);
+
+  /**
+   * An epoch that is known to have been opened in this zone, never a guess. EPOCH_NOT_HELD can then
+   * only mean that something else has ended it, so no stray copy of the request can ever move it.
+   */
+  private record Pin(String zone, long epoch) {
+    Pin(JobInfo job) {
+      this(job.getZone(), job.getEpoch());
+    }
+  }
+
+  private final CustodyClient client;
+  private final Locator locator;
+  private final Cache<String, Pin> lastSeen =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED_JOBS).build();
+
+  Mover(CustodyClient client, Locator locator) {
+    this.client = client;
+    this.locator = locator;
+  }
+
+  MoveReply move(MoveRequest request) {
+    client.requireKnown(request.getTo());
+    String job = request.getJob();
+    if (request.getEpoch() != 0) {
+      return send(request, new Pin(locator.locate(job).getZone(), request.getEpoch()));
+    }
+    Pin pin = lastSeen.getIfPresent(job);
+    if (pin == null || pin.zone().equals(request.getTo())) {
+      pin = pin(job);
+    }
+    for (int pins = 1; ; pins++) {
+      MoveReply reply = send(request, pin);
+      if (reply.getOutcome() != MoveReply.Outcome.EPOCH_NOT_HELD || pins == MAX_PINS) {
+        return reply;
+      }
+      // The sink knows best after many hops, but it may lag behind the one just made.
+      Pin next = pin(job);
+      pin = next.epoch() > pin.epoch() ? next : new Pin(locator.follow(job, pin.zone()));
+    }
+  }
+
+  RetireJobReply retire(String job, String reason) {
+    lastSeen.invalidate(job);
+    var retire = RetireJobRequest.newBuilder().setJob(job).setReason(reason);
+    var request = Request.newBuilder().setRetireJob(retire).build();
+    long deadline = System.nanoTime() + client.timeout().toNanos();
+    while (System.nanoTime() - deadline < 0) {
+      var reply = await(client.call(locator.locate(job).getZone(), request)).getRetireJob();
+      var status = reply.getJob().getStatus();
+      if (reply.getRetired()
+          || (status != JobInfo.Status.SEALED && status != JobInfo.Status.DEPARTED)) {
+        return reply;
+      }
+      Uninterruptibles.sleepUninterruptibly(SETTLE_POLL);
+    }
+    throw CustodyException.refused(
+        Status.Code.FAILED_PRECONDITION,
+        "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
+  }
+
+  private Pin pin(String job) {
+    var atSink = locator.askSink(job);
+    if (atSink != null && atSink.hasHead() && Succession.opensEpoch(atSink.getHead().getType())) {
+      return new Pin(atSink.getHead().getZone(), atSink.getHead().getEpoch());
+    }
+    return new Pin(locator.locate(job, atSink));
+  }
+
+  private MoveReply send(MoveRequest request, Pin pin) {
+    var move = request.toBuilder().setEpoch(pin.epoch());
+    if (move.getPatienceMs() == 0) {
+      // So that the zone gives up, and says so, before we stop listening.
+      move.setPatienceMs(Math.clamp(client.timeout().toMillis() * 3 / 4, 1, Integer.MAX_VALUE));
+    }
+    lastSeen.invalidate(request.getJob());
+    var reply =
+        await(client.call(pin.zone(), Request.newBuilder().setMove(move).build())).getMove();
+    if (reply.getOutcome() == MoveReply.Outcome.DONE
+        || reply.getOutcome() == MoveReply.Outcome.RETURNED) {
+      lastSeen.put(request.getJob(), new Pin(reply.getZone(), reply.getEpoch()));
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,42 @@
+package custody.client;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a paged listing into a stream that fetches each page as it is reached. */
+final class Pages {
+  private Pages() {}
+
+  /** The first page's cursor is also what the last page gives as its next. */
+  static <C, P, T> Stream<T> of(
+      C first,
+      Function<C, CompletableFuture<P>> fetch,
+      Function<P, C> next,
+      Function<P, List<T>> items) {
+    var pages =
+        new AbstractIterator<P>() {
+          private C cursor = first;
+          private boolean more = true;
+
+          @Override
+          protected @Nullable P computeNext() {
+            if (!more) {
+              return endOfData();
+            }
+            P page = CustodyClient.await(fetch.apply(cursor));
+            cursor = next.apply(page);
+            more = !Objects.equals(cursor, first);
+            return page;
+          }
+        };
+    return Streams.stream(
+        Iterators.concat(Iterators.transform(pages, page -> items.apply(page).iterator())));
+  }
+}

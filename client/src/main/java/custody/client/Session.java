@@ -1,0 +1,314 @@
+package custody.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+
+import custody.api.Limits;
+import custody.api.Refusal;
+import custody.api.Replies;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Requests;
+import custody.api.SessionGrpc;
+import custody.transport.Dialer;
+import custody.transport.LeaderStream;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The calls to one site, on one stream to its leader. Any thread may submit a call; everything else
+ * happens on the stream's thread.
+ */
+final class Session implements LeaderStream.Handler<Replies> {
+  private static final LeaderStream.Timing TIMING =
+      new LeaderStream.Timing(Duration.ofMillis(250), Duration.ofSeconds(1));
+  private static final int BATCH_CALLS = 1000;
+  private static final int BATCH_BYTES = 1 << 20;
+  // Each call counts for this much beside its request, so one bound limits their number too.
+  private static final int CALL_OVERHEAD_BYTES = 512;
+  private static final long MAX_PENDING_BYTES = 256 << 20;
+  private static final long SWEEP_MILLIS = 50;
+  // A stream loses nothing unless something in the middle misbehaves, so this can be slow.
+  private static final long FIRST_RESEND_NANOS = SECONDS.toNanos(3);
+  private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
+  private static final int MAX_DOUBLINGS = 5;
+
+  private static final class Call {
+    final CompletableFuture<Reply> result = new CompletableFuture<>();
+    final Request request;
+    final Duration timeout;
+    final long deadlineNanos;
+    final boolean waitOutOverload;
+    // Copies sent and not refused: any of them may take effect.
+    int copies;
+    int overloads;
+    boolean queued;
+    long resendNanos;
+
+    Call(Request request, Duration timeout, boolean waitOutOverload) {
+      this.request = request;
+      this.timeout = timeout;
+      this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+      this.waitOutOverload = waitOutOverload;
+    }
+
+    int bytes() {
+      return request.getSerializedSize() + CALL_OVERHEAD_BYTES;
+    }
+  }
+
+  private final String site;
+  private final Dialer dialer;
+  private final LeaderStream<Requests, Replies> stream;
+  private final CompletableFuture<Boolean> firstConnected = new CompletableFuture<>();
+  private final AtomicLong lastId = new AtomicLong();
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private final Queue<Call> submitted = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean admitting = new AtomicBoolean();
+
+  private final Map<Long, Call> pending = new LinkedHashMap<>();
+  private final Deque<Call> unsent = new ArrayDeque<>();
+  private final Map<String, Status> failures = new TreeMap<>();
+  private boolean sweeping;
+  private volatile boolean closed;
+
+  Session(String site, Dialer dialer) {
+    this.site = site;
+    this.dialer = dialer;
+    this.stream = new LeaderStream<>(dialer, site, SessionGrpc.getOpenMethod(), TIMING, this);
+    stream.start();
+  }
+
+  CompletableFuture<Boolean> connected() {
+    return firstConnected.copy();
+  }
+
+  /** Completes with any reply, refusals included. */
+  CompletableFuture<Reply> submit(Request request, Duration timeout, boolean waitOutOverload) {
+    var numbered = request.toBuilder().setId(lastId.incrementAndGet()).build();
+    var call = new Call(numbered, timeout, waitOutOverload);
+    if (call.bytes() > Limits.MESSAGE_BYTES) {
+      return CompletableFuture.failedFuture(
+          CustodyException.refused(
+              Status.Code.INVALID_ARGUMENT,
+              "the request is over the limit of 16 MiB, and a job's state may be 4 MiB: send less"));
+    }
+    if (pendingBytes.addAndGet(call.bytes()) > MAX_PENDING_BYTES) {
+      fail(
+          call,
+          Status.Code.RESOURCE_EXHAUSTED,
+          "too many calls to " + site + " are unanswered: wait for some before making more");
+      return call.result;
+    }
+    submitted.add(call);
+    if (!admitting.getAndSet(true)) {
+      stream.executor().execute(this::admit);
+    }
+    return call.result;
+  }
+
+  void close() {
+    closed = true;
+    stream.close();
+    firstConnected.cancel(false);
+    stream.executor().execute(this::admit);
+  }
+
+  @Override
+  public void onConnected() {
+    failures.clear();
+    pending.values().forEach(this::enqueue);
+    flush();
+    firstConnected.complete(true);
+  }
+
+  @Override
+  public void onMessage(Replies replies) {
+    for (Reply reply : replies.getRepliesList()) {
+      Call call = pending.get(reply.getId());
+      if (call != null && !backOff(call, reply)) {
+        pending.remove(reply.getId());
+        pendingBytes.addAndGet(-call.bytes());
+        call.result.complete(reply);
+      }
+    }
+    flush();
+  }
+
+  @Override
+  public void onDisconnected() {}
+
+  @Override
+  public void onAttemptFailed(String address, Status status) {
+    failures.put(address, Failures.explain(status));
+  }
+
+  private void admit() {
+    admitting.set(false);
+    for (Call call; (call = submitted.poll()) != null; ) {
+      pending.put(call.request.getId(), call);
+      enqueue(call);
+    }
+    if (closed) {
+      failAll(Status.Code.CANCELLED, "the client was closed before " + site + " answered");
+    }
+    flush();
+    scheduleSweep();
+  }
+
+  private void enqueue(Call call) {
+    if (!call.queued) {
+      call.queued = true;
+      unsent.add(call);
+    }
+  }
+
+  /** Sends whatever is waiting, in as few messages as it fits. */
+  private void flush() {
+    while (!unsent.isEmpty() && stream.address() != null) {
+      List<Call> batch = takeBatch();
+      var requests = Requests.newBuilder();
+      batch.forEach(call -> requests.addRequests(call.request));
+      if (!batch.isEmpty() && !stream.send(requests.build())) {
+        batch.reversed().forEach(unsent::addFirst);
+        return;
+      }
+      long now = System.nanoTime();
+      for (Call call : batch) {
+        call.queued = false;
+        call.resendNanos = now + (FIRST_RESEND_NANOS << Math.min(call.copies++, MAX_DOUBLINGS));
+      }
+    }
+  }
+
+  private List<Call> takeBatch() {
+    var batch = new ArrayList<Call>();
+    int bytes = 0;
+    while (!unsent.isEmpty() && batch.size() < BATCH_CALLS) {
+      if (!batch.isEmpty() && bytes + unsent.element().bytes() > BATCH_BYTES) {
+        break;
+      }
+      Call call = unsent.remove();
+      if (!call.result.isDone()) {
+        batch.add(call);
+        bytes += call.bytes();
+      }
+    }
+    return batch;
+  }
+
+  private boolean backOff(Call call, Reply reply) {
+    if (reply.getRefusal().getCode() != Refusal.Code.RESOURCE_EXHAUSTED) {
+      return false;
+    }
+    // While an earlier copy may yet take effect, "this changed nothing" would be a lie.
+    if (!call.waitOutOverload && call.copies <= 1) {
+      return false;
+    }
+    if (call.waitOutOverload) {
+      call.copies = Math.max(0, call.copies - 1);
+    }
+    long backoff = FIRST_BACKOFF_NANOS << Math.min(call.overloads++, MAX_DOUBLINGS);
+    call.resendNanos =
+        System.nanoTime() + ThreadLocalRandom.current().nextLong(backoff / 2, backoff);
+    return true;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The sweep ends itself when nothing is pending.
+  private void scheduleSweep() {
+    if (!sweeping && !pending.isEmpty()) {
+      sweeping = true;
+      dialer
+          .scheduler()
+          .schedule(() -> stream.executor().execute(this::sweep), SWEEP_MILLIS, MILLISECONDS);
+    }
+  }
+
+  /** Ends the calls that are out of time, and queues those that are due to go again. */
+  private void sweep() {
+    sweeping = false;
+    if (everyReplicaRejectsUs()) {
+      var reason = failures.values().iterator().next();
+      failAll(reason.getCode(), "cannot use " + site + ": " + reason.getDescription());
+    }
+    long now = System.nanoTime();
+    for (var calls = pending.values().iterator(); calls.hasNext(); ) {
+      Call call = calls.next();
+      if (call.result.isDone() || now - call.deadlineNanos >= 0) {
+        calls.remove();
+        expire(call);
+      } else if (now - call.resendNanos >= 0) {
+        enqueue(call);
+      }
+    }
+    unsent.removeIf(call -> call.result.isDone());
+    flush();
+    scheduleSweep();
+  }
+
+  private boolean everyReplicaRejectsUs() {
+    var known = dialer.directory().site(site);
+    return known != null
+        && stream.address() == null
+        && known.getReplicasList().stream()
+            .allMatch(
+                it -> Failures.isPermanent(failures.getOrDefault(it.getAddress(), Status.OK)));
+  }
+
+  private void expire(Call call) {
+    String within = " within %.1f s".formatted(call.timeout.toMillis() / 1000.0);
+    if (stream.address() == null) {
+      String why =
+          failures.entrySet().stream()
+              .map(it -> it.getKey() + ": " + it.getValue().getDescription())
+              .collect(joining("; "));
+      fail(
+          call,
+          Status.Code.UNAVAILABLE,
+          "cannot reach a leader of %s%s (%s): check that its replicas are running"
+              .formatted(site, within, why.isEmpty() ? "no replica answered" : why));
+    } else if (call.overloads > 0) {
+      fail(
+          call,
+          Status.Code.RESOURCE_EXHAUSTED,
+          site + " is overloaded, and found no room" + within + ": send less");
+    } else {
+      fail(
+          call,
+          Status.Code.DEADLINE_EXCEEDED,
+          site
+              + " did not answer"
+              + within
+              + ": the call may still take effect, and is safe to repeat");
+    }
+  }
+
+  private void failAll(Status.Code code, String message) {
+    var calls = List.copyOf(pending.values());
+    pending.clear();
+    unsent.clear();
+    calls.forEach(call -> fail(call, code, message));
+  }
+
+  private void fail(Call call, Status.Code code, String message) {
+    pendingBytes.addAndGet(-call.bytes());
+    call.result.completeExceptionally(
+        call.copies == 0
+            ? CustodyException.refused(code, message)
+            : CustodyException.unanswered(code, message));
+  }
+}

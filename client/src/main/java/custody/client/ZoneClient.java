@@ -1,0 +1,150 @@
+package custody.client;
+
+import custody.api.AbortReply;
+import custody.api.AbortRequest;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.DrainPreview;
+import custody.api.GetDrainReply;
+import custody.api.GetDrainRequest;
+import custody.api.GetJobRequest;
+import custody.api.GetPolicyRequest;
+import custody.api.GetZoneRequest;
+import custody.api.JobInfo;
+import custody.api.LeftJob;
+import custody.api.ListJobsReply;
+import custody.api.ListJobsRequest;
+import custody.api.ListTransfersReply;
+import custody.api.ListTransfersRequest;
+import custody.api.Policy;
+import custody.api.PreviewDrainRequest;
+import custody.api.ReopenReply;
+import custody.api.ReopenRequest;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SetPolicyReply;
+import custody.api.SetPolicyRequest;
+import custody.api.SetRosterReply;
+import custody.api.SetRosterRequest;
+import custody.api.SetSiteReply;
+import custody.api.SetSiteRequest;
+import custody.api.Site;
+import custody.api.StartDrainRequest;
+import custody.api.TransferInfo;
+import custody.api.UpdateDrainRequest;
+import custody.api.WatchDrainReply;
+import custody.api.WatchDrainRequest;
+import custody.api.ZoneInfo;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One zone's calls, typed. A stream blocks for each page, so never read one on a network thread.
+ */
+public final class ZoneClient {
+  private final CustodyClient client;
+  private final String zone;
+
+  ZoneClient(CustodyClient client, String zone) {
+    this.client = client;
+    this.zone = zone;
+  }
+
+  public CompletableFuture<ZoneInfo> info() {
+    return call(request().setGetZone(GetZoneRequest.getDefaultInstance()), Reply::getGetZone);
+  }
+
+  public CompletableFuture<JobInfo> job(String job) {
+    return call(request().setGetJob(GetJobRequest.newBuilder().setJob(job)), Reply::getGetJob);
+  }
+
+  /** The jobs held here that carry all of these labels, in order of id. */
+  public Stream<JobInfo> jobs(Map<String, String> labels) {
+    var list = ListJobsRequest.newBuilder().putAllLabels(labels);
+    return Pages.of(
+        "",
+        after -> call(request().setListJobs(list.setAfter(after)), Reply::getListJobs),
+        ListJobsReply::getNext,
+        ListJobsReply::getJobsList);
+  }
+
+  /** The unsettled transfers to one zone, or to all if it is empty. */
+  public Stream<TransferInfo> transfers(String to) {
+    var list = ListTransfersRequest.newBuilder().setTo(to);
+    return Pages.of(
+        "",
+        after -> call(request().setListTransfers(list.setAfter(after)), Reply::getListTransfers),
+        ListTransfersReply::getNext,
+        ListTransfersReply::getTransfersList);
+  }
+
+  public CompletableFuture<AbortReply> abort(String job) {
+    return call(request().setAbort(AbortRequest.newBuilder().setJob(job)), Reply::getAbort);
+  }
+
+  public CompletableFuture<Policy> policy() {
+    return call(request().setGetPolicy(GetPolicyRequest.getDefaultInstance()), Reply::getGetPolicy);
+  }
+
+  public CompletableFuture<SetPolicyReply> setPolicy(SetPolicyRequest change) {
+    return call(request().setSetPolicy(change), Reply::getSetPolicy);
+  }
+
+  public CompletableFuture<DrainInfo> startDrain(DrainPlan plan) {
+    var start = StartDrainRequest.newBuilder().setPlan(plan);
+    return call(request().setStartDrain(start), Reply::getStartDrain);
+  }
+
+  public CompletableFuture<DrainPreview> previewDrain(DrainPlan plan) {
+    var preview = PreviewDrainRequest.newBuilder().setPlan(plan);
+    return call(request().setPreviewDrain(preview), Reply::getPreviewDrain);
+  }
+
+  public CompletableFuture<DrainInfo> drain(String id) {
+    return drainPage(id, "").thenApply(GetDrainReply::getDrain);
+  }
+
+  /** The jobs that a finished drain could not move. */
+  public Stream<LeftJob> leftJobs(String id) {
+    return Pages.of(
+        "", after -> drainPage(id, after), GetDrainReply::getNext, GetDrainReply::getLeftJobsList);
+  }
+
+  public CompletableFuture<DrainInfo> updateDrain(UpdateDrainRequest change) {
+    return call(request().setUpdateDrain(change), Reply::getUpdateDrain);
+  }
+
+  /** Answers within a second. The cursor is 0 at first, then the previous reply's. */
+  public CompletableFuture<WatchDrainReply> watchDrain(String id, long cursor) {
+    var watch = WatchDrainRequest.newBuilder().setId(id).setCursor(cursor);
+    return call(request().setWatchDrain(watch), Reply::getWatchDrain);
+  }
+
+  public CompletableFuture<ReopenReply> reopen() {
+    return call(request().setReopen(ReopenRequest.getDefaultInstance()), Reply::getReopen);
+  }
+
+  public CompletableFuture<SetRosterReply> setRoster(String roster) {
+    var set = SetRosterRequest.newBuilder().setRoster(roster);
+    return call(request().setSetRoster(set), Reply::getSetRoster);
+  }
+
+  public CompletableFuture<SetSiteReply> setSite(Site site) {
+    return call(request().setSetSite(SetSiteRequest.newBuilder().setSite(site)), Reply::getSetSite);
+  }
+
+  private CompletableFuture<GetDrainReply> drainPage(String id, String after) {
+    var get = GetDrainRequest.newBuilder().setId(id).setAfter(after);
+    return call(request().setGetDrain(get), Reply::getGetDrain);
+  }
+
+  private static Request.Builder request() {
+    return Request.newBuilder();
+  }
+
+  private <T> CompletableFuture<T> call(Request.Builder request, Function<Reply, T> result) {
+    return client.call(zone, request.build()).thenApply(result);
+  }
+}

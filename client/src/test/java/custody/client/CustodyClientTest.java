@@ -1,0 +1,233 @@
+package custody.client;
+
+import static custody.client.CustodyClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.protobuf.ByteString;
+import custody.api.CreateJobReply;
+import custody.api.Head;
+import custody.api.HeadsReply;
+import custody.api.JobInfo;
+import custody.api.ListJobsReply;
+import custody.api.MoveReply;
+import custody.api.MoveRequest;
+import custody.api.RecordType;
+import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.transport.SiteKeys;
+import io.grpc.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CustodyClientTest {
+  private static final Duration LONG = Duration.ofSeconds(30);
+
+  @TempDir Path home;
+  private ScriptedSites sites;
+  private CustodyClient client;
+
+  @BeforeEach
+  void start() throws Exception {
+    sites = new ScriptedSites(home);
+    client = sites.client(LONG, "z01/operator", "z02/operator");
+  }
+
+  @AfterEach
+  void stop() {
+    sites.close();
+  }
+
+  @Test
+  void batchesCallsAndGivesEachItsOwnAnswer() {
+    sites.serve(
+        "z01", request -> job(request.getGetJob().getJob(), "z01", JobInfo.Status.RUNNING, 1));
+    var calls = IntStream.range(0, 50_000).mapToObj(i -> client.zone("z01").job("j" + i)).toList();
+    for (int i = 0; i < calls.size(); i++) {
+      assertThat(await(calls.get(i)).getJob()).isEqualTo("j" + i);
+    }
+    assertThat(sites.batches.get()).isLessThan(calls.size());
+  }
+
+  @Test
+  void usesASitesOwnCredentialsOrElseTheFirst() {
+    sites.serve("z02", _ -> Reply.newBuilder());
+    sites.serve("sink", _ -> Reply.newBuilder());
+    await(client.zone("z02").info());
+    await(client.sink().info());
+    assertThat(sites.callers.get("z02")).hasToString("z02/operator/operator");
+    assertThat(sites.callers.get("sink")).hasToString("z01/operator/operator");
+  }
+
+  @Test
+  void sendsAnUnansweredCallToTheNextLeaderUnchanged() {
+    var first = new CompletableFuture<Request>();
+    sites.serve(
+        "z01",
+        request -> {
+          first.complete(request);
+          return null;
+        });
+    var created = client.create("z01", "j", "kind", Map.of(), ByteString.EMPTY);
+    Request lost = first.join();
+    sites.serve(
+        "z01",
+        request ->
+            Reply.newBuilder()
+                .setCreateJob(CreateJobReply.newBuilder().setCreated(request.equals(lost))));
+    assertThat(await(created).getCreated()).isTrue();
+    assertThat(lost.getCreateJob().getRequestId()).isNotEmpty();
+  }
+
+  @Test
+  void repeatsACallThatTheStreamLost() {
+    var seen = new AtomicInteger();
+    sites.serve("z01", _ -> seen.incrementAndGet() == 1 ? null : Reply.newBuilder());
+    await(client.zone("z01").info());
+    assertThat(seen).hasValue(2);
+  }
+
+  @Test
+  void waitsOutOverloadUnlessAskedForTheRawAnswer() {
+    var seen = new AtomicInteger();
+    sites.serve(
+        "z01",
+        _ ->
+            seen.incrementAndGet() < 4
+                ? refusal(Refusal.Code.RESOURCE_EXHAUSTED)
+                : Reply.newBuilder());
+    assertThat(await(client.exchange("z01", Request.getDefaultInstance(), LONG)).hasRefusal())
+        .isTrue();
+    await(client.zone("z01").info());
+    assertThat(seen).hasValue(4);
+  }
+
+  @Test
+  void eachFailureSaysWhatHappened() {
+    sites.serve("z01", _ -> refusal(Refusal.Code.PERMISSION_DENIED));
+    var refused = failure(client.zone("z01").reopen());
+    assertThat(refused.code()).isEqualTo(Status.Code.PERMISSION_DENIED);
+    assertThat(refused.isRefusal()).isTrue();
+    assertThat(failure(client.zone("z09").info())).hasMessageContaining("has z01, z02");
+    assertThat(
+            failure(
+                client.create("z01", "j", "k", Map.of(), ByteString.copyFrom(new byte[17 << 20]))))
+        .hasMessageContaining("4 MiB");
+    assertThat(failure(sites.client(Duration.ofMillis(500), "z01/operator").zone("z02").info()))
+        .hasMessageContaining("cannot reach a leader of z02");
+
+    sites.serve("sink", _ -> null);
+    await(client.connect("sink"));
+    var late = failure(client.call("sink", Request.getDefaultInstance(), Duration.ofMillis(200)));
+    assertThat(late.code()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+    assertThat(late.isRefusal()).isFalse();
+
+    var abandoned = client.sink().info();
+    client.close();
+    assertThat(failure(abandoned).code()).isEqualTo(Status.Code.CANCELLED);
+  }
+
+  @Test
+  void anUntrustedCertificateFailsWithoutWaitingForTheDeadline() {
+    sites.serve("z01", _ -> Reply.newBuilder());
+    SiteKeys.create(home.resolve("other"), "z01", List.of("127.0.0.1:1"));
+    var failure = failure(sites.client(LONG, "other/operator").zone("z01").info());
+    assertThat(failure).hasMessageContaining("cannot use z01").hasMessageContaining("certificate");
+  }
+
+  @Test
+  void aMovePinsAgainOnlyAfterEpochNotHeldAndThenRemembersThePlace() {
+    var asked = new AtomicInteger();
+    var moves = new CopyOnWriteArrayList<MoveRequest>();
+    sites.serve("sink", _ -> head("z01", asked.incrementAndGet() == 1 ? 1 : 3));
+    ScriptedSites.Script zone =
+        request -> {
+          var move = request.getMove();
+          moves.add(move);
+          var outcome =
+              move.getEpoch() == 1 ? MoveReply.Outcome.EPOCH_NOT_HELD : MoveReply.Outcome.DONE;
+          return Reply.newBuilder()
+              .setMove(
+                  MoveReply.newBuilder()
+                      .setOutcome(outcome)
+                      .setZone(move.getTo())
+                      .setEpoch(move.getEpoch() + 1));
+        };
+    sites.serve("z01", zone);
+    sites.serve("z02", zone);
+    assertThat(await(client.move("j", "z02", "")).getEpoch()).isEqualTo(4);
+    assertThat(await(client.move("j", "z01", "")).getEpoch()).isEqualTo(5);
+    assertThat(moves).extracting(MoveRequest::getEpoch).containsExactly(1L, 3L, 4L);
+    assertThat(moves.get(0).getRequestId())
+        .isEqualTo(moves.get(1).getRequestId())
+        .isNotEqualTo(moves.get(2).getRequestId());
+    assertThat(asked).hasValue(2);
+  }
+
+  @Test
+  void findsAJobWithTheSinkDown() {
+    sites.serve("z01", _ -> job("j", "z01", JobInfo.Status.SEALED, 1));
+    sites.serve("z02", _ -> job("j", "z02", JobInfo.Status.WAITING, 2));
+    assertThat(await(client.locate("j")).getZone()).isEqualTo("z02");
+  }
+
+  @Test
+  void aJobThatTheSinkNeverHeardOfIsNotFound() {
+    sites.serve(
+        "sink",
+        _ ->
+            Reply.newBuilder()
+                .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"))));
+    assertThat(failure(client.move("j", "z02", ""))).hasMessageContaining("no job \"j\"");
+  }
+
+  @Test
+  void listsAcrossEmptyPages() {
+    sites.serve(
+        "z01",
+        request -> {
+          var page = ListJobsReply.newBuilder();
+          switch (request.getListJobs().getAfter()) {
+            case "" -> page.setNext("a").addJobsBuilder().setJob("a");
+            case "a" -> page.setNext("m");
+            default -> page.addJobsBuilder().setJob("z");
+          }
+          return Reply.newBuilder().setListJobs(page);
+        });
+    assertThat(client.zone("z01").jobs(Map.of()).map(JobInfo::getJob)).containsExactly("a", "z");
+  }
+
+  private static CustodyException failure(CompletableFuture<?> call) {
+    var failure = catchThrowableOfType(CustodyException.class, () -> await(call));
+    assertThat(failure).isNotNull();
+    return failure;
+  }
+
+  private static Reply.Builder job(String job, String zone, JobInfo.Status status, long epoch) {
+    return Reply.newBuilder()
+        .setGetJob(
+            JobInfo.newBuilder().setJob(job).setZone(zone).setStatus(status).setEpoch(epoch));
+  }
+
+  private static Reply.Builder head(String zone, long epoch) {
+    var head = Head.newBuilder().setType(RecordType.ADMIT).setZone(zone).setEpoch(epoch);
+    return Reply.newBuilder()
+        .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setHead(head)));
+  }
+
+  private static Reply.Builder refusal(Refusal.Code code) {
+    return Reply.newBuilder().setRefusal(Refusal.newBuilder().setCode(code).setMessage("no"));
+  }
+}
