@@ -1,0 +1,50 @@
+package custody.core;
+
+import custody.api.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Holds reads back until the leader is known to be current, so that none is stale. */
+public final class Barriers {
+  private static final int MAX_WAITING = 100_000;
+
+  private final Host host;
+  private List<Runnable> waiting = new ArrayList<>();
+  private boolean held = true;
+
+  /** Starts held, so that a new leader can first commit what its configuration says. */
+  public Barriers(Host host) {
+    this.host = host;
+  }
+
+  public void release() {
+    held = false;
+  }
+
+  /** Runs a step of a request once everything committed before this call has been applied. */
+  public void after(Answer answer, Runnable step) {
+    if (waiting.size() >= MAX_WAITING) {
+      answer.send(Refused.overloaded("reads are waiting").reply());
+    } else {
+      waiting.add(() -> answer.attempt(step));
+    }
+  }
+
+  public void read(Answer answer, Supplier<Reply.Builder> result) {
+    after(answer, () -> answer.send(result.get()));
+  }
+
+  public void flush() {
+    if (held || waiting.isEmpty()) {
+      return;
+    }
+    List<Runnable> batch = waiting;
+    waiting = new ArrayList<>();
+    held = true;
+    host.afterBarrier(() -> {
+      held = false;
+      batch.forEach(Runnable::run);
+    });
+  }
+}

@@ -1,0 +1,80 @@
+package custody.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import custody.api.Bundle;
+import custody.core.log.Command;
+import custody.core.log.Entry;
+import custody.lineage.LineageException;
+import custody.lineage.OpenBundle;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A log entry, with the work on it that needs no state already done, so any thread can do that. */
+public final class Committed {
+  static final int FORMAT = 1;
+
+  private final Entry entry;
+  private final IdentityHashMap<Bundle, OpenBundle> opened = new IdentityHashMap<>();
+
+  public Committed(Entry entry) {
+    if (entry.getFormat() != FORMAT) {
+      throw new IllegalStateException(
+          "the log has an entry of format " + entry.getFormat() + "; run a newer release");
+    }
+    this.entry = entry;
+    for (Command command : entry.getCommandsList()) {
+      if (command.hasReceive()) {
+        open(command.getReceive().getSeals());
+        command.getReceive().getUnconfirmedList().forEach(this::open);
+      } else if (command.hasSettle()) {
+        open(command.getSettle());
+      } else if (command.hasSinkCall()) {
+        command.getSinkCall().getRequest().getAdvance().getBundlesList().forEach(this::open);
+      }
+    }
+  }
+
+  public static Committed parse(ByteString bytes) {
+    try {
+      return new Committed(Entry.parseFrom(bytes));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the log has an entry that cannot be read", e);
+    }
+  }
+
+  /** An entry of these commands, in the current format. */
+  public static Entry entry(long timeMs, List<Command> commands) {
+    return Entry.newBuilder().setFormat(FORMAT).setTimeMs(timeMs).addAllCommands(commands).build();
+  }
+
+  /** The bundle's records, or null if its proof does not lead to its certificate's root. */
+  public static @Nullable OpenBundle tryOpen(Bundle bundle) {
+    try {
+      return OpenBundle.open(bundle);
+    } catch (LineageException _) {
+      return null;
+    }
+  }
+
+  public long timeMs() {
+    return entry.getTimeMs();
+  }
+
+  public List<Command> commands() {
+    return entry.getCommandsList();
+  }
+
+  /** As {@link #tryOpen}, for a bundle in this entry. */
+  public @Nullable OpenBundle opened(Bundle bundle) {
+    return opened.get(bundle);
+  }
+
+  private void open(Bundle bundle) {
+    OpenBundle open = tryOpen(bundle);
+    if (open != null) {
+      opened.put(bundle, open);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package custody.core;
+
+import custody.api.Caller;
+import custody.api.Reply;
+import custody.api.Request;
+import java.util.function.Consumer;
+
+/** One term of a site's leadership. A deposed leader is simply dropped. */
+public interface Leader {
+  /** How often {@link #tick} should be called. */
+  int TICK_MS = 10;
+
+  /** Answers at most once, now or later. */
+  void onRequest(Caller caller, Request request, Consumer<Reply> reply);
+
+  /** Applies a committed entry to the state, and acts on what it changed. */
+  void apply(Committed entry);
+
+  void tick();
+
+  /** Sends and proposes whatever is waiting. Call it after each batch of the other calls. */
+  void flush();
+}

@@ -1,0 +1,45 @@
+package custody.core;
+
+import custody.api.Refusal;
+import custody.api.Reply;
+import java.util.Objects;
+
+/** Ends a request or a command before it has changed anything. */
+public final class Refused extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final Refusal.Code code;
+
+  private Refused(Refusal.Code code, String message) {
+    super(message, null, false, false);
+    this.code = code;
+  }
+
+  public static Refused invalid(String message) {
+    return new Refused(Refusal.Code.INVALID_ARGUMENT, message);
+  }
+
+  public static Refused notFound(String message) {
+    return new Refused(Refusal.Code.NOT_FOUND, message);
+  }
+
+  public static Refused denied(String message) {
+    return new Refused(Refusal.Code.PERMISSION_DENIED, message);
+  }
+
+  public static Refused notNow(String message) {
+    return new Refused(Refusal.Code.FAILED_PRECONDITION, message);
+  }
+
+  public static Refused overloaded(String what) {
+    return new Refused(Refusal.Code.RESOURCE_EXHAUSTED, "too many " + what + "; try again shortly");
+  }
+
+  public String reason() {
+    return Objects.requireNonNull(getMessage());
+  }
+
+  public Reply.Builder reply() {
+    return Reply.newBuilder().setRefusal(Refusal.newBuilder().setCode(code).setMessage(reason()));
+  }
+}

@@ -1,0 +1,56 @@
+package custody.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sorted rows. Only applying an entry writes them, and applying an entry never scans them. */
+public interface Store {
+  <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);
+
+  void put(ByteString key, MessageLite value);
+
+  void delete(ByteString key);
+
+  /** Visits the rows with the prefix, from a key on, until the visitor returns false. */
+  <V extends MessageLite> void scan(
+      ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor);
+
+  default <V extends MessageLite> void forEach(
+      ByteString prefix, Parser<V> parser, BiConsumer<ByteString, V> visitor) {
+    scan(
+        prefix,
+        prefix,
+        parser,
+        (key, row) -> {
+          visitor.accept(key, row);
+          return true;
+        });
+  }
+
+  /** Visits at most {@code limit} rows after a key. Returns the last key if more follow. */
+  default <V extends MessageLite> @Nullable ByteString page(
+      ByteString prefix,
+      ByteString after,
+      int limit,
+      Parser<V> parser,
+      BiConsumer<ByteString, V> visitor) {
+    var keys = new ArrayList<ByteString>();
+    scan(
+        prefix,
+        after.startsWith(prefix) ? Key.successor(after) : prefix,
+        parser,
+        (key, row) -> {
+          keys.add(key);
+          if (keys.size() <= limit) {
+            visitor.accept(key, row);
+          }
+          return keys.size() <= limit;
+        });
+    return keys.size() > limit ? keys.get(limit - 1) : null;
+  }
+}

@@ -1,0 +1,132 @@
+package custody.core;
+
+import custody.api.Caller;
+import custody.api.Certificate;
+import custody.api.Federation;
+import custody.api.Site;
+import custody.core.rows.TrustRow;
+import custody.lineage.LineageException;
+import custody.lineage.Roster;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sites that a replicated state knows, and the roster by which it judges each one's records.
+ */
+public final class Trust {
+  private final Map<String, Site> sites = new TreeMap<>();
+  private final Map<String, Roster> rosters = new HashMap<>();
+  private final Consumer<TrustRow> save;
+
+  public Trust(List<TrustRow> rows, Consumer<TrustRow> save) {
+    this.save = save;
+    for (TrustRow row : rows) {
+      Site site = row.getSite();
+      sites.put(site.getName(), site);
+      if (!row.getRoster().isEmpty()) {
+        rosters.put(
+            site.getName(), Roster.open(row.getRoster(), site.getName(), site.getRootKey()));
+      }
+    }
+  }
+
+  public Collection<Site> sites() {
+    return sites.values();
+  }
+
+  public @Nullable Site site(String name) {
+    return sites.get(name);
+  }
+
+  public boolean isZone(String name) {
+    return sites.containsKey(name) && !name.equals(Caller.SINK);
+  }
+
+  public @Nullable Roster roster(String zone) {
+    return rosters.get(zone);
+  }
+
+  /** The federation's sites that {@link #learn(Site)} would take as news. */
+  public List<Site> newsIn(Federation federation) {
+    return Stream.concat(federation.getZonesList().stream(), Stream.of(federation.getSink()))
+        .filter(site -> {
+          Site known = sites.get(site.getName());
+          return known == null || known.getVersion() < site.getVersion();
+        })
+        .toList();
+  }
+
+  /** Throws {@link Refused} unless the description is the known one or may replace it. */
+  public void check(Site site) {
+    Inputs.name("a site's name", site.getName());
+    Site known = sites.get(site.getName());
+    if (known == null || known.equals(site)) {
+      return;
+    }
+    if (!known.getRootKey().equals(site.getRootKey())) {
+      throw Refused.notNow(
+          site.getName() + " is known by another root key; give a new zone a new name");
+    }
+    if (known.getVersion() >= site.getVersion()) {
+      throw Refused.notNow(
+          "version %d of %s is already known; send a higher one"
+              .formatted(known.getVersion(), site.getName()));
+    }
+  }
+
+  public void learn(Site site) {
+    check(site);
+    sites.put(site.getName(), site);
+    save(site);
+  }
+
+  /** Takes a roster that the zone's root key signed, if it is newer, and says whether it was. */
+  public boolean learn(String zone, String note) {
+    Site site = sites.get(zone);
+    Roster known = rosters.get(zone);
+    if (site == null) {
+      throw Refused.notFound("zone " + zone + " is unknown here; add it to the federation");
+    }
+    if (known != null && known.note().equals(note)) {
+      return false;
+    }
+    Roster roster;
+    try {
+      roster = Roster.open(note, zone, site.getRootKey());
+    } catch (LineageException e) {
+      throw Refused.invalid("the roster of " + zone + " is not valid: " + e.getMessage());
+    }
+    if (known != null && known.version() >= roster.version()) {
+      return false;
+    }
+    rosters.put(zone, roster);
+    save(site);
+    return true;
+  }
+
+  /** Whether a quorum of the zone's newest roster signed it, so a retired key certifies nothing. */
+  public boolean certifies(Certificate certificate) {
+    Roster roster = rosters.get(certificate.getZone());
+    if (roster == null) {
+      return false;
+    }
+    try {
+      roster.check(certificate);
+      return true;
+    } catch (LineageException _) {
+      return false;
+    }
+  }
+
+  private void save(Site site) {
+    Roster roster = rosters.get(site.getName());
+    save.accept(
+        TrustRow.newBuilder().setSite(site).setRoster(roster == null ? "" : roster.note()).build());
+  }
+}

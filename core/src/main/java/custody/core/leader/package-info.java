@@ -1,0 +1,5 @@
+/** What a zone's leader does. All of it is volatile, and rebuilt from the state (R4). */
+@NullMarked
+package custody.core.leader;
+
+import org.jspecify.annotations.NullMarked;

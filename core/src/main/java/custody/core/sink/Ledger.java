@@ -1,0 +1,44 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.HeadsReply;
+import custody.api.ListPaymentsReply;
+import custody.api.Payment;
+import custody.api.SinkInfo;
+import custody.api.SinkJob;
+import custody.core.rows.TrustRow;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the sink keeps its data. All that one entry writes is atomic, and durable once answered.
+ */
+public interface Ledger {
+  List<TrustRow> trust();
+
+  void putTrust(TrustRow row);
+
+  /** The counters of {@link SinkInfo}. */
+  SinkInfo totals();
+
+  void putTotals(SinkInfo totals);
+
+  @Nullable SinkJob job(String id);
+
+  void putJob(SinkJob job);
+
+  /** The hash of a record at or before the job's head. */
+  ByteString recordHash(String job, long position);
+
+  void addRecordHash(String job, long position, ByteString hash);
+
+  /** The payment of a step at or before the job's last. */
+  Payment payment(String job, long step);
+
+  void addPayment(Payment payment);
+
+  HeadsReply listJobs(String after, int limit);
+
+  /** Lists one job's payments, or every job's if {@code job} is empty. */
+  ListPaymentsReply listPayments(String job, ByteString after, int limit);
+}

@@ -1,0 +1,97 @@
+package custody.core.sink;
+
+import custody.api.AdvanceReply;
+import custody.api.AdvanceRequest;
+import custody.api.Caller;
+import custody.api.Federation;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Answer;
+import custody.core.Barriers;
+import custody.core.Committed;
+import custody.core.Host;
+import custody.core.Leader;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.lineage.Roster;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Orders the sink's calls into its log, with advances ahead of queued payments. */
+public final class SinkLeader implements Leader {
+  private static final int MAX_QUEUED_WRITE_BYTES = 32 << 20;
+
+  private record Queued(String zone, Request request, Answer answer) {}
+
+  private final SinkState state;
+  private final Proposals<Reply.Builder> proposals;
+  private final Barriers barriers;
+  private final Queue<Queued> writes = new ArrayDeque<>();
+  private long queuedWriteBytes;
+
+  public SinkLeader(SinkState state, Federation federation, Host host) {
+    this.state = state;
+    this.proposals = new Proposals<>(host);
+    this.barriers = new Barriers(host);
+    state.trust().newsIn(federation).forEach(site -> proposals.submit(SinkRequests.learn(site)));
+    proposals.submit(SinkRequests.learn(federation.getSink()), _ -> barriers.release());
+  }
+
+  @Override
+  public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+    var answer = new Answer(request.getId(), reply);
+    answer.attempt(() -> {
+      SinkRequests.check(caller, request);
+      if (!SinkRequests.changesState(request)) {
+        barriers.read(answer, () -> state.read(request));
+      } else if (request.hasWrite()) {
+        queue(new Queued(caller.site(), request, answer));
+      } else if (request.hasAdvance() && bringsNothingNew(request.getAdvance())) {
+        answer.send(Reply.newBuilder().setAdvance(AdvanceReply.getDefaultInstance()));
+      } else if (proposals.isBacklogged()) {
+        throw Refused.overloaded("calls are waiting at the sink");
+      } else {
+        proposals.submit(SinkRequests.command(caller.site(), request), answer::send);
+      }
+    });
+  }
+
+  /** Zones probe the sink with empty advances, which need no log entry. */
+  private boolean bringsNothingNew(AdvanceRequest request) {
+    Roster roster = state.trust().roster(request.getZone());
+    return request.getBundlesCount() == 0
+        && roster != null
+        && roster.note().equals(request.getRoster());
+  }
+
+  private void queue(Queued write) {
+    if (queuedWriteBytes > MAX_QUEUED_WRITE_BYTES) {
+      throw Refused.overloaded("payments are waiting at the sink");
+    }
+    queuedWriteBytes += write.request().getSerializedSize();
+    writes.add(write);
+  }
+
+  @Override
+  public void apply(Committed entry) {
+    proposals.onApplied(state.apply(entry));
+  }
+
+  @Override
+  public void tick() {}
+
+  @Override
+  public void flush() {
+    // At least one write joins every flush, so that a storm of advances cannot starve payments.
+    for (boolean first = true;
+        !writes.isEmpty() && (proposals.hasRoom() || (first && !proposals.isBacklogged()));
+        first = false) {
+      Queued write = writes.remove();
+      queuedWriteBytes -= write.request().getSerializedSize();
+      proposals.submit(SinkRequests.command(write.zone(), write.request()), write.answer()::send);
+    }
+    proposals.flush();
+    barriers.flush();
+  }
+}

@@ -1,0 +1,64 @@
+package custody.core.sink;
+
+import custody.api.Caller;
+import custody.api.Effect;
+import custody.api.Limits;
+import custody.api.Request;
+import custody.api.SetSiteRequest;
+import custody.api.Site;
+import custody.api.Write;
+import custody.api.WriteRequest;
+import custody.core.Access;
+import custody.core.Inputs;
+import custody.core.log.Command;
+import custody.core.log.SinkCall;
+
+/** What the sink decides about a request before it reaches the state. */
+public final class SinkRequests {
+  private static final int MAX_REQUEST_BYTES = 12 << 20;
+
+  private SinkRequests() {}
+
+  /** Throws {@link Refused} if the caller may not make the request, or it is past a limit. */
+  public static void check(Caller caller, Request request) {
+    Access.check(Caller.SINK, caller, request.getCallCase());
+    Inputs.atMost("the request", request.getSerializedSize(), MAX_REQUEST_BYTES, "bytes");
+    Inputs.atMost("the request", request.getGetHeads().getJobsCount(), Limits.PAGE_ITEMS, "jobs");
+    request.getReserve().getJobsList().forEach(job -> Inputs.name("a job's id", job));
+    if (request.hasWrite()) {
+      check(request.getWrite());
+    }
+  }
+
+  private static void check(WriteRequest request) {
+    Inputs.name("the worker's id", request.getWorker());
+    Inputs.atMost("the request", request.getWritesCount(), Limits.WRITES_PER_REQUEST, "writes");
+    for (Write write : request.getWritesList()) {
+      int bytes = 0;
+      for (Effect effect : write.getEffectsList()) {
+        bytes += effect.getSerializedSize();
+      }
+      Inputs.atMost("a step", write.getEffectsCount(), Limits.EFFECTS_PER_STEP, "effects");
+      Inputs.atMost("a step", bytes, Limits.EFFECT_BYTES_PER_STEP, "bytes of effects");
+    }
+  }
+
+  /** Whether the request goes to {@link SinkState#apply}, rather than {@link SinkState#read}. */
+  public static boolean changesState(Request request) {
+    return request.hasReserve()
+        || request.hasAdvance()
+        || request.hasWrite()
+        || request.hasSetSite();
+  }
+
+  public static Command.Builder command(String site, Request request) {
+    return Command.newBuilder()
+        .setSinkCall(SinkCall.newBuilder().setSite(site).setRequest(request));
+  }
+
+  public static Command.Builder learn(Site site) {
+    return command(
+        Caller.SINK,
+        Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site)).build());
+  }
+}

@@ -1,0 +1,260 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.AdvanceReply;
+import custody.api.AdvanceRequest;
+import custody.api.Advanced;
+import custody.api.Bundle;
+import custody.api.Federation;
+import custody.api.Head;
+import custody.api.HeadsReply;
+import custody.api.ListHeadsRequest;
+import custody.api.ListPaymentsRequest;
+import custody.api.Payment;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.ReserveReply;
+import custody.api.ReserveRequest;
+import custody.api.SetSiteReply;
+import custody.api.SinkInfo;
+import custody.api.SinkJob;
+import custody.api.Site;
+import custody.api.Write;
+import custody.api.WriteReply;
+import custody.api.WriteRequest;
+import custody.api.Written;
+import custody.core.Committed;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.Trust;
+import custody.core.log.Command;
+import custody.core.log.SinkCall;
+import custody.lineage.HashedRecord;
+import custody.lineage.OpenBundle;
+import custody.lineage.Succession;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The sink's state machine: reserve, advance and write, as decided in the order of its log. */
+public final class SinkState {
+  private final Ledger ledger;
+  private final Trust trust;
+  private final SinkInfo.Builder totals;
+
+  public SinkState(Ledger ledger) {
+    this.ledger = ledger;
+    this.trust = new Trust(ledger.trust(), ledger::putTrust);
+    this.totals = ledger.totals().toBuilder();
+  }
+
+  public Trust trust() {
+    return trust;
+  }
+
+  /** Returns each command's reply. The commands must have passed {@link SinkRequests#check}. */
+  public List<Reply.Builder> apply(Committed entry) {
+    var replies = new ArrayList<Reply.Builder>(entry.commands().size());
+    for (Command command : entry.commands()) {
+      try {
+        replies.add(apply(command.getSinkCall(), entry));
+      } catch (Refused refused) {
+        replies.add(refused.reply());
+      }
+    }
+    ledger.putTotals(totals.build());
+    return replies;
+  }
+
+  private Reply.Builder apply(SinkCall call, Committed entry) {
+    Request request = call.getRequest();
+    var reply = Reply.newBuilder();
+    return switch (request.getCallCase()) {
+      case RESERVE -> reply.setReserve(reserve(call.getSite(), request.getReserve()));
+      case ADVANCE -> reply.setAdvance(advance(request.getAdvance(), entry));
+      case WRITE -> reply.setWrite(write(call.getSite(), request.getWrite(), entry.timeMs()));
+      case SET_SITE -> {
+        trust.learn(request.getSetSite().getSite());
+        yield reply.setSetSite(SetSiteReply.getDefaultInstance());
+      }
+      default -> throw new IllegalStateException("the sink's log holds a " + request.getCallCase());
+    };
+  }
+
+  /** Answers a call that changes nothing. */
+  public Reply.Builder read(Request request) {
+    var reply = Reply.newBuilder();
+    return switch (request.getCallCase()) {
+      case GET_HEADS -> {
+        var heads = HeadsReply.newBuilder();
+        for (String id : request.getGetHeads().getJobsList()) {
+          heads.addJobs(
+              Objects.requireNonNullElseGet(
+                  ledger.job(id), () -> SinkJob.newBuilder().setJob(id).build()));
+        }
+        yield reply.setGetHeads(heads);
+      }
+      case LIST_HEADS -> {
+        ListHeadsRequest list = request.getListHeads();
+        yield reply.setListHeads(
+            ledger.listJobs(list.getAfter(), Inputs.pageSize(list.getLimit())));
+      }
+      case LIST_PAYMENTS -> {
+        ListPaymentsRequest list = request.getListPayments();
+        yield reply.setListPayments(
+            ledger.listPayments(list.getJob(), list.getAfter(), Inputs.pageSize(list.getLimit())));
+      }
+      case GET_SINK -> reply.setGetSink(totals.clone().setFederation(federation()));
+      default -> throw new IllegalArgumentException(request.getCallCase() + " is not a read");
+    };
+  }
+
+  private Federation.Builder federation() {
+    var federation = Federation.newBuilder().setFormat(1);
+    for (Site site : trust.sites()) {
+      if (trust.isZone(site.getName())) {
+        federation.addZones(site);
+      } else {
+        federation.setSink(site);
+      }
+    }
+    return federation;
+  }
+
+  /** R8: the first zone to ask keeps the id for ever. */
+  private ReserveReply.Builder reserve(String zone, ReserveRequest request) {
+    var reply = ReserveReply.newBuilder();
+    for (String id : request.getJobsList()) {
+      SinkJob job = ledger.job(id);
+      if (job == null) {
+        job = SinkJob.newBuilder().setJob(id).setReservedBy(zone).build();
+        ledger.putJob(job);
+        totals.setJobs(totals.getJobs() + 1);
+      }
+      reply.addZones(job.getReservedBy());
+    }
+    return reply;
+  }
+
+  private AdvanceReply.Builder advance(AdvanceRequest request, Committed entry) {
+    trust.learn(request.getZone(), request.getRoster());
+    var byJob = new LinkedHashMap<String, List<HashedRecord>>();
+    for (Bundle bundle : request.getBundlesList()) {
+      OpenBundle open = entry.opened(bundle);
+      if (open != null && trust.certifies(bundle.getCertificate())) {
+        for (HashedRecord record : open.records()) {
+          byJob.computeIfAbsent(record.record().getJob(), _ -> new ArrayList<>(2)).add(record);
+        }
+      }
+    }
+    var reply = AdvanceReply.newBuilder();
+    byJob.forEach((id, records) -> reply.addJobs(advance(id, records)));
+    return reply;
+  }
+
+  private Advanced.Builder advance(String id, List<HashedRecord> records) {
+    records.sort(Comparator.comparingLong(record -> record.record().getPosition()));
+    SinkJob stored = Objects.requireNonNullElse(ledger.job(id), SinkJob.getDefaultInstance());
+    Head head = stored.hasHead() ? stored.getHead() : null;
+    var advanced = Advanced.newBuilder().setJob(id).setResult(Advanced.Result.TAKEN);
+    boolean extended = false;
+    for (HashedRecord record : records) {
+      long position = record.record().getPosition();
+      advanced.setPosition(position).setHash(record.hash()).setResult(judge(stored, head, record));
+      if (advanced.getResult() != Advanced.Result.TAKEN) {
+        break;
+      }
+      if (head == null || position > head.getPosition()) {
+        head = Succession.headAfter(head, record);
+        ledger.addRecordHash(id, position, record.hash());
+        extended = true;
+      }
+    }
+    if (advanced.getResult() == Advanced.Result.FORKED) {
+      totals.setForksRefused(totals.getForksRefused() + 1);
+    }
+    if (head != null) {
+      advanced.setHeadPosition(head.getPosition()).setEndedEpoch(Succession.endedEpoch(head));
+      if (extended) {
+        ledger.putJob(stored.toBuilder().setHead(head).build());
+      }
+    }
+    return advanced.setLastStep(stored.getLastStep());
+  }
+
+  private Advanced.Result judge(SinkJob job, @Nullable Head head, HashedRecord record) {
+    long position = record.record().getPosition();
+    long next = head == null ? 0 : head.getPosition() + 1;
+    if (Long.compareUnsigned(position, next) > 0) {
+      return Advanced.Result.BEHIND;
+    }
+    boolean fits;
+    if (head != null && position < next) {
+      ByteString known =
+          position == head.getPosition()
+              ? head.getHash()
+              : ledger.recordHash(job.getJob(), position);
+      fits = known.equals(record.hash());
+    } else {
+      fits =
+          Succession.objection(head, record) == null
+              && (head != null || record.record().getZone().equals(job.getReservedBy()));
+    }
+    return fits ? Advanced.Result.TAKEN : Advanced.Result.FORKED;
+  }
+
+  private WriteReply.Builder write(String zone, WriteRequest request, long timeMs) {
+    var reply = WriteReply.newBuilder();
+    for (Write write : request.getWritesList()) {
+      SinkJob job =
+          Objects.requireNonNullElse(ledger.job(write.getJob()), SinkJob.getDefaultInstance());
+      Written.Result result = judge(job, zone, write);
+      long lastStep = job.getLastStep();
+      if (result == Written.Result.PAID) {
+        lastStep = write.getStep();
+        totals.setPayments(totals.getPayments() + 1);
+        ledger.putJob(job.toBuilder().setLastStep(lastStep).build());
+        ledger.addPayment(
+            Payment.newBuilder()
+                .setJob(write.getJob())
+                .setStep(lastStep)
+                .setEpoch(write.getEpoch())
+                .setZone(zone)
+                .setWorker(request.getWorker())
+                .setSequence(totals.getPayments())
+                .setTimeMs(timeMs)
+                .addAllEffects(write.getEffectsList())
+                .build());
+      } else if (result == Written.Result.STALE) {
+        totals.setStaleRejected(totals.getStaleRejected() + 1);
+      }
+      reply.addResults(Written.newBuilder().setResult(result).setLastStep(lastStep));
+    }
+    return reply;
+  }
+
+  /** The epoch is checked before the step, so a stale writer never hears that it was right. */
+  private Written.Result judge(SinkJob job, String zone, Write write) {
+    Head head = job.getHead();
+    if (!job.hasHead()
+        || !Succession.opensEpoch(head.getType())
+        || head.getEpoch() != write.getEpoch()
+        || !head.getHash().equals(write.getOpening())
+        || !head.getZone().equals(zone)) {
+      return Written.Result.STALE;
+    }
+    if (write.getStep() == job.getLastStep() + 1) {
+      return Written.Result.PAID;
+    }
+    if (write.getStep() < 1 || write.getStep() > job.getLastStep()) {
+      return Written.Result.OUT_OF_ORDER;
+    }
+    Payment paid = ledger.payment(write.getJob(), write.getStep());
+    return paid.getEffectsList().equals(write.getEffectsList())
+        ? Written.Result.REPEATED
+        : Written.Result.CONFLICT;
+  }
+}

@@ -1,0 +1,170 @@
+package custody.core.zone;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import custody.api.Bundle;
+import custody.api.Certificate;
+import custody.api.CustodyRecord;
+import custody.core.Key;
+import custody.core.Lru;
+import custody.core.Store;
+import custody.core.rows.Episode;
+import custody.core.rows.Place;
+import custody.core.rows.ZoneRow;
+import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
+import custody.lineage.MerkleTree;
+import custody.lineage.OpenBundle;
+import custody.lineage.Roster;
+import custody.lineage.TileStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The zone's history: its own records in a Merkle tree, and copies of its peers' with proofs. */
+public final class Archive {
+  private static final int CACHED_COPIED_RECORDS = 16_384;
+
+  private final Store store;
+  private final MerkleTree tree;
+  private final Lru<Long, OpenBundle> recentCopies =
+      new Lru<>(CACHED_COPIED_RECORDS, bundle -> bundle.records().size() + 8);
+  private long copies;
+
+  Archive(Store store, ZoneRow row) {
+    this.store = store;
+    this.tree = new MerkleTree(new Tiles(store), row.getTreeSize());
+    this.copies = row.getCopies();
+  }
+
+  public MerkleTree tree() {
+    return tree;
+  }
+
+  long copies() {
+    return copies;
+  }
+
+  Place append(HashedRecord record) {
+    long leaf = tree.append(record.hash());
+    store.put(Key.of(Keys.LEAVES, leaf), BytesValue.of(record.bytes()));
+    return Place.newBuilder().setIndex(leaf).build();
+  }
+
+  /** A roster is a leaf too, but has no row among the records. */
+  void append(Roster roster) {
+    tree.append(Hashes.leaf(ByteString.copyFromUtf8(roster.note())));
+  }
+
+  /** Keeps a peer's bundle, the first time that a place in it is asked for. */
+  final class Copy {
+    private final OpenBundle bundle;
+    private long number;
+
+    Copy(OpenBundle bundle) {
+      this.bundle = bundle;
+    }
+
+    Place place(int offset) {
+      if (number == 0) {
+        number = ++copies;
+        store.put(Key.of(Keys.COPIES, number), bundle.bundle());
+        recentCopies.put(number, bundle);
+      }
+      return Place.newBuilder().setCopy(number).setIndex(offset).build();
+    }
+  }
+
+  /** The record at a leaf, or null if the leaf is a roster. */
+  public @Nullable ByteString leaf(long leaf) {
+    BytesValue row = store.get(Key.of(Keys.LEAVES, leaf), BytesValue.parser());
+    return row == null ? null : row.getValue();
+  }
+
+  public CustodyRecord record(Place place) {
+    return place.getCopy() == 0
+        ? record(place.getIndex())
+        : copy(place.getCopy()).records().get((int) place.getIndex()).record();
+  }
+
+  public CustodyRecord record(long leaf) {
+    return HashedRecord.parse(requireNonNull(leaf(leaf))).record();
+  }
+
+  /** Certifies some of the zone's own records, all of which the certificate must cover. */
+  public Bundle prove(Certificate certificate, long[] ascendingLeaves) {
+    var bundle = Bundle.newBuilder().setCertificate(certificate);
+    for (long leaf : ascendingLeaves) {
+      bundle.addIndexes(leaf).addRecords(requireNonNull(leaf(leaf)));
+    }
+    return bundle.setProof(tree.prove(certificate.getSize(), ascendingLeaves)).build();
+  }
+
+  /** Certifies records wherever they are kept: the zone's own by this certificate. */
+  public List<Bundle> prove(Certificate certificate, Collection<Place> places) {
+    var byCopy = new TreeMap<Long, LongStream.Builder>();
+    for (Place place : places) {
+      byCopy.computeIfAbsent(place.getCopy(), _ -> LongStream.builder()).add(place.getIndex());
+    }
+    var bundles = new ArrayList<Bundle>(byCopy.size());
+    byCopy.forEach((number, unsorted) -> {
+      long[] indexes = unsorted.build().sorted().distinct().toArray();
+      bundles.add(number == 0 ? prove(certificate, indexes) : select(copy(number), indexes));
+    });
+    return bundles;
+  }
+
+  private static Bundle select(OpenBundle bundle, long[] offsets) {
+    return offsets.length == bundle.records().size()
+        ? bundle.bundle()
+        : bundle.select(Arrays.stream(offsets).mapToInt(Math::toIntExact).toArray());
+  }
+
+  private OpenBundle copy(long number) {
+    return recentCopies.get(
+        number,
+        _ ->
+            OpenBundle.open(
+                requireNonNull(store.get(Key.of(Keys.COPIES, number), Bundle.parser()))));
+  }
+
+  void putEnding(String job, long epoch, Episode.Builder episode) {
+    store.put(Keys.ending(job, epoch), episode.build());
+  }
+
+  /** How an epoch that this zone held was ended. Null while its transfer is unsettled. */
+  public @Nullable Episode ending(String job, long epoch) {
+    return store.get(Keys.ending(job, epoch), Episode.parser());
+  }
+
+  /** Visits a page of the job's episodes. Returns the key to go on after, if there are more. */
+  public @Nullable ByteString episodes(
+      String job, ByteString after, int limit, Consumer<Episode> visitor) {
+    return store.page(
+        Key.of(Keys.EPISODES, job),
+        after,
+        limit,
+        Episode.parser(),
+        (_, episode) -> visitor.accept(episode));
+  }
+
+  private record Tiles(Store store) implements TileStore {
+    @Override
+    public ByteString read(int level, long index) {
+      BytesValue row = store.get(Key.of(Keys.TILES, level, index), BytesValue.parser());
+      return row == null ? ByteString.EMPTY : row.getValue();
+    }
+
+    @Override
+    public void write(int level, long index, ByteString hashes) {
+      store.put(Key.of(Keys.TILES, level, index), BytesValue.of(hashes));
+    }
+  }
+}

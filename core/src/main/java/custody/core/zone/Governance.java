@@ -1,0 +1,157 @@
+package custody.core.zone;
+
+import com.google.protobuf.StringValue;
+import custody.api.Advert;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.Head;
+import custody.api.Limits;
+import custody.api.Policy;
+import custody.api.SetPolicyRequest;
+import custody.api.Site;
+import custody.api.UpdateDrainRequest;
+import custody.core.Key;
+import custody.core.Refused;
+import custody.core.rows.JobRow;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** What operators and peers change about a zone: its policy, drains, keys and neighbours. */
+public record Governance(ZoneState zone, long timeMs) {
+  private static final int DEFAULT_EVICTIONS_PER_MINUTE = 6000;
+
+  /** The drain that would enforce a policy's {@code stay} rule. */
+  public static DrainPlan.Builder eviction(Policy policy) {
+    String reason = "policy " + policy.getVersion() + ", stay: " + policy.getStay();
+    int length = Math.min(reason.codePointCount(0, reason.length()), Limits.REASON_CHARS / 2);
+    return DrainPlan.newBuilder()
+        .setId("policy-" + policy.getVersion())
+        .setUnless(policy.getStay())
+        .setReason(reason.substring(0, reason.offsetByCodePoints(0, length)));
+  }
+
+  void setPolicy(SetPolicyRequest request) {
+    Policy old = zone.policy();
+    Policy asked = request.getPolicy();
+    if (asked.toBuilder()
+        .setVersion(old.getVersion())
+        .setRequestedBy(old.getRequestedBy())
+        .build()
+        .equals(old)) {
+      return;
+    }
+    if (request.hasIfVersion() && request.getIfVersion() != old.getVersion()) {
+      throw Refused.notNow(
+          "the policy is now version " + old.getVersion() + "; read it and try again");
+    }
+    Policy policy = asked.toBuilder().setVersion(old.getVersion() + 1).build();
+    if (!policy.getStay().equals(old.getStay())) {
+      if (!policy.getStay().isEmpty()) {
+        int pace =
+            request.getEvictPerMinute() == 0
+                ? DEFAULT_EVICTIONS_PER_MINUTE
+                : request.getEvictPerMinute();
+        startDrain(
+            DrainInfo.newBuilder()
+                .setPlan(eviction(policy).setPerMinute(pace))
+                .setRequestedBy(policy.getRequestedBy())
+                .build());
+      }
+      cancelEvictionsBefore(policy);
+    }
+    zone.readvertise().setPolicy(policy);
+  }
+
+  /** A rule that has been replaced moves no more jobs. */
+  private void cancelEvictionsBefore(Policy policy) {
+    String current = eviction(policy).getId();
+    for (DrainInfo drain : zone.drains().unfinished().toList()) {
+      String id = drain.getPlan().getId();
+      if (isEviction(id) && !id.equals(current)) {
+        zone.drains()
+            .update(
+                UpdateDrainRequest.newBuilder()
+                    .setId(id)
+                    .setState(DrainInfo.State.CANCELLED)
+                    .build(),
+                timeMs);
+      }
+    }
+  }
+
+  public static boolean isEviction(String drain) {
+    return drain.startsWith("policy-");
+  }
+
+  void startDrain(DrainInfo asked) {
+    DrainPlan plan = asked.getPlan();
+    if (zone.drains().find(plan.getId()) != null) {
+      return;
+    }
+    zone.drains().checkRoom();
+    zone.destinations(plan);
+    Predicate<Head> selector = zone.selector(plan);
+    long total =
+        zone.jobs().active().values().stream()
+            .filter(
+                row -> row.getStanding() == JobRow.Standing.HELD && selector.test(row.getHead()))
+            .count();
+    zone.drains()
+        .start(
+            asked.toBuilder().setTotal(total).setStartedMs(timeMs), zone.archive().tree().size());
+    if (Drains.takesEverything(plan)) {
+      zone.readvertise().setClosed(true);
+    }
+  }
+
+  void reopen() {
+    zone.drains()
+        .unfinished()
+        .map(DrainInfo::getPlan)
+        .filter(Drains::takesEverything)
+        .findFirst()
+        .ifPresent(plan -> {
+          throw Refused.notNow(
+              "drain " + plan.getId() + " is emptying the zone; wait for it or cancel it");
+        });
+    zone.readvertise().setClosed(false);
+  }
+
+  void learnSite(Site site) {
+    zone.trust().learn(site);
+    if (site.getName().equals(zone.name())) {
+      zone.readvertise();
+    }
+  }
+
+  void setRoster(String note) {
+    if (learnRoster(zone.name(), note)) {
+      zone.archive().append(zone.roster());
+      zone.readvertise();
+    } else if (!zone.roster().note().equals(note)) {
+      throw Refused.notNow(
+          "roster " + zone.roster().version() + " is in force; send a higher version");
+    }
+  }
+
+  /** A peer may move its replicas and change its TLS authority, but only speaks for itself. */
+  void learnAdvert(Advert advert) {
+    Site site = advert.getSite();
+    Site known = zone.trust().site(site.getName());
+    if (known != null && site.getVersion() > known.getVersion()) {
+      zone.trust().learn(site);
+    }
+    learnRoster(site.getName(), advert.getRoster());
+    zone.peers().learn(advert);
+  }
+
+  /** Old rosters are kept, so that copies of records certified under them can still be checked. */
+  boolean learnRoster(String name, String note) {
+    boolean isNew = zone.trust().learn(name, note);
+    if (isNew) {
+      long version = Objects.requireNonNull(zone.trust().roster(name)).version();
+      zone.store().put(Key.of(Keys.ROSTERS, name, version), StringValue.of(note));
+    }
+    return isNew;
+  }
+}

@@ -1,0 +1,94 @@
+package custody.core.zone;
+
+import com.google.protobuf.ByteString;
+import custody.api.Head;
+import custody.api.RecordType;
+import custody.core.log.AssignJob;
+import custody.core.log.CreateJob;
+import custody.core.log.RetireJob;
+import custody.core.log.StoreCheckpoint;
+import custody.core.rows.Episode;
+import custody.core.rows.JobRow;
+import custody.core.rows.JobRow.Standing;
+import custody.core.rows.Stay;
+import custody.core.zone.Scribe.Inscribed;
+import custody.lineage.Hashes;
+
+/** What a zone does with a job that stays: create, checkpoint, assign and retire. */
+record Holder(ZoneState zone, Scribe scribe) {
+  /** The leader has reserved the id at the sink (R8). */
+  void create(CreateJob command) {
+    String job = command.getJob();
+    if (zone.jobs().get(job).hasHead()) {
+      return;
+    }
+    zone.checkMayCreate(command);
+    ByteString hash = Hashes.sha256(command.getState());
+    var row = JobRow.newBuilder();
+    Inscribed create =
+        scribe.write(
+            row,
+            null,
+            scribe
+                .draft(RecordType.CREATE, job, null)
+                .setKind(command.getKind())
+                .setLabels(command.getLabels())
+                .setStateHash(hash)
+                .setRequestedBy(command.getRequestedBy())
+                .setRequestId(command.getRequestId())
+                .setPolicyVersion(zone.policy().getVersion()));
+    zone.archive().putEnding(job, 0, Episode.newBuilder().addRecords(create.place()));
+    scribe.open(
+        row,
+        create.head(),
+        zone.jobs().putState(create.place().getIndex(), command.getState(), hash, 0));
+  }
+
+  void checkpoint(StoreCheckpoint command) {
+    JobRow row = zone.held(command.getJob(), command.getEpoch());
+    Stay stay = zone.newerStay(row.getStay(), command.getState(), command.getStep());
+    zone.jobs().put(command.getJob(), row.toBuilder().setStay(stay).build());
+  }
+
+  /** R7: only an epoch that no worker ever had can be given to one without a Reassign. */
+  void assign(AssignJob command) {
+    JobRow row = zone.held(command.getJob(), command.getEpoch());
+    String chosen = zone.workers().choose(row.getHead());
+    if (chosen.isEmpty() || (zone.workers().isLive(row.getWorker()) && !command.getFenced())) {
+      return;
+    }
+    var next = row.toBuilder();
+    if (row.getWorker().isEmpty()) {
+      scribe.save(command.getJob(), next.setWorker(chosen));
+    } else if (Confirmations.hasRoom(row)) {
+      String reason =
+          "worker " + row.getWorker() + (command.getFenced() ? " was fenced" : " went silent");
+      scribe.open(next, end(next, RecordType.REASSIGN, zone.name(), reason), row.getStay());
+    }
+  }
+
+  void retire(RetireJob command) {
+    JobRow row = zone.jobs().get(command.getJob());
+    if (row.getStanding() == Standing.HELD) {
+      var next = row.toBuilder();
+      Head retire = end(next, RecordType.RETIRE, command.getRequestedBy(), command.getReason());
+      zone.jobs().eraseState(row.getStay());
+      scribe.save(
+          command.getJob(),
+          next.setStanding(Standing.RETIRED).setHead(retire).clearStay().clearWorker());
+    }
+  }
+
+  private Head end(JobRow.Builder row, RecordType type, String requestedBy, String reason) {
+    Head head = row.getHead();
+    Inscribed written =
+        scribe.write(
+            row,
+            head,
+            scribe.draft(type, head.getJob(), head).setRequestedBy(requestedBy).setReason(reason));
+    zone.archive()
+        .putEnding(
+            head.getJob(), head.getEpoch(), Episode.newBuilder().addRecords(written.place()));
+    return written.head();
+  }
+}

@@ -1,0 +1,57 @@
+package custody.core.zone;
+
+import com.google.protobuf.ByteString;
+import custody.core.Key;
+import custody.lineage.HashedRecord;
+
+/** Where a zone keeps each kind of row. */
+final class Keys {
+  static final ByteString ZONE = Key.of('z');
+
+  /** By site: TrustRow, PeerRow. By site and version: every roster ever in force. */
+  static final char TRUST = 'f';
+
+  static final char PEERS = 'p';
+  static final char ROSTERS = 'r';
+
+  /** By job: JobRow. Only active jobs are loaded at start; the rest are history. */
+  static final char ACTIVE_JOBS = 'a';
+
+  static final char PAST_JOBS = 'j';
+
+  /** By {@link Stay#getArrival}: the job's state. */
+  static final char STATES = 's';
+
+  /** By job and epoch: Transfer, while unsettled. */
+  static final char TRANSFERS = 't';
+
+  /** By leaf: a record's bytes. By level and index: a tile. By number: a peer's Bundle. */
+  static final char LEAVES = 'l';
+
+  static final char TILES = 'm';
+  static final char COPIES = 'c';
+
+  /** By job: Episode. */
+  static final char EPISODES = 'h';
+
+  /** By drain: DrainRow. By drain and job: LeftJob. */
+  static final char DRAINS = 'd';
+
+  static final char LEFT_JOBS = 'e';
+
+  private Keys() {}
+
+  /** The episode that ended an epoch here. Create counts as ending epoch 0. */
+  static ByteString ending(String job, long epoch) {
+    return Key.of(EPISODES, job, epoch);
+  }
+
+  /** The episode that holds the verdict on a seal. The hash keeps two branches' seals apart. */
+  static ByteString verdict(HashedRecord seal) {
+    return ending(seal.record().getJob(), seal.record().getEpoch()).concat(seal.hash());
+  }
+
+  static ByteString leftJob(String drain, String job) {
+    return Key.of(LEFT_JOBS, drain).concat(ByteString.copyFromUtf8(job));
+  }
+}

@@ -1,0 +1,80 @@
+package custody.core.zone;
+
+import custody.api.Advert;
+import custody.api.Alarm;
+import custody.api.Certificate;
+import custody.api.ConsistencyReply;
+import custody.core.Key;
+import custody.core.Store;
+import custody.core.rows.PeerRow;
+import custody.lineage.LineageException;
+import custody.lineage.Proofs;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What the zone has logged about each other zone: its advert, its checkpoint and the traffic. */
+public final class Peers {
+  private final Store store;
+  private final Map<String, PeerRow> rows = new HashMap<>();
+
+  Peers(Store store) {
+    this.store = store;
+    store.forEach(Key.of(Keys.PEERS), PeerRow.parser(), (key, row) -> rows.put(Key.name(key), row));
+  }
+
+  public PeerRow get(String zone) {
+    return rows.getOrDefault(zone, PeerRow.getDefaultInstance());
+  }
+
+  void learn(Advert advert) {
+    String zone = advert.getSite().getName();
+    put(zone, get(zone).toBuilder().setAdvert(advert.toBuilder().clearSite().clearRoster()));
+  }
+
+  void countSettled(String zone, boolean admitted) {
+    var row = get(zone).toBuilder();
+    put(
+        zone,
+        admitted ? row.setAdmitted(row.getAdmitted() + 1) : row.setReturned(row.getReturned() + 1));
+  }
+
+  /**
+   * Keeps a peer's newer checkpoint if it extends the kept one, and raises an alarm if not. The
+   * peer answered after a barrier, so an honest tree cannot be smaller than the one asked about.
+   */
+  void witness(ConsistencyReply later, long timeMs) {
+    Certificate next = later.getCertificate();
+    PeerRow row = get(next.getZone());
+    Certificate kept = row.getWitnessed();
+    if (row.hasAlarm() || later.getOldSize() != kept.getSize()) {
+      return;
+    }
+    try {
+      if (row.hasWitnessed()) {
+        Proofs.checkConsistency(
+            kept.getSize(), kept.getRoot(), next.getSize(), next.getRoot(), later.getProofList());
+      }
+      put(next.getZone(), row.toBuilder().setWitnessed(next));
+    } catch (LineageException _) {
+      String description =
+          "%s's tree of size %d does not extend its tree of size %d"
+              .formatted(next.getZone(), next.getSize(), kept.getSize());
+      put(
+          next.getZone(),
+          row.toBuilder()
+              .setAlarm(
+                  Alarm.newBuilder()
+                      .setZone(next.getZone())
+                      .setDescription(description)
+                      .setEarlier(kept)
+                      .setLater(later)
+                      .setTimeMs(timeMs)));
+    }
+  }
+
+  private void put(String zone, PeerRow.Builder next) {
+    PeerRow row = next.build();
+    rows.put(zone, row);
+    store.put(Key.of(Keys.PEERS, zone), row);
+  }
+}

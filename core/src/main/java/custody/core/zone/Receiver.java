@@ -1,0 +1,170 @@
+package custody.core.zone;
+
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
+import custody.api.Head;
+import custody.api.Limits;
+import custody.api.Parcel;
+import custody.api.RecordType;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.rows.Episode;
+import custody.core.rows.JobRow;
+import custody.core.rows.Place;
+import custody.core.rows.Stay;
+import custody.core.zone.Scribe.Inscribed;
+import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
+import custody.lineage.OpenBundle;
+import custody.lineage.Succession;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The receiving end of a move: one verdict for each seal, kept for ever (R2, R3). */
+final class Receiver {
+  /** Abort and Return come on top of the sender's limit on unconfirmed records. */
+  private static final int MAX_CARRIED = Confirmations.MAX_UNCONFIRMED + 2;
+
+  private static final String OTHER_BRANCH = "this zone has another branch of the job's chain";
+
+  /** A peer's record in the envelopes. */
+  private record Foreign(HashedRecord record, Archive.Copy copy, int offset) {}
+
+  private final ZoneState zone;
+  private final Scribe scribe;
+  private final Map<ByteString, Foreign> carriedByHash = new HashMap<>();
+
+  /** The carried records need no signature check here: the seals' hashes vouch for them (R10). */
+  Receiver(ZoneState zone, Scribe scribe, List<OpenBundle> carried) {
+    this.zone = zone;
+    this.scribe = scribe;
+    for (OpenBundle bundle : carried) {
+      foreign(bundle).forEach(record -> carriedByHash.put(record.record().hash(), record));
+    }
+  }
+
+  /** Returns the leaves of the verdicts. */
+  List<Long> receive(OpenBundle seals, List<Parcel> parcels) {
+    if (parcels.size() != seals.records().size()) {
+      throw Refused.invalid("each seal needs one parcel");
+    }
+    var verdicts = new ArrayList<Long>(parcels.size());
+    for (Foreign seal : foreign(seals)) {
+      CustodyRecord record = seal.record().record();
+      if (record.getType() == RecordType.SEAL
+          && record.getPeer().equals(zone.name())
+          && Inputs.isName(record.getJob())
+          && isCountable(record.getPosition())
+          && isCountable(record.getEpoch())) {
+        verdicts.add(verdictOn(seal, parcels.get(seal.offset())).getIndex());
+      }
+    }
+    return verdicts;
+  }
+
+  private Place verdictOn(Foreign seal, Parcel parcel) {
+    JobRow row = zone.jobs().get(seal.record().record().getJob());
+    // Every verdict leaves a row, so a job without one has none stored.
+    boolean known = !row.equals(JobRow.getDefaultInstance());
+    Episode stored = known ? zone.store().get(Keys.verdict(seal.record()), Episode.parser()) : null;
+    return stored != null ? stored.getRecords(0) : decide(seal, parcel, row);
+  }
+
+  private Place decide(Foreign seal, Parcel parcel, JobRow row) {
+    CustodyRecord sealed = seal.record().record();
+    Head head = Succession.headAfter(null, seal.record());
+    boolean follows = follows(row, sealed);
+    String objection = follows ? objection(head, sealed, parcel) : OTHER_BRANCH;
+    Place sealPlace = seal.copy().place(seal.offset());
+    // The sink is told of a refusal too, unless that would displace the branch that this zone has.
+    var next = follows ? row.toBuilder() : JobRow.newBuilder();
+    if (follows) {
+      expectCarried(next, sealed);
+      Confirmations.expect(next, seal.record(), sealPlace);
+    }
+    Inscribed verdict =
+        scribe.write(
+            next,
+            head,
+            scribe
+                .draft(
+                    objection == null ? RecordType.ADMIT : RecordType.ABORT, sealed.getJob(), head)
+                .setPeer(sealed.getZone())
+                .setReason(Objects.requireNonNullElse(objection, ""))
+                .setPolicyVersion(zone.policy().getVersion()));
+    zone.store()
+        .put(
+            Keys.verdict(seal.record()),
+            Episode.newBuilder().addRecords(verdict.place()).addRecords(sealPlace).build());
+    if (objection == null) {
+      Stay stay =
+          zone.jobs()
+              .putState(
+                  verdict.place().getIndex(),
+                  parcel.getState(),
+                  sealed.getStateHash(),
+                  sealed.getStep());
+      scribe.open(next, verdict.head(), stay);
+    } else if (follows) {
+      scribe.save(sealed.getJob(), next);
+    }
+    return verdict.place();
+  }
+
+  /** Whether the seal can come after all that this zone knows of the job. */
+  private static boolean follows(JobRow row, CustodyRecord seal) {
+    return seal.getEpoch() >= row.getEndedEpoch()
+        && switch (row.getStanding()) {
+          case STRANGER, DISPUTED -> true;
+          case SEALED, DEPARTED ->
+              seal.getEpoch() > row.getHead().getEpoch()
+                  && seal.getPosition() > row.getHead().getPosition();
+          case HELD, RETIRED, UNRECOGNIZED -> false;
+        };
+  }
+
+  private @Nullable String objection(Head head, CustodyRecord seal, Parcel parcel) {
+    if (!parcel.hasState()) {
+      return "reclaimed by " + seal.getZone();
+    }
+    if (parcel.getState().size() > Limits.STATE_BYTES
+        || !Hashes.sha256(parcel.getState()).equals(seal.getStateHash())) {
+      return "the state does not match its seal";
+    }
+    if (zone.isClosed()) {
+      return ZoneState.closedMessage(zone.name());
+    }
+    return zone.rules().objectionToEntry(zone.policy(), head, seal.getZone(), zone.name());
+  }
+
+  private void expectCarried(JobRow.Builder row, CustodyRecord seal) {
+    var earlier = new ArrayDeque<Foreign>(0);
+    for (Foreign record = carriedByHash.get(seal.getPrevious());
+        record != null && earlier.size() < MAX_CARRIED;
+        record = carriedByHash.get(record.record().record().getPrevious())) {
+      earlier.push(record);
+    }
+    for (Foreign record : earlier) {
+      Confirmations.expect(row, record.record(), record.copy().place(record.offset()));
+    }
+  }
+
+  private List<Foreign> foreign(OpenBundle bundle) {
+    Archive.Copy copy = zone.archive().new Copy(bundle);
+    var records = new ArrayList<Foreign>(bundle.records().size());
+    for (HashedRecord record : bundle.records()) {
+      records.add(new Foreign(record, copy, records.size()));
+    }
+    return records;
+  }
+
+  /** A lying peer must not be able to make this zone's own next record overflow. */
+  private static boolean isCountable(long number) {
+    return number > 0 && number < Long.MAX_VALUE / 4;
+  }
+}

@@ -1,0 +1,142 @@
+package custody.core.zone;
+
+import custody.api.Head;
+import custody.api.RecordType;
+import custody.core.Refused;
+import custody.core.log.SealJob;
+import custody.core.rows.Episode;
+import custody.core.rows.JobRow;
+import custody.core.rows.JobRow.Standing;
+import custody.core.rows.Place;
+import custody.core.rows.Stay;
+import custody.core.rows.Transfer;
+import custody.core.zone.Scribe.Inscribed;
+import custody.lineage.HashedRecord;
+import custody.lineage.OpenBundle;
+import custody.lineage.Succession;
+import java.util.List;
+
+/** The sending end of a move: seal, then settle by the receiver's verdict and nothing else (R2). */
+record Sender(ZoneState zone, Scribe scribe) {
+  void seal(SealJob command) {
+    String job = command.getJob();
+    JobRow row = zone.held(job, command.getEpoch());
+    if (zone.obstacle(row.getHead(), command.getTo()) != null
+        || !Confirmations.hasRoom(row)
+        || zone.transfers().get(job, command.getEpoch()) != null
+        || !(command.getDrain().isEmpty() || zone.drains().isRunning(command.getDrain()))) {
+      throw Refused.notNow("the job may no longer go to " + command.getTo());
+    }
+    Head head = row.getHead();
+    Stay stay =
+        command.hasState()
+            ? zone.newerStay(row.getStay(), command.getState(), command.getStep())
+            : row.getStay();
+    var next = row.toBuilder();
+    Inscribed seal =
+        scribe.write(
+            next,
+            head,
+            scribe
+                .draft(RecordType.SEAL, job, head)
+                .setTimeMs(command.getStoppedMs())
+                .setPeer(command.getTo())
+                .setKind(head.getKind())
+                .setLabels(head.getLabels())
+                .setStateHash(stay.getStateHash())
+                .setStep(stay.getStep())
+                .setRequestedBy(command.getRequestedBy())
+                .setReason(command.getReason())
+                .setRequestId(command.getRequestId())
+                .setPolicyVersion(zone.policy().getVersion()));
+    Transfer transfer =
+        Transfer.newBuilder()
+            .setSeal(seal.head())
+            .setLeaf(seal.place().getIndex())
+            .setStay(stay)
+            .setSealedMs(scribe.timeMs())
+            .setDrain(command.getDrain())
+            .build();
+    zone.transfers().add(transfer);
+    scribe.save(
+        job, next.setStanding(Standing.SEALED).setHead(seal.head()).setStay(stay).clearWorker());
+    scribe.changes().onSealed(transfer);
+  }
+
+  void reclaim(String job) {
+    for (Transfer transfer : List.copyOf(zone.transfers().of(job))) {
+      zone.transfers().remove(transfer);
+      zone.transfers().add(transfer.toBuilder().setReclaim(true).build());
+    }
+  }
+
+  /** A verdict with no unsettled transfer is a repeat, and changes nothing. */
+  void settle(OpenBundle verdicts) {
+    Archive.Copy copy = zone.archive().new Copy(verdicts);
+    for (int offset = 0; offset < verdicts.records().size(); offset++) {
+      HashedRecord verdict = verdicts.records().get(offset);
+      Transfer transfer = zone.transfers().decidedBy(verdict);
+      if (transfer == null) {
+        continue;
+      }
+      JobRow row = zone.jobs().get(verdict.record().getJob());
+      boolean stillAway = row.getHead().getHash().equals(transfer.getSeal().getHash());
+      if (verdict.record().getType() == RecordType.ADMIT) {
+        depart(transfer, row, stillAway, copy.place(offset));
+      } else if (row.getStanding() == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
+        bringBack(transfer, row, verdict, copy.place(offset));
+      } else if (stillAway || row.getUnconfirmedCount() == 0) {
+        // Somebody lied, and the sink has taken the other branch. Until it says, the transfer
+        // waits.
+        zone.jobs().eraseState(transfer.getStay());
+        close(transfer, RecordType.ABORT, copy.place(offset));
+      }
+    }
+  }
+
+  private void depart(Transfer transfer, JobRow row, boolean stillAway, Place admit) {
+    zone.jobs().eraseState(transfer.getStay());
+    if (stillAway && row.getStanding() == Standing.SEALED) {
+      zone.jobs()
+          .put(transfer.getSeal().getJob(), row.toBuilder().setStanding(Standing.DEPARTED).build());
+    }
+    zone.drains().countMoved(transfer.getDrain(), transfer.getSeal().getJob());
+    close(transfer, RecordType.ADMIT, admit);
+  }
+
+  private void bringBack(Transfer transfer, JobRow row, HashedRecord abort, Place abortPlace) {
+    Head seal = transfer.getSeal();
+    var next = row.toBuilder();
+    if (row.getStanding() == Standing.DISPUTED) {
+      Confirmations.expect(next, seal.getPosition(), seal.getHash(), sealPlace(transfer));
+    }
+    Confirmations.expect(next, abort, abortPlace);
+    Head aborted = Succession.headAfter(seal, abort);
+    Inscribed back =
+        scribe.write(
+            next,
+            aborted,
+            scribe.draft(RecordType.RETURN, seal.getJob(), aborted).setPeer(seal.getPeer()));
+    scribe.open(next, back.head(), transfer.getStay());
+    close(transfer, RecordType.RETURN, abortPlace, back.place());
+  }
+
+  private void close(Transfer transfer, RecordType outcome, Place... afterSeal) {
+    Head seal = transfer.getSeal();
+    zone.archive()
+        .putEnding(
+            seal.getJob(),
+            seal.getEpoch(),
+            Episode.newBuilder()
+                .setOutcome(outcome)
+                .addRecords(sealPlace(transfer))
+                .addAllRecords(List.of(afterSeal)));
+    zone.transfers().remove(transfer);
+    zone.peers().countSettled(seal.getPeer(), outcome == RecordType.ADMIT);
+    scribe.changes().onSettled(transfer);
+  }
+
+  private static Place sealPlace(Transfer transfer) {
+    return Place.newBuilder().setIndex(transfer.getLeaf()).build();
+  }
+}
