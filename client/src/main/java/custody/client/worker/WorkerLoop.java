@@ -37,6 +37,7 @@ final class WorkerLoop {
   private final Map<String, StepRunner> runners = new HashMap<>();
   private final WorkerCore core;
   private final Dialer dialer;
+  private final FederationWatch federation;
   private final LeaderStream<WorkerReport, WorkerOrders> zone;
   private final LeaderStream<Requests, Replies> sink;
 
@@ -48,6 +49,7 @@ final class WorkerLoop {
   WorkerLoop(String id, Map<String, Job> jobs, Dialer dialer, WorkerConfig config) {
     this.core = new WorkerCore(id, jobs.keySet());
     this.dialer = dialer;
+    this.federation = new FederationWatch(config.federationFile(), dialer.directory());
     jobs.forEach((kind, job) ->
         runners.put(kind, new StepRunner(job, config.stepTimeout(), () -> inbox.add(() -> {}))));
     String site = dialer.credentials().caller().site();
@@ -179,6 +181,7 @@ final class WorkerLoop {
 
     @Override
     public void onAttemptFailed(String address, Status status) {
+      inbox.add(federation::refresh);
       if (logged.put(address, status.getCode()) != status.getCode()) {
         String cause = status.getCause() == null ? "" : ": " + status.getCause().getMessage();
         LOG.info("No stream to {} at {}: {}{}", site, address, status.getDescription(), cause);

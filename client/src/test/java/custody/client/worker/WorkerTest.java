@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import custody.api.Federation;
 import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.JobReport.Event;
 import custody.api.Limits;
 import custody.api.Order;
+import custody.api.Site;
+import custody.transport.FederationFile;
 import custody.transport.Route;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +82,26 @@ class WorkerTest {
       assertThat(awaitReports(Event.STOPPED, jobs.size()))
           .map(report -> report.getState().equals(state) ? report.getJob() : "another state")
           .isEqualTo(jobs);
+    }
+  }
+
+  @Test
+  void findsAReplicaThatANewerFederationFileNames() throws Exception {
+    Path file = sites.config.federationFile();
+    Federation right = FederationFile.read(file);
+    Federation.Builder changed = right.toBuilder();
+    // The sink's listener is the wrong site, so it can never give a stream to the zone.
+    changed.getZonesBuilder(0).setReplicas(0, right.getSink().getReplicas(0));
+    changed.getSinkBuilder().setReplicas(0, right.getZones(0).getReplicas(0));
+    FederationFile.write(file, changed.build());
+    try (var worker = Worker.start(sites.config, THREE_STEPS)) {
+      Site zone = right.getZones(0);
+      FederationFile.write(
+          file,
+          right.toBuilder()
+              .setZones(0, zone.toBuilder().setVersion(zone.getVersion() + 1))
+              .build());
+      assertThat(awaitCompleteInventory().getWorker()).isEqualTo(worker.id());
     }
   }
 
