@@ -1,0 +1,34 @@
+package custody.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Opens replicas. */
+public final class Replicas {
+  private Replicas() {}
+
+  /**
+   * Opens the data directory. The state machine is not called until {@link Replica#start}.
+   *
+   * @throws UncheckedIOException if the directory is in use, unreadable or of another format
+   */
+  public static <E> Replica open(ReplicaConfig config, StateMachine<E> machine) {
+    return open(config, machine, Retention.DEFAULT);
+  }
+
+  static <E> Replica open(ReplicaConfig config, StateMachine<E> machine, Retention retention) {
+    checkArgument(
+        config.members().containsKey(config.number()),
+        "replica %s is not among the members %s; add its address",
+        config.number(),
+        config.members());
+    try {
+      Storage storage = Storage.open(config.directory(), config.cacheBytes());
+      return new RaftReplica<>(config, machine, storage, retention);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open " + config.directory() + ": " + e, e);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package custody.replication;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** A replica's threads. The first task to throw stops them all: no later task runs. */
+public final class Threads {
+  private static final long IDLE_SECONDS = 10;
+
+  private final int number;
+  private final Executor loop;
+  private final Consumer<Throwable> onFailure;
+  private final AtomicBoolean stopped = new AtomicBoolean();
+  private final List<ThreadPoolExecutor> pools = new CopyOnWriteArrayList<>();
+  private final ScheduledThreadPoolExecutor raft;
+  private final Executor background;
+
+  Threads(int number, Executor loop, Consumer<Throwable> onFailure) {
+    this.number = number;
+    this.loop = guarded(loop);
+    this.onFailure = onFailure;
+    raft = new ScheduledThreadPoolExecutor(1, named("raft"), new DiscardPolicy());
+    raft.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    pools.add(raft);
+    background =
+        own(
+            new ThreadPoolExecutor(
+                0, Integer.MAX_VALUE, 1, SECONDS, new SynchronousQueue<>(), named("background")));
+  }
+
+  /** The host's thread, which owns the state machine. */
+  public Executor loop() {
+    return loop;
+  }
+
+  /** Runs a task on the thread that owns Raft, the gate and the links. */
+  public void onRaft(Runnable task) {
+    raft.execute(guard(task));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
+  public void onRaftAfter(Duration delay, Runnable task) {
+    raft.schedule(guard(task), delay.toNanos(), NANOSECONDS);
+  }
+
+  /** For slow work, of which each caller bounds its own. */
+  public Executor background() {
+    return background;
+  }
+
+  /** A thread that exists only while it has work. */
+  Executor serial(String name) {
+    var pool =
+        new ThreadPoolExecutor(
+            1, 1, IDLE_SECONDS, SECONDS, new LinkedBlockingQueue<>(), named(name));
+    pool.allowCoreThreadTimeOut(true);
+    // Tasks still run after a failure, since the loop may be waiting for one.
+    pool.setRejectedExecutionHandler((task, _) -> task.run());
+    pools.add(pool);
+    return task -> pool.execute(() -> runReporting(task));
+  }
+
+  public boolean isStopped() {
+    return stopped.get();
+  }
+
+  public void fail(Throwable cause) {
+    if (stopped.compareAndSet(false, true)) {
+      onFailure.accept(cause);
+    }
+  }
+
+  /** Lets running tasks finish. They are not interrupted, which would close their files. */
+  void stop() {
+    stopped.set(true);
+    pools.forEach(ThreadPoolExecutor::shutdown);
+  }
+
+  void awaitStopped(Duration limit) {
+    for (var pool : pools) {
+      var _ = Uninterruptibles.awaitTerminationUninterruptibly(pool, limit);
+    }
+  }
+
+  private Executor own(ThreadPoolExecutor pool) {
+    pool.setRejectedExecutionHandler(new DiscardPolicy());
+    pools.add(pool);
+    return guarded(pool);
+  }
+
+  private Executor guarded(Executor executor) {
+    return task -> {
+      if (!isStopped()) {
+        executor.execute(guard(task));
+      }
+    };
+  }
+
+  private Runnable guard(Runnable task) {
+    return () -> {
+      if (!isStopped()) {
+        runReporting(task);
+      }
+    };
+  }
+
+  private void runReporting(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable t) {
+      fail(t);
+    }
+  }
+
+  private ThreadFactory named(String name) {
+    return Thread.ofPlatform().name(name + "-" + number).daemon().factory();
+  }
+}

@@ -1,0 +1,190 @@
+package custody.replication.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import custody.replication.proto.LogRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of consecutive log records, named after its first index, and then zeros.
+ *
+ * <p>A record is a CRC-32C of all that follows it, the body's length, the number of this file's
+ * bytes that had been synced when it was written, and the body.
+ */
+final class Segment {
+  private static final int HEADER_BYTES = 16;
+
+  /** Syncing bytes that a file already has needs no journal commit, so files grow in strides. */
+  private static final int STRIDE_BYTES = 256 << 10;
+
+  /** The JDK keeps a native buffer for each thread, as big as its biggest transfer. */
+  private static final int TRANSFER_BYTES = 256 << 10;
+
+  private record Framed(LogRecord record, long synced, long end) {}
+
+  private final Path file;
+  private final FileChannel channel;
+  private final long first;
+  private final List<Long> offsets = new ArrayList<>();
+  private long end;
+  private long synced;
+  private long allocated;
+
+  Segment(Path directory, long first) throws IOException {
+    this.first = first;
+    file = directory.resolve("%020d".formatted(first));
+    channel = FileChannel.open(file, CREATE, READ, WRITE);
+    allocated = channel.size();
+  }
+
+  /** Reads every record, and drops a tail that a crash tore. */
+  void recover(Consumer<LogRecord> visitor) throws IOException {
+    for (Framed next; (next = readAt(end)) != null; end = next.end) {
+      if (next.record.getIndex() != last() + 1) {
+        throw new CorruptionException(file + " has a misplaced entry at byte " + end);
+      }
+      offsets.add(end);
+      visitor.accept(next.record);
+    }
+    if (wasSynced(end)) {
+      throw new CorruptionException(file + " fails its checksum at byte " + end);
+    }
+    cut();
+  }
+
+  long first() {
+    return first;
+  }
+
+  long last() {
+    return first + offsets.size() - 1;
+  }
+
+  long bytes() {
+    return end;
+  }
+
+  void append(LogRecord record) throws IOException {
+    int length = record.getSerializedSize();
+    byte[] bytes = new byte[HEADER_BYTES + length];
+    record.writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, length));
+    ByteBuffer.wrap(bytes).putInt(4, length).putLong(8, synced).putInt(0, checksum(bytes));
+    write(bytes, end);
+    offsets.add(end);
+    end += bytes.length;
+    if (end > allocated) {
+      write(new byte[STRIDE_BYTES], end);
+      allocated = end + STRIDE_BYTES;
+    }
+  }
+
+  void sync() throws IOException {
+    if (synced < end) {
+      channel.force(false);
+      synced = end;
+    }
+  }
+
+  LogRecord read(long index) throws IOException {
+    Framed framed = readAt(offsets.get((int) (index - first)));
+    if (framed == null) {
+      throw new CorruptionException(file + " fails its checksum at entry " + index);
+    }
+    return framed.record;
+  }
+
+  void truncateFrom(long index) throws IOException {
+    List<Long> dropped = offsets.subList((int) (index - first), offsets.size());
+    if (!dropped.isEmpty()) {
+      end = dropped.getFirst();
+      dropped.clear();
+      cut();
+    }
+  }
+
+  void close() throws IOException {
+    channel.close();
+  }
+
+  void delete() throws IOException {
+    close();
+    Durable.delete(file);
+  }
+
+  private void cut() throws IOException {
+    channel.truncate(end);
+    channel.force(true);
+    allocated = end;
+    synced = end;
+  }
+
+  /** Whether a later record shows that the bad one here had been whole: damage, not a tear. */
+  private boolean wasSynced(long bad) throws IOException {
+    int length = lengthAt(bad);
+    Framed next = length == 0 ? null : readAt(bad + HEADER_BYTES + length);
+    while (next != null && next.synced <= bad) {
+      next = readAt(next.end);
+    }
+    return next != null;
+  }
+
+  private @Nullable Framed readAt(long offset) throws IOException {
+    int length = lengthAt(offset);
+    if (length == 0) {
+      return null;
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(read(offset, HEADER_BYTES + length));
+    if (bytes.getInt(0) != checksum(bytes.array())) {
+      return null;
+    }
+    var body = CodedInputStream.newInstance(bytes.array(), HEADER_BYTES, length);
+    return new Framed(LogRecord.parseFrom(body), bytes.getLong(8), offset + bytes.capacity());
+  }
+
+  /** The length that the header here claims, or 0 if it cannot be true. */
+  private int lengthAt(long offset) throws IOException {
+    long room = Math.min(allocated - offset - HEADER_BYTES, Log.MAX_COMMAND_BYTES + 64);
+    int length = room > 0 ? ByteBuffer.wrap(read(offset, HEADER_BYTES)).getInt(4) : 0;
+    return length > 0 && length <= room ? length : 0;
+  }
+
+  private byte[] read(long offset, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    for (int done = 0; done < length; ) {
+      int count = channel.read(transfer(bytes, done), offset + done);
+      if (count < 0) {
+        throw new CorruptionException(file + " has been cut short");
+      }
+      done += count;
+    }
+    return bytes;
+  }
+
+  private void write(byte[] bytes, long offset) throws IOException {
+    for (int done = 0; done < bytes.length; ) {
+      done += channel.write(transfer(bytes, done), offset + done);
+    }
+  }
+
+  private static ByteBuffer transfer(byte[] bytes, int from) {
+    return ByteBuffer.wrap(bytes, from, Math.min(TRANSFER_BYTES, bytes.length - from));
+  }
+
+  private static int checksum(byte[] framed) {
+    var crc = new CRC32C();
+    crc.update(framed, 4, framed.length - 4);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,130 @@
+package custody.replication.link;
+
+import custody.replication.proto.Frame;
+import custody.replication.proto.Hello;
+import custody.replication.proto.Member;
+import custody.replication.proto.ReplicationGrpc;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.CallStreamObserver;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a stream open to one other replica. Silence is counted in ticks, so a pause of this process
+ * is not blamed on the other. Owned by the Raft thread, but for {@link #connection}.
+ */
+final class Link {
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+  private static final int REDIAL_TICKS = 2;
+  private static final int PING_TICKS = 7;
+  private static final int PATIENCE_TICKS = 20;
+
+  /** A cold JVM on a busy machine can take seconds over its first TLS handshake. */
+  private static final int FIRST_PATIENCE_TICKS = 100;
+
+  private final Mesh mesh;
+  private final Member peer;
+  private @Nullable Call call;
+  private volatile @Nullable Call greeted;
+  private int silentTicks;
+  private int patienceTicks = FIRST_PATIENCE_TICKS;
+  private String lastProblem = "";
+
+  Link(Mesh mesh, Member peer) {
+    this.mesh = mesh;
+    this.peer = peer;
+  }
+
+  @Nullable Connection connection() {
+    Call current = greeted;
+    return current == null || current.isClosed() ? null : current;
+  }
+
+  void tick() {
+    silentTicks = call != null && call.takeHeard() ? 0 : silentTicks + 1;
+    boolean down = call == null || call.isClosed();
+    if (silentTicks >= (down ? REDIAL_TICKS : patienceTicks)) {
+      dial();
+    } else if (call != null && silentTicks % PING_TICKS == PING_TICKS - 1) {
+      call.send(Connection.PING);
+    }
+  }
+
+  /** The peer has just called, so it is up: there is no need to wait for a tick. */
+  void onCalled(long peerStart) {
+    Connection current = connection();
+    if (call == null || call.isClosed() || (current != null && current.peerStart() != peerStart)) {
+      dial();
+    }
+  }
+
+  void dial() {
+    if (call != null) {
+      call.close();
+      patienceTicks = PATIENCE_TICKS;
+    }
+    silentTicks = 0;
+    try {
+      call = new Call(mesh.dial(peer));
+      call.open();
+    } catch (RuntimeException e) {
+      report(String.valueOf(e.getMessage()));
+    }
+  }
+
+  void close() {
+    if (call != null) {
+      call.close();
+    }
+  }
+
+  private void report(String problem) {
+    if (!problem.equals(lastProblem)) {
+      LOG.info("no link to replica {} at {}: {}", peer.getNumber(), peer.getAddress(), problem);
+    }
+    lastProblem = problem;
+  }
+
+  private void onGreeted(Call fresh) {
+    if (!fresh.isClosed()) {
+      boolean restarted = greeted == null || greeted.peerStart() != fresh.peerStart();
+      greeted = fresh;
+      patienceTicks = PATIENCE_TICKS;
+      lastProblem = "";
+      mesh.listener().onLinked(peer, restarted);
+    }
+  }
+
+  private final class Call extends Connection {
+    private final ManagedChannel channel;
+
+    Call(ManagedChannel channel) {
+      this.channel = channel;
+    }
+
+    void open() {
+      attach((CallStreamObserver<Frame>) ReplicationGrpc.newStub(channel).link(this));
+      send(mesh.hello(peer));
+    }
+
+    @Override
+    void onHello(Hello hello) {
+      mesh.execute(() -> onGreeted(this));
+    }
+
+    @Override
+    void onFrame(Frame frame) {
+      mesh.deliver(this, frame);
+    }
+
+    @Override
+    void onClosed(String reason) {
+      channel.shutdownNow();
+      mesh.execute(() -> {
+        report(reason);
+        mesh.listener().onUnlinked(this);
+      });
+    }
+  }
+}

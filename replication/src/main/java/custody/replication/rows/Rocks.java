@@ -1,0 +1,227 @@
+package custody.replication.rows;
+
+import custody.replication.disk.CorruptionException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * One RocksDB database without a write-ahead log: after a crash it holds the batches up to some
+ * flush, each one whole. Thread-safe, even against {@link #close}.
+ */
+final class Rocks implements AutoCloseable {
+  private static final long MEMTABLE_BYTES = 16 << 20;
+
+  private interface Call<T extends @Nullable Object> {
+    T call() throws RocksDBException;
+  }
+
+  private interface Action {
+    void run() throws RocksDBException;
+  }
+
+  private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private final ReadWriteLock open = new ReentrantReadWriteLock();
+  private final Path directory;
+  private final WriteOptions unlogged;
+  private final CompactRangeOptions rewriteAll;
+  private final RocksDB db;
+  private boolean closed;
+
+  Rocks(Path directory, long cacheBytes) throws IOException {
+    RocksLibrary.load();
+    this.directory = directory;
+    unlogged = own(new WriteOptions().setDisableWAL(true));
+    rewriteAll =
+        own(new CompactRangeOptions())
+            .setExclusiveManualCompaction(false)
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+    try {
+      db = own(RocksDB.open(options(cacheBytes), directory.toString()));
+    } catch (RocksDBException e) {
+      release();
+      throw translate(e);
+    }
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>call(() -> db.get(key));
+  }
+
+  /** Visits the rows from one key up to, but not including, another, until told to stop. */
+  void scan(byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
+    run(() -> {
+      try (var bound = limit == null ? null : new Slice(limit);
+          var options = new ReadOptions();
+          var rows =
+              db.newIterator(bound == null ? options : options.setIterateUpperBound(bound))) {
+        rows.seek(from);
+        while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
+          rows.next();
+        }
+        rows.status();
+      }
+    });
+  }
+
+  /** Writes atomically the rows that the source gives. A null value deletes. */
+  void write(Consumer<BiConsumer<byte[], byte @Nullable []>> source) {
+    try (var batch = new WriteBatch()) {
+      source.accept((key, value) -> {
+        try {
+          if (value == null) {
+            batch.delete(key);
+          } else {
+            batch.put(key, value);
+          }
+        } catch (RocksDBException e) {
+          throw translate(e);
+        }
+      });
+      run(() -> db.write(unlogged, batch));
+    }
+  }
+
+  /** Makes every earlier write durable. */
+  void flush() {
+    try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+      run(() -> db.flush(options));
+    }
+  }
+
+  /** Rewrites every file, which drops deleted and overwritten values and checks every checksum. */
+  void purge() {
+    run(() -> db.compactRange(db.getDefaultColumnFamily(), null, null, rewriteAll));
+  }
+
+  /** Makes a database of hard links to this one's files. */
+  void checkpoint(Path target) {
+    run(() -> {
+      try (var checkpoint = Checkpoint.create(db)) {
+        checkpoint.createCheckpoint(target.toString());
+      }
+    });
+  }
+
+  long fileBytes() {
+    return call(() -> db.getLongProperty("rocksdb.total-sst-files-size"));
+  }
+
+  void verify() {
+    run(db::verifyChecksum);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      rewriteAll.setCanceled(true);
+      open.writeLock().lock();
+      try {
+        closed = true;
+        release();
+      } finally {
+        open.writeLock().unlock();
+      }
+    }
+  }
+
+  private Options options(long cacheBytes) {
+    // Filters and indexes are partitioned and cached, so that memory does not grow with history.
+    var tables =
+        new BlockBasedTableConfig()
+            .setBlockCache(own(new LRUCache(cacheBytes, 2, false, 0.7)))
+            .setFilterPolicy(own(new BloomFilter(10)))
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    return own(new Options())
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(tables)
+        .setWriteBufferSize(MEMTABLE_BYTES)
+        .setMaxWriteBufferNumber(3)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        .setMemtableWholeKeyFiltering(true)
+        .setAllowConcurrentMemtableWrite(false)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setLevel0FileNumCompactionTrigger(6)
+        .setMaxBackgroundJobs(2)
+        .setMaxOpenFiles(512)
+        .setMaxFileOpeningThreads(1)
+        .setBytesPerSync(1 << 20)
+        .setAllowFAllocate(false)
+        .setAvoidFlushDuringShutdown(true)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(1 << 20)
+        .setKeepLogFileNum(2);
+  }
+
+  private void run(Action action) {
+    call(() -> {
+      action.run();
+      return true;
+    });
+  }
+
+  private <T extends @Nullable Object> T call(Call<T> call) {
+    open.readLock().lock();
+    try {
+      if (closed) {
+        throw new IllegalStateException("the rows in " + directory + " are closed");
+      }
+      return call.call();
+    } catch (RocksDBException e) {
+      throw translate(e);
+    } finally {
+      open.readLock().unlock();
+    }
+  }
+
+  private RuntimeException translate(RocksDBException e) {
+    String message = directory + ": " + e.getMessage();
+    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
+        ? new CorruptionException(message, e)
+        : new UncheckedIOException(message, new IOException(e));
+  }
+
+  private <T extends AbstractNativeReference> T own(T reference) {
+    owned.add(reference);
+    return reference;
+  }
+
+  private void release() {
+    owned.reversed().forEach(AbstractNativeReference::close);
+  }
+}

@@ -1,0 +1,123 @@
+package custody.replication.rows;
+
+import custody.replication.disk.CorruptionException;
+import custody.replication.disk.Durable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The rows' directories: the live database, copies on their way out and one on its way in. */
+public final class RowStore implements AutoCloseable {
+  /** Bigger databases are checked as they are read and purged, to keep restarts quick. */
+  private static final long VERIFY_AT_START_BYTES = 256 << 20;
+
+  private final Path live;
+  private final Path next;
+  private final Path scratch;
+  private final Path purged;
+  private final long cacheBytes;
+  private final AtomicInteger scratchNames = new AtomicInteger();
+  private volatile Rocks rocks;
+  private boolean closed;
+
+  /** Opens the rows, which must hold at least the entries up to the index. */
+  public RowStore(Path directory, long cacheBytes, long leastIndex) throws IOException {
+    live = directory.resolve("rows");
+    next = directory.resolve("rows.next");
+    scratch = directory.resolve("scratch");
+    purged = directory.resolve("purged");
+    this.cacheBytes = cacheBytes;
+    Durable.delete(scratch);
+    Durable.createDirectory(scratch);
+    if (!Files.exists(purged)) {
+      Files.createFile(purged);
+    }
+    rocks = open();
+    try {
+      if (rocks.fileBytes() <= VERIFY_AT_START_BYTES) {
+        rocks.verify();
+      }
+      if (WriteBehind.storedIndex(rocks) < leastIndex) {
+        throw new CorruptionException(live + " has lost entries that the log no longer holds");
+      }
+    } catch (RuntimeException e) {
+      rocks.close();
+      throw e;
+    }
+  }
+
+  /** A view for the loop, good until the next {@link #adopt}. */
+  public WriteBehind view(Executor writer) {
+    return new WriteBehind(rocks, writer);
+  }
+
+  /** A name for a directory that does not outlive this start. */
+  public Path scratchName() {
+    return scratch.resolve(Integer.toString(scratchNames.incrementAndGet()));
+  }
+
+  /** Makes a consistent copy from hard links, while writes go on. The caller deletes it. */
+  public Path checkpoint() {
+    Path target = scratchName();
+    rocks.checkpoint(target);
+    return target;
+  }
+
+  /** Checks every byte of a copy, and returns the index of the last entry in it. */
+  public long verify(Path copy) throws IOException {
+    try (var candidate = new Rocks(copy, 1 << 20)) {
+      candidate.verify();
+      return WriteBehind.storedIndex(candidate);
+    }
+  }
+
+  /** Replaces the rows with a verified copy. A crash leaves one or the other. */
+  public synchronized void adopt(Path copy) throws IOException {
+    if (!closed) {
+      Durable.rename(copy, next);
+      rocks.close();
+      rocks = open();
+    }
+  }
+
+  /** Counts across restarts, so that restarting often does not put off the purge. */
+  public Duration sincePurge() throws IOException {
+    return Duration.between(Files.getLastModifiedTime(purged).toInstant(), Instant.now()).abs();
+  }
+
+  /** Removes deleted and overwritten values from the files. Slow. */
+  public void purge() throws IOException {
+    Rocks purging = rocks;
+    try {
+      purging.purge();
+      Durable.replace(purged, new byte[0]);
+    } catch (RuntimeException e) {
+      if (isLive(purging)) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    rocks.close();
+  }
+
+  private synchronized boolean isLive(Rocks candidate) {
+    return !closed && candidate.equals(rocks);
+  }
+
+  private Rocks open() throws IOException {
+    if (Files.exists(next)) {
+      Durable.delete(live);
+      Durable.rename(next, live);
+    }
+    Durable.createDirectory(live);
+    return new Rocks(live, cacheBytes);
+  }
+}

@@ -1,0 +1,195 @@
+package custody.replication.rows;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import custody.replication.Database;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loop's view of the rows. Writes gather in an overlay, which is handed between entries to a
+ * writer thread, and stored together with the index of the last entry in it.
+ */
+public final class WriteBehind implements Database {
+  private static final byte[] APPLIED_KEY = {0, 'a'};
+  private static final byte[] FIRST_KEY = {1};
+
+  /** The log makes writes durable, so nothing is gained by waking the writer for less. */
+  private static final long BATCH_BYTES = 1 << 20;
+
+  /** Beyond this the loop waits for the writer. */
+  private static final long LIMIT_BYTES = 16 << 20;
+
+  private final Rocks rocks;
+  private final Executor writer;
+  private Overlay fresh = new Overlay();
+  private Overlay writing = new Overlay();
+  private CompletableFuture<?> written = CompletableFuture.completedFuture(true);
+  private long appliedIndex;
+  private boolean applying;
+
+  WriteBehind(Rocks rocks, Executor writer) {
+    this.rocks = rocks;
+    this.writer = writer;
+    appliedIndex = storedIndex(rocks);
+  }
+
+  static long storedIndex(Rocks rocks) {
+    byte[] index = rocks.get(APPLIED_KEY);
+    return index == null ? 0 : Longs.fromByteArray(index);
+  }
+
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Runs an entry, whose writes will be stored all together or not at all. */
+  public void apply(long index, Runnable entry) {
+    checkState(!applying, "an earlier entry failed half way");
+    applying = true;
+    entry.run();
+    applying = false;
+    appliedIndex = index;
+    if (fresh.bytes() >= (written.isDone() ? BATCH_BYTES : LIMIT_BYTES)) {
+      handOver();
+    }
+  }
+
+  /** Completes with the present applied index, once everything up to it is durable. */
+  public CompletableFuture<Long> flush(Executor flusher) {
+    checkState(!applying, "an earlier entry failed half way");
+    handOver();
+    long index = appliedIndex;
+    return written.thenRunAsync(rocks::flush, flusher).thenApply(_ -> index);
+  }
+
+  @Override
+  public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
+    MessageLite recent = fresh.get(key);
+    if (recent == null) {
+      recent = writing.get(key);
+    }
+    if (recent != null) {
+      return Overlay.isDeleted(recent) ? null : as(recent, parser);
+    }
+    byte[] stored = rocks.get(key.toByteArray());
+    return stored == null ? null : parse(stored, parser);
+  }
+
+  @Override
+  public void put(ByteString key, MessageLite value) {
+    checkWritable(key);
+    fresh.put(key, value);
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    checkWritable(key);
+    fresh.delete(key);
+  }
+
+  @Override
+  public <V extends MessageLite> void scan(
+      ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+    byte[] common = prefix.toByteArray();
+    byte[] start = higher(higher(common, from.toByteArray()), FIRST_KEY);
+    var merge = new Merge<>(parser, visitor);
+    writing.collect(common, start, merge.recent);
+    fresh.collect(common, start, merge.recent);
+    rocks.scan(start, firstKeyAfter(common), merge::visitStored);
+    merge.visitRecentThrough(null);
+  }
+
+  /** Interleaves the overlays' rows with the stored ones, which they hide. */
+  private static final class Merge<V extends MessageLite> {
+    final NavigableMap<byte[], MessageLite> recent = new TreeMap<>(Arrays::compareUnsigned);
+    private final Parser<V> parser;
+    private final BiPredicate<ByteString, V> visitor;
+    private boolean wanted = true;
+
+    Merge(Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+      this.parser = parser;
+      this.visitor = visitor;
+    }
+
+    boolean visitStored(byte[] key, byte[] value) {
+      boolean hidden = recent.containsKey(key);
+      visitRecentThrough(key);
+      if (wanted && !hidden) {
+        wanted = visitor.test(ByteString.copyFrom(key), parse(value, parser));
+      }
+      return wanted;
+    }
+
+    void visitRecentThrough(byte @Nullable [] last) {
+      while (wanted
+          && !recent.isEmpty()
+          && (last == null || Arrays.compareUnsigned(recent.firstKey(), last) <= 0)) {
+        var row = recent.pollFirstEntry();
+        if (!Overlay.isDeleted(row.getValue())) {
+          wanted = visitor.test(ByteString.copyFrom(row.getKey()), as(row.getValue(), parser));
+        }
+      }
+    }
+  }
+
+  private void handOver() {
+    written.join();
+    Overlay batch = fresh;
+    byte[] index = Longs.toByteArray(appliedIndex);
+    writing = batch;
+    fresh = new Overlay();
+    Runnable write =
+        () ->
+            rocks.write(sink -> {
+              sink.accept(APPLIED_KEY, index);
+              batch.encode(sink);
+            });
+    written = CompletableFuture.runAsync(write, writer);
+  }
+
+  private void checkWritable(ByteString key) {
+    checkState(applying, "rows change only while an entry is applied");
+    checkArgument(!key.isEmpty() && key.byteAt(0) != 0, "a key must begin with a non-zero byte");
+  }
+
+  private static byte[] higher(byte[] a, byte[] b) {
+    return Arrays.compareUnsigned(a, b) >= 0 ? a : b;
+  }
+
+  /** The lowest key above all that have the prefix, if there is one. */
+  private static byte @Nullable [] firstKeyAfter(byte[] prefix) {
+    for (int i = prefix.length - 1; i >= 0; i--) {
+      if (prefix[i] != (byte) 0xff) {
+        byte[] limit = Arrays.copyOf(prefix, i + 1);
+        limit[i]++;
+        return limit;
+      }
+    }
+    return null;
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <V extends MessageLite> V as(MessageLite value, Parser<V> parser) {
+    return value.getParserForType().equals(parser) ? (V) value : parse(value.toByteArray(), parser);
+  }
+
+  private static <V extends MessageLite> V parse(byte[] bytes, Parser<V> parser) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("a row was read as another type than it was put", e);
+    }
+  }
+}

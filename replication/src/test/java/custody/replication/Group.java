@@ -1,0 +1,244 @@
+package custody.replication;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import custody.replication.disk.Durable;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Replicas in this JVM, on real sockets and disks, with links that can be cut. */
+final class Group implements AutoCloseable {
+  static final Duration ELECTION_TIMEOUT = Duration.ofMillis(500);
+
+  record Node(int number, Replica replica, Notebook book, Server server, ExecutorService loop) {
+    String waitingFor() {
+      return replica.status().waitingFor();
+    }
+
+    void propose(String entry) {
+      replica.propose(book.leadingTerm, ByteString.copyFromUtf8(entry));
+    }
+  }
+
+  final Network network = new Network();
+  final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  /** The notes that a leader has been seen to commit. */
+  final List<String> committed = new ArrayList<>();
+
+  private final Path root;
+  private final Retention retention;
+  private final Map<Integer, Node> running = new ConcurrentSkipListMap<>();
+  private final int size;
+
+  Group(Path root, int size) throws IOException {
+    this(root, size, Retention.DEFAULT);
+  }
+
+  /** Makes directories as {@code init} does, and starts nothing. */
+  Group(Path root, int size, Retention retention) throws IOException {
+    this.root = root;
+    this.size = size;
+    this.retention = retention;
+    for (int number = 1; number <= size; number++) {
+      Files.createFile(Files.createDirectories(directory(number)).resolve("founding"));
+    }
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadline).as("gave up waiting until " + what).isNegative();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+    }
+  }
+
+  /** Checks the condition over several election timeouts. */
+  static void holds(String what, BooleanSupplier condition) {
+    for (int i = 0; i < 250; i++) {
+      assertThat(condition.getAsBoolean()).as(what).isTrue();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  Path directory(int number) {
+    return root.resolve("replica-" + number);
+  }
+
+  Map<Integer, String> addresses(int... numbers) {
+    var addresses = new TreeMap<Integer, String>();
+    IntStream.of(numbers).forEach(number -> addresses.put(number, network.address(number)));
+    return addresses;
+  }
+
+  Group startAll() throws IOException {
+    for (int number = 1; number <= size; number++) {
+      start(number);
+    }
+    return this;
+  }
+
+  Node start(int number) throws IOException {
+    return start(number, addresses(IntStream.rangeClosed(1, size).toArray()));
+  }
+
+  Node start(int number, Map<Integer, String> members) throws IOException {
+    var loop = Executors.newSingleThreadExecutor();
+    var book = new Notebook();
+    var config =
+        new ReplicaConfig(
+            number,
+            members,
+            directory(number),
+            address -> dial(number, address),
+            loop,
+            ELECTION_TIMEOUT,
+            8 << 20,
+            failures::add);
+    Replica replica = Replicas.open(config, book, retention);
+    Server server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .directExecutor()
+            .addService(replica.service())
+            .build()
+            .start();
+    network.serve(number, server.getPort());
+    var node = new Node(number, replica, book, server, loop);
+    running.put(number, node);
+    replica.start();
+    return node;
+  }
+
+  /** Stops a replica without letting it say goodbye. */
+  void crash(int number) {
+    network.isolate(number);
+    stop(number);
+    network.rejoin(number);
+  }
+
+  void stop(int number) {
+    Node node = requireNonNull(running.remove(number));
+    node.replica.close();
+    network.unserve(number);
+    node.server.shutdownNow();
+    node.loop.close();
+  }
+
+  void wipe(int number) throws IOException {
+    Durable.delete(directory(number));
+  }
+
+  /** Keeps a copy of a stopped replica's disk. */
+  void backUp(int number) throws IOException {
+    Path from = directory(number);
+    try (var files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, root.resolve("backup-" + number).resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  void rollBack(int number) throws IOException {
+    wipe(number);
+    Files.move(root.resolve("backup-" + number), directory(number));
+  }
+
+  Node node(int number) {
+    return requireNonNull(running.get(number));
+  }
+
+  List<Node> nodes() {
+    return List.copyOf(running.values());
+  }
+
+  boolean hasLeader() {
+    return nodes().stream().anyMatch(node -> node.book.leadingTerm != 0);
+  }
+
+  /** Waits for a leader that is not cut off. */
+  Node leader() {
+    var found = new ArrayList<Node>();
+    await(
+        "there is a leader",
+        () ->
+            found.addAll(
+                nodes().stream()
+                    .filter(node -> node.book.leadingTerm != 0 && node.replica.status().leading())
+                    .filter(node -> !network.isIsolated(node.number))
+                    .toList()));
+    return found.getFirst();
+  }
+
+  List<Node> followers() {
+    Node leader = leader();
+    return nodes().stream().filter(node -> node.number != leader.number).toList();
+  }
+
+  /** Commits new notes one by one, proposing again only what a change of leader has lost. */
+  void write(int count, int paddingBytes) {
+    for (int i = 0; i < count; i++) {
+      String note = "note-" + committed.size();
+      Node leader = leader();
+      while (!leader.book.notes.contains(note)) {
+        Node asked = leader;
+        long term = asked.book.leadingTerm;
+        asked.replica.propose(term, ByteString.copyFromUtf8(note + " ".repeat(paddingBytes)));
+        await(
+            note + " is decided",
+            () -> asked.book.notes.contains(note) || asked.book.leadingTerm != term || term == 0);
+        leader = leader();
+      }
+      committed.add(note);
+    }
+  }
+
+  void write(int count) {
+    write(count, 0);
+  }
+
+  /** Waits until every running replica has exactly the committed notes, and may serve. */
+  void awaitAgreement() {
+    for (Node node : nodes()) {
+      await(
+          "replica " + node.number + " has caught up",
+          () -> node.book.notes.size() >= committed.size() && node.waitingFor().isEmpty());
+      assertThat(node.book.notes).isEqualTo(committed);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    nodes().forEach(node -> network.isolate(node.number));
+    nodes().parallelStream().forEach(node -> stop(node.number));
+    network.close();
+    assertThat(failures).isEmpty();
+  }
+
+  private ManagedChannel dial(int from, String address) {
+    return NettyChannelBuilder.forAddress("127.0.0.1", network.port(from, address))
+        .usePlaintext()
+        .directExecutor()
+        .build();
+  }
+}

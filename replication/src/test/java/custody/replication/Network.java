@@ -1,0 +1,138 @@
+package custody.replication;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A TCP relay for each pair of replicas. A connection that a cut touches goes silent for good. */
+final class Network implements Closeable {
+  private record Route(int from, int to) {}
+
+  private final String name = UUID.randomUUID().toString();
+  private final Map<Integer, Integer> ports = new ConcurrentHashMap<>();
+  private final Map<Route, ServerSocket> relays = new ConcurrentHashMap<>();
+  private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> isolated = ConcurrentHashMap.newKeySet();
+  private final Set<Route> cuts = ConcurrentHashMap.newKeySet();
+
+  /** A name that stays the same across restarts, while the real port changes. */
+  String address(int number) {
+    return name + ":" + number;
+  }
+
+  int port(int from, String address) {
+    var route = new Route(from, Integer.parseInt(address.substring(name.length() + 1)));
+    return relays.computeIfAbsent(route, this::listen).getLocalPort();
+  }
+
+  void serve(int number, int port) {
+    ports.put(number, port);
+  }
+
+  void unserve(int number) {
+    ports.remove(number);
+  }
+
+  void isolate(int number) {
+    isolated.add(number);
+  }
+
+  boolean isIsolated(int number) {
+    return isolated.contains(number);
+  }
+
+  void rejoin(int number) {
+    isolated.remove(number);
+  }
+
+  void cut(int a, int b) {
+    cuts.add(new Route(a, b));
+    cuts.add(new Route(b, a));
+  }
+
+  void heal() {
+    isolated.clear();
+    cuts.clear();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Closeable socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private boolean isCut(Route route) {
+    return isolated.contains(route.from) || isolated.contains(route.to) || cuts.contains(route);
+  }
+
+  private ServerSocket listen(Route route) {
+    try {
+      var relay = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+      sockets.add(relay);
+      Thread.startVirtualThread(() -> accept(relay, route));
+      return relay;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void accept(ServerSocket relay, Route route) {
+    try {
+      while (true) {
+        Socket caller = relay.accept();
+        Thread.startVirtualThread(() -> connect(caller, route));
+      }
+    } catch (IOException _) {
+      // The network has been closed.
+    }
+  }
+
+  private void connect(Socket caller, Route route) {
+    Integer port = ports.get(route.to);
+    try (caller;
+        Socket callee = port == null ? null : new Socket(InetAddress.getLoopbackAddress(), port)) {
+      if (callee != null) {
+        sockets.add(caller);
+        sockets.add(callee);
+        var lost = new AtomicBoolean();
+        Thread back = Thread.startVirtualThread(() -> pump(callee, caller, route, lost));
+        pump(caller, callee, route, lost);
+        back.join();
+      }
+    } catch (IOException | InterruptedException _) {
+      // The callee has stopped, and the caller's socket is closed to say so.
+    }
+  }
+
+  private void pump(Socket from, Socket to, Route route, AtomicBoolean lost) {
+    byte[] buffer = new byte[64 << 10];
+    try {
+      to.setTcpNoDelay(true);
+      for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
+        if (isCut(route) || lost.get()) {
+          lost.set(true);
+        } else {
+          to.getOutputStream().write(buffer, 0, count);
+        }
+      }
+    } catch (IOException _) {
+      // A reset ends the connection as a close does.
+    }
+    try {
+      if (!isCut(route) && !lost.get()) {
+        to.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package custody.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state machine that keeps numbered notes. An entry is a note, then optional padding after a
+ * space; the note "erase" deletes all earlier rows, and "poison" throws.
+ */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
+final class Notebook implements StateMachine<ByteString> {
+  private static final ByteString PREFIX = ByteString.copyFromUtf8("n");
+
+  final List<String> notes = new CopyOnWriteArrayList<>();
+  final List<String> messages = new CopyOnWriteArrayList<>();
+  volatile long leadingTerm;
+  volatile int loads;
+  volatile int applies;
+  private @Nullable Database database;
+
+  @Override
+  public ByteString decode(ByteString entry) {
+    return entry;
+  }
+
+  @Override
+  public void load(Database rows) {
+    database = rows;
+    List<String> stored = new ArrayList<>();
+    rows.scan(PREFIX, PREFIX, BytesValue.parser(), (_, row) -> stored.add(note(row.getValue())));
+    notes.clear();
+    notes.addAll(stored);
+    loads = loads + 1;
+  }
+
+  @Override
+  public void apply(ByteString entry) {
+    Database rows = java.util.Objects.requireNonNull(database);
+    rows.put(key(notes.size()), BytesValue.of(entry));
+    String note = note(entry);
+    if (note.equals("poison")) {
+      throw new IllegalStateException("poisoned");
+    }
+    notes.add(note);
+    applies = applies + 1;
+    if (note.equals("erase")) {
+      for (int i = 0; i < notes.size(); i++) {
+        rows.delete(key(i));
+      }
+      notes.clear();
+    }
+  }
+
+  @Override
+  public void onLeading(long term) {
+    leadingTerm = term;
+  }
+
+  @Override
+  public void onDeposed() {
+    leadingTerm = 0;
+  }
+
+  @Override
+  public void onMessage(int from, ByteString message) {
+    messages.add(from + ":" + message.toStringUtf8());
+  }
+
+  private static ByteString key(int number) {
+    return ByteString.copyFromUtf8("n%09d".formatted(number));
+  }
+
+  private static String note(ByteString entry) {
+    return entry.substring(0, Math.min(64, entry.size())).toStringUtf8().split(" ", 2)[0];
+  }
+}
