@@ -1,0 +1,98 @@
+package custody.drill;
+
+import custody.api.Caller;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The shape of a local cluster.
+ *
+ * @param workers how many each zone has
+ * @param jobsPerZone the most jobs that one zone is expected to hold; it only sizes heaps
+ * @param stateMibPerZone the size of those jobs' states together; it only sizes heaps
+ * @param settings passed to every replica
+ * @param jobJars the paths of jars that every worker loads
+ */
+public record ClusterPlan(
+    int zones,
+    int replicas,
+    int workers,
+    long jobsPerZone,
+    long stateMibPerZone,
+    Map<String, String> settings,
+    List<String> jobJars) {
+  public static final int MAX_ZONES = 999;
+
+  public ClusterPlan {
+    if (zones < 1 || zones > MAX_ZONES) {
+      throw new DrillException("A cluster has 1 to " + MAX_ZONES + " zones, not " + zones + ".");
+    }
+    if (replicas != 3 && replicas != 5) {
+      throw new DrillException("A zone has 3 or 5 replicas, not " + replicas + ".");
+    }
+    if (workers < 0) {
+      throw new DrillException("A zone has 0 or more workers, not " + workers + ".");
+    }
+    settings = Map.copyOf(settings);
+    jobJars = List.copyOf(jobJars);
+  }
+
+  /** Zones of three replicas and one worker, with room for 50,000 small jobs each. */
+  public static ClusterPlan ofZones(int zones) {
+    return new ClusterPlan(zones, 3, 1, 50_000, 16, Map.of(), List.of());
+  }
+
+  public ClusterPlan withReplicas(int replicas) {
+    return new ClusterPlan(
+        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
+  }
+
+  public ClusterPlan withWorkers(int workers) {
+    return new ClusterPlan(
+        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
+  }
+
+  public ClusterPlan withJobs(long jobsPerZone, long stateMibPerZone) {
+    return new ClusterPlan(
+        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
+  }
+
+  public ClusterPlan withSettings(Map<String, String> settings) {
+    return new ClusterPlan(
+        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
+  }
+
+  public ClusterPlan withJobJars(List<String> jobJars) {
+    return new ClusterPlan(
+        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
+  }
+
+  /** "z01" for 1. */
+  public static String zoneName(int number) {
+    return String.format(Locale.ROOT, "z%02d", number);
+  }
+
+  public List<String> zoneNames() {
+    return IntStream.rangeClosed(1, zones).mapToObj(ClusterPlan::zoneName).toList();
+  }
+
+  /** The zones, then the sink. */
+  public List<String> siteNames() {
+    var sites = new ArrayList<>(zoneNames());
+    sites.add(Caller.SINK);
+    return List.copyOf(sites);
+  }
+
+  /** A site's replicas, then its workers. */
+  public List<Node> nodes(String site) {
+    var nodes = new ArrayList<Node>();
+    IntStream.rangeClosed(1, replicas).forEach(number -> nodes.add(Node.replica(site, number)));
+    if (!site.equals(Caller.SINK)) {
+      IntStream.rangeClosed(1, workers).forEach(number -> nodes.add(Node.worker(site, number)));
+    }
+    return List.copyOf(nodes);
+  }
+}

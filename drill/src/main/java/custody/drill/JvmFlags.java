@@ -1,0 +1,59 @@
+package custody.drill;
+
+import com.google.common.base.Splitter;
+import custody.api.Caller;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The JVM flags of a local cluster's processes, which all share one machine. */
+final class JvmFlags {
+  private static final long BASE_HEAP_MIB = 192;
+  private static final long HEAP_BYTES_PER_JOB = 4096;
+
+  private JvmFlags() {}
+
+  static List<String> of(Node node, ClusterPlan plan) {
+    long heapMib = heapMib(node, plan);
+    var flags =
+        new ArrayList<>(
+            List.of(
+                // No collector threads, and the smallest footprint.
+                "-XX:+UseSerialGC",
+                "-Xms" + Math.min(heapMib / 4, 512) + "m",
+                "-Xmx" + heapMib + "m",
+                "-XX:ActiveProcessorCount=" + processors(node, plan),
+                // Writing this file's mapped pages can stall a safepoint behind others' fsyncs.
+                "-XX:+PerfDisableSharedMem",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+    if (node.isReplica()) {
+      // A worker fails only the job that asked for too much.
+      flags.add("-XX:+ExitOnOutOfMemoryError");
+    }
+    // Last, so that they win.
+    String extra = Objects.requireNonNullElse(System.getenv("CUSTODY_JAVA_OPTS"), "");
+    Splitter.onPattern("\\s+").omitEmptyStrings().split(extra).forEach(flags::add);
+    return flags;
+  }
+
+  private static long heapMib(Node node, ClusterPlan plan) {
+    long forJobs = (plan.jobsPerZone() * HEAP_BYTES_PER_JOB) >> 20;
+    if (isSink(node)) {
+      // The sink keeps only a head for each job, but it does so for every zone's.
+      return BASE_HEAP_MIB + Math.max(forJobs, forJobs * plan.zones() / 4);
+    }
+    // A state can be in a worker, in a log entry and in a message at once.
+    return BASE_HEAP_MIB + forJobs + 3 * plan.stateMibPerZone();
+  }
+
+  /** Libraries size their thread pools by this. */
+  private static int processors(Node node, ClusterPlan plan) {
+    int machine = Runtime.getRuntime().availableProcessors();
+    return Math.clamp(isSink(node) ? machine / 4 : machine / (plan.zones() + 1), 2, 8);
+  }
+
+  private static boolean isSink(Node node) {
+    return node.site().equals(Caller.SINK);
+  }
+}

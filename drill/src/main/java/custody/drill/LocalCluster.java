@@ -1,0 +1,293 @@
+package custody.drill;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.Gson;
+import com.google.gson.JsonParseException;
+import custody.api.Federation;
+import custody.api.ReplicaInfo;
+import custody.api.Site;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import custody.transport.Route;
+import custody.transport.SiteKeys;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Zones, workers and a sink, as real processes on this machine's loopback.
+ *
+ * <p>Unless {@linkplain #detach detached}, they end when this is closed or when this process dies.
+ * Different nodes may be handled from different threads at once.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final int FORMAT = 1;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int LOG_TAIL_LINES = 12;
+
+  private record PlanFile(int format, ClusterPlan plan) {}
+
+  private final ClusterLayout layout;
+  private final ClusterPlan plan;
+  private final Federation federation;
+  private final Ports ports;
+  private final Processes processes;
+  private final Observer observer;
+  private volatile Function<Node, Route> routes = _ -> Route.DIRECT;
+
+  private LocalCluster(ClusterLayout layout, ClusterPlan plan, Launcher launcher, Ports ports)
+      throws IOException {
+    this.layout = layout;
+    this.plan = plan;
+    this.ports = ports;
+    this.federation = FederationFile.read(layout.federationFile());
+    this.observer = new Observer(layout, new Directory(federation));
+    this.processes = new Processes(layout, plan, launcher);
+  }
+
+  /** Creates a cluster, starts it and waits until it is ready. */
+  public static LocalCluster start(Path directory, ClusterPlan plan, Launcher launcher) {
+    LocalCluster cluster = create(directory, plan, launcher);
+    try {
+      cluster.startAll();
+      cluster.awaitReady();
+      return cluster;
+    } catch (RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Makes the keys and the federation file in a new or empty directory. Starts nothing. */
+  public static LocalCluster create(Path directory, ClusterPlan plan, Launcher launcher) {
+    Directories.createEmpty(directory);
+    var layout = new ClusterLayout(directory);
+    var ports = new Ports();
+    try {
+      List<Site> sites =
+          plan.siteNames().parallelStream()
+              .map(site -> createSite(layout, site, plan.replicas(), ports))
+              .toList();
+      FederationFile.write(layout.federationFile(), FederationFile.of(sites));
+      Files.writeString(layout.planFile(), new Gson().toJson(new PlanFile(FORMAT, plan)));
+      return new LocalCluster(layout, plan, launcher, ports);
+    } catch (IOException e) {
+      ports.close();
+      throw new DrillException("Cannot create a cluster in " + directory + ": " + e, e);
+    }
+  }
+
+  private static Site createSite(ClusterLayout layout, String site, int replicas, Ports ports) {
+    List<String> addresses = Stream.generate(ports::freeAddress).limit(replicas).toList();
+    return SiteKeys.create(layout.site(site), site, addresses);
+  }
+
+  /** Whether a cluster was created in the directory. It may not be running. */
+  public static boolean exists(Path directory) {
+    return Files.exists(new ClusterLayout(directory).planFile());
+  }
+
+  /** Finds a cluster that was created earlier, with those of its processes that still run. */
+  public static LocalCluster open(Path directory, Launcher launcher) {
+    var layout = new ClusterLayout(directory);
+    try {
+      PlanFile file = new Gson().fromJson(Files.readString(layout.planFile()), PlanFile.class);
+      if (file == null || file.format() != FORMAT) {
+        throw new JsonParseException("its format is not " + FORMAT);
+      }
+      return new LocalCluster(layout, file.plan(), launcher, new Ports());
+    } catch (IOException | JsonParseException e) {
+      throw new DrillException(
+          "Cannot read %s (%s). Make a cluster with `custody up`.".formatted(layout.planFile(), e),
+          e);
+    }
+  }
+
+  public ClusterLayout layout() {
+    return layout;
+  }
+
+  public ClusterPlan plan() {
+    return plan;
+  }
+
+  public Federation federation() {
+    return federation;
+  }
+
+  public List<Node> nodes() {
+    return plan.siteNames().stream().flatMap(site -> nodes(site).stream()).toList();
+  }
+
+  public List<Node> nodes(String site) {
+    return plan.nodes(site);
+  }
+
+  /** An address for one more replica, kept from other clusters while this is open. */
+  public String freeAddress() {
+    return ports.freeAddress();
+  }
+
+  /** Sets how processes reach others, from their next start. By default they do so directly. */
+  public void routeBy(Function<Node, Route> routes) {
+    this.routes = routes;
+  }
+
+  /** Starts whatever is not running. */
+  public void startAll() {
+    nodes().forEach(this::start);
+  }
+
+  /** Waits until every replica serves, and every zone hears its workers, its peers and the sink. */
+  public void awaitReady() {
+    int processesPerCore = nodes().size() / Runtime.getRuntime().availableProcessors();
+    Duration patience = Duration.ofSeconds(120 + 15L * processesPerCore);
+    for (String site : plan.siteNames().reversed()) {
+      Await.until(
+          patience,
+          POLL_INTERVAL,
+          () -> {
+            nodes().forEach(this::failIfCrashed);
+            return Readiness.obstacle(site, plan, observer)
+                .map(obstacle -> obstacle + ". See the logs in " + layout.logs() + ".");
+          });
+    }
+  }
+
+  private void failIfCrashed(Node node) {
+    Optional<String> crash = crash(node);
+    if (crash.isPresent()) {
+      throw new DrillException(crash.get());
+    }
+  }
+
+  /** How the node ended, with the end of its log, if it was started here and ended unasked. */
+  public Optional<String> crash(Node node) {
+    return processes
+        .unexpectedExit(node)
+        .map(status ->
+            "%s exited with status %d. %s ends:%n%s"
+                .formatted(node, status, layout.log(node), logTail(node)));
+  }
+
+  private String logTail(Node node) {
+    try {
+      List<String> lines = new String(Files.readAllBytes(layout.log(node)), UTF_8).lines().toList();
+      return String.join(
+          "\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** What a replica says of itself, if it answers. */
+  public Optional<ReplicaInfo> describe(Node replica) {
+    return observer.replica(replica);
+  }
+
+  /** Waits until the site has a leader. */
+  public Node leader(String site) {
+    List<Node> replicas = nodes(site).stream().filter(Node::isReplica).toList();
+    return Await.value(
+        Duration.ofSeconds(60),
+        POLL_INTERVAL,
+        () -> currentLeader(replicas),
+        site + " has no leader. See the logs in " + layout.logs() + ".");
+  }
+
+  /** The one of these replicas of a site that claims to lead in the highest term, if any does. */
+  public Optional<Node> currentLeader(List<Node> replicas) {
+    return replicas.stream()
+        .flatMap(replica -> describe(replica).map(info -> Map.entry(replica, info)).stream())
+        .filter(entry -> entry.getValue().getRole() == ReplicaInfo.Role.LEADER)
+        .max(Comparator.comparingLong(entry -> entry.getValue().getTerm()))
+        .map(Map.Entry::getKey);
+  }
+
+  /** The node's process, if it is alive. */
+  public Optional<ProcessHandle> process(Node node) {
+    return processes.find(node);
+  }
+
+  public boolean isRunning(Node node) {
+    return process(node).isPresent();
+  }
+
+  /** Starts the node unless it is running. Does not wait for it. */
+  public void start(Node node) {
+    if (!isRunning(node)) {
+      processes.start(node, routes.apply(node));
+    }
+  }
+
+  /** Sends SIGKILL, and waits until the process is gone. */
+  public void kill(Node node) {
+    processes.end(List.of(node), /* kill= */ true);
+  }
+
+  /** Sends SIGTERM, and waits until the process is gone. */
+  public void stop(Node node) {
+    processes.end(List.of(node), /* kill= */ false);
+  }
+
+  /** Kills every process, whoever started it. The data stays, and needs no orderly end. */
+  public void stopAll() {
+    processes.end(nodes(), /* kill= */ true);
+  }
+
+  public void pause(Node node) {
+    process(node).ifPresent(Signals::pause);
+  }
+
+  public void resume(Node node) {
+    process(node).ifPresent(Signals::resume);
+  }
+
+  /** Kills the replica and empties its disk. */
+  public void wipe(Node replica) {
+    kill(replica);
+    Directories.delete(layout.data(replica));
+    Directories.createEmpty(layout.data(replica));
+  }
+
+  /** Copies the replica's disk while it is paused, so the copy is what a crash would have left. */
+  public void saveDisk(Node replica) {
+    pause(replica);
+    try {
+      Directories.replace(layout.savedData(replica), layout.data(replica));
+    } finally {
+      resume(replica);
+    }
+  }
+
+  /** Kills the replica and puts back the disk that {@link #saveDisk} copied. */
+  public void restoreDisk(Node replica) {
+    kill(replica);
+    Directories.replace(layout.data(replica), layout.savedData(replica));
+  }
+
+  /** Lets the processes started so far outlive this one. {@link #open} finds them again. */
+  public void detach() {
+    processes.detach();
+  }
+
+  /** Kills the processes that were started here and not detached. */
+  @Override
+  public void close() {
+    try (ports;
+        processes) {
+      observer.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package custody.drill;
+
+import java.util.Locale;
+
+/** One process of a cluster. Numbers start at 1. */
+public record Node(String site, Role role, int number) {
+  /** What a process is to its site. */
+  public enum Role {
+    REPLICA,
+    WORKER
+  }
+
+  public static Node replica(String site, int number) {
+    return new Node(site, Role.REPLICA, number);
+  }
+
+  public static Node worker(String site, int number) {
+    return new Node(site, Role.WORKER, number);
+  }
+
+  public boolean isReplica() {
+    return role == Role.REPLICA;
+  }
+
+  /** Its name within its site, such as "replica-2". */
+  public String name() {
+    return role.name().toLowerCase(Locale.ROOT) + "-" + number;
+  }
+
+  @Override
+  public String toString() {
+    return site + "/" + name();
+  }
+}

@@ -1,0 +1,82 @@
+package custody.drill;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import custody.api.Caller;
+import custody.api.GetReplicaRequest;
+import custody.api.GetZoneRequest;
+import custody.api.ReplicaGrpc;
+import custody.api.ReplicaInfo;
+import custody.api.Site;
+import custody.api.ZoneGrpc;
+import custody.api.ZoneInfo;
+import custody.transport.Credentials;
+import custody.transport.Dialer;
+import custody.transport.Directory;
+import custody.transport.Route;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** Asks single replicas about themselves, past any proxy. */
+final class Observer implements AutoCloseable {
+  private static final long DEADLINE_MS = 3000;
+
+  private final Directory directory;
+  private final Dialer dialer;
+  private final Map<Node, ManagedChannel> channels = new ConcurrentHashMap<>();
+
+  Observer(ClusterLayout layout, Directory directory) {
+    this.directory = directory;
+    var auditor = Credentials.load(layout.credentials(Caller.SINK, Caller.Role.AUDITOR));
+    this.dialer = new Dialer(auditor, directory, Route.DIRECT);
+  }
+
+  Optional<ReplicaInfo> replica(Node replica) {
+    return ask(
+        replica,
+        channel ->
+            ReplicaGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(DEADLINE_MS, MILLISECONDS)
+                .getReplica(GetReplicaRequest.getDefaultInstance()));
+  }
+
+  Optional<ZoneInfo> zone(Node leader) {
+    return ask(
+        leader,
+        channel ->
+            ZoneGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(DEADLINE_MS, MILLISECONDS)
+                .getZone(GetZoneRequest.getDefaultInstance()));
+  }
+
+  private <T> Optional<T> ask(Node replica, Function<ManagedChannel, T> call) {
+    ManagedChannel channel = channels.computeIfAbsent(replica, this::dial);
+    try {
+      return Optional.of(call.apply(channel));
+    } catch (StatusRuntimeException e) {
+      // A fresh channel skips gRPC's backoff. A slow one is left to finish its handshake.
+      if (e.getStatus().getCode() != Status.Code.DEADLINE_EXCEEDED) {
+        channels.remove(replica, channel);
+        channel.shutdownNow();
+      }
+      return Optional.empty();
+    }
+  }
+
+  private ManagedChannel dial(Node replica) {
+    Site site = Objects.requireNonNull(directory.site(replica.site()));
+    return dialer.dial(site.getName(), site.getReplicas(replica.number() - 1).getAddress());
+  }
+
+  @Override
+  public void close() {
+    channels.values().forEach(ManagedChannel::shutdownNow);
+    dialer.close();
+  }
+}

@@ -1,0 +1,132 @@
+package custody.drill;
+
+import custody.api.Caller;
+import custody.transport.Route;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Starts a cluster's processes and finds them again, also those that an earlier run started. */
+final class Processes implements AutoCloseable {
+  private final ClusterLayout layout;
+  private final ClusterPlan plan;
+  private final Launcher launcher;
+  private final Tether tether;
+  private final Map<Node, Process> children = new ConcurrentHashMap<>();
+
+  Processes(ClusterLayout layout, ClusterPlan plan, Launcher launcher) throws IOException {
+    this.layout = layout;
+    this.plan = plan;
+    this.launcher = launcher;
+    this.tether = new Tether();
+  }
+
+  void start(Node node, Route route) {
+    try {
+      Files.createDirectories(layout.logs());
+      Process process = tether.start(command(node, route), layout.log(node));
+      children.put(node, process);
+      Files.writeString(layout.pidFile(node), Long.toString(process.pid()));
+    } catch (IOException e) {
+      throw new DrillException("Cannot start " + node + ": " + e.getMessage(), e);
+    }
+  }
+
+  private List<String> command(Node node, Route route) {
+    var command = new ArrayList<>(List.of(launcher.java().toString(), marker(node)));
+    command.addAll(launcher.jvmFlags());
+    command.addAll(JvmFlags.of(node, plan));
+    command.add(launcher.mainClass());
+    if (node.isReplica()) {
+      command.add(node.site().equals(Caller.SINK) ? "sink" : "node");
+      plan.settings().forEach((name, value) -> command.add("--set=" + name + "=" + value));
+    } else {
+      command.add("worker");
+      plan.jobJars().forEach(jar -> command.add("--jobs=" + jar));
+    }
+    command.add("--dir=" + layout.home(node));
+    command.add("--federation=" + layout.federationFile());
+    InetSocketAddress proxy = route.proxy();
+    if (proxy != null) {
+      command.add("--proxy=" + proxy.getHostString() + ":" + proxy.getPort());
+      if (route.proxyOwnSite()) {
+        command.add("--proxy-own-site");
+      }
+    }
+    return command;
+  }
+
+  /**
+   * Tells the node's process from a stranger that has its old id. It must be the first argument.
+   */
+  private String marker(Node node) {
+    return "-Dcustody.process=" + layout.pidFile(node);
+  }
+
+  /** The node's process, if it is alive. */
+  Optional<ProcessHandle> find(Node node) {
+    Process child = children.get(node);
+    if (child != null && child.isAlive()) {
+      return Optional.of(child.toHandle());
+    }
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(layout.pidFile(node))))
+          .filter(process -> process.info().commandLine().orElse("").contains(marker(node)));
+    } catch (NoSuchFileException | NumberFormatException neverStarted) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The exit status of a process that was started here and that nobody here told to end. */
+  Optional<Integer> unexpectedExit(Node node) {
+    return Optional.ofNullable(children.get(node))
+        .filter(child -> !child.isAlive())
+        .map(Process::exitValue);
+  }
+
+  /** Sends each node SIGKILL or SIGTERM, and waits until all are gone. */
+  void end(List<Node> nodes, boolean kill) {
+    var ending = new ArrayList<ProcessHandle>();
+    for (Node node : nodes) {
+      Optional<ProcessHandle> process = find(node);
+      children.remove(node);
+      process.ifPresent(ending::add);
+    }
+    ending.forEach(kill ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+    Await.until(
+        Duration.ofSeconds(60),
+        Duration.ofMillis(5),
+        () ->
+            ending.stream()
+                .filter(Processes::holdsResources)
+                .findAny()
+                .map(process -> "process " + process.pid() + " has not ended. Kill it."));
+  }
+
+  /** A dead process still counts as alive until its parent, which may be slow, has noticed. */
+  private static boolean holdsResources(ProcessHandle process) {
+    return process.isAlive()
+        && (process.parent().equals(Optional.of(ProcessHandle.current()))
+            || process.info().command().isPresent()
+            || Signals.hasLiveThread(process));
+  }
+
+  void detach() {
+    tether.release();
+  }
+
+  @Override
+  public void close() throws IOException {
+    tether.close();
+  }
+}

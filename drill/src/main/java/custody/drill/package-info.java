@@ -1,0 +1,5 @@
+/** Clusters of real processes on one machine. */
+@NullMarked
+package custody.drill;
+
+import org.jspecify.annotations.NullMarked;
