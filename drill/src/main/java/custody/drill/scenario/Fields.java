@@ -1,0 +1,157 @@
+package custody.drill.scenario;
+
+import com.google.common.base.Ascii;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.Strictness;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** The fields of one line, read by type and range. */
+final class Fields {
+  private static final Gson JSON = new GsonBuilder().setStrictness(Strictness.STRICT).create();
+
+  private final JsonObject object;
+  private final List<String> known = new ArrayList<>();
+
+  private Fields(JsonObject object) {
+    this.object = object;
+  }
+
+  static Fields parse(String line) {
+    try {
+      if (JSON.fromJson(line, JsonElement.class) instanceof JsonObject object) {
+        return new Fields(object);
+      }
+    } catch (JsonParseException _) {
+      // Gson's message is advice for programmers.
+    }
+    throw new BadLine(
+        "it is not a JSON object. Write one a line, such as {\"op\":\"cluster\",\"zones\":3}.");
+  }
+
+  /** Users' text, made safe to print. */
+  static String quote(String text) {
+    return show(new JsonPrimitive(text));
+  }
+
+  private static String show(JsonElement value) {
+    return Ascii.truncate(value.toString(), 80, "...").replaceAll("\\p{Cc}", "?");
+  }
+
+  /** Whether the line gives an optional field. */
+  boolean has(String name) {
+    known.add(name);
+    return object.has(name);
+  }
+
+  String text(String name) {
+    return get(name, "a string", Fields::isString).getAsString();
+  }
+
+  /** A string, or a number as it was written. */
+  String textOrNumber(String name) {
+    return get(name, "a string or a number", JsonElement::isJsonPrimitive).getAsString();
+  }
+
+  int whole(String name, int min, int max) {
+    Predicate<JsonElement> valid = value -> isWithin(value, min, max) && isWhole(value);
+    return (int) get(name, "a whole number from " + min + " to " + max, valid).getAsDouble();
+  }
+
+  int whole(String name, int min, int max, int otherwise) {
+    return has(name) ? whole(name, min, max) : otherwise;
+  }
+
+  double number(String name, int max, double otherwise) {
+    return has(name)
+        ? get(name, "a number from 0 to " + max, value -> isWithin(value, 0, max)).getAsDouble()
+        : otherwise;
+  }
+
+  /** False if absent. */
+  boolean flag(String name) {
+    Predicate<JsonElement> valid = value -> value instanceof JsonPrimitive p && p.isBoolean();
+    return has(name) && get(name, "true or false", valid).getAsBoolean();
+  }
+
+  List<String> texts(String name) {
+    Predicate<JsonElement> valid =
+        value ->
+            value.isJsonArray()
+                && !value.getAsJsonArray().isEmpty()
+                && value.getAsJsonArray().asList().stream().allMatch(Fields::isString);
+    return get(name, "a list of one or more strings", valid).getAsJsonArray().asList().stream()
+        .map(JsonElement::getAsString)
+        .distinct()
+        .toList();
+  }
+
+  /** An object of strings. Empty if absent. */
+  Map<String, String> labels(String name) {
+    return map(name, "an object whose values are strings", Fields::isString);
+  }
+
+  /** An object of strings, numbers and booleans. Empty if absent. */
+  Map<String, String> settings(String name) {
+    return map(name, "an object of numbers or strings", JsonElement::isJsonPrimitive);
+  }
+
+  private Map<String, String> map(String name, String expected, Predicate<JsonElement> validValue) {
+    var map = new TreeMap<String, String>();
+    if (has(name)) {
+      Predicate<JsonElement> valid =
+          value ->
+              value instanceof JsonObject o && o.asMap().values().stream().allMatch(validValue);
+      get(name, expected, valid)
+          .getAsJsonObject()
+          .asMap()
+          .forEach((key, value) -> map.put(key, value.getAsString()));
+    }
+    return map;
+  }
+
+  /** Refuses any field that was never asked for, since a misspelt one would change the drill. */
+  void refuseOthers() {
+    for (String name : object.keySet()) {
+      if (!known.contains(name)) {
+        throw new BadLine(
+            "this op has no field %s. It takes %s."
+                .formatted(quote(name), String.join(", ", known.stream().distinct().toList())));
+      }
+    }
+  }
+
+  private JsonElement get(String name, String expected, Predicate<JsonElement> valid) {
+    if (!has(name)) {
+      throw new BadLine("\"" + name + "\" is missing. Add it, as " + expected + ".");
+    }
+    JsonElement value = object.get(name);
+    if (!valid.test(value)) {
+      throw new BadLine("\"" + name + "\" is " + show(value) + ". Make it " + expected + ".");
+    }
+    return value;
+  }
+
+  private static boolean isString(JsonElement value) {
+    return value instanceof JsonPrimitive primitive && primitive.isString();
+  }
+
+  private static boolean isWithin(JsonElement value, int min, int max) {
+    return value instanceof JsonPrimitive primitive
+        && primitive.isNumber()
+        && primitive.getAsDouble() >= min
+        && primitive.getAsDouble() <= max;
+  }
+
+  private static boolean isWhole(JsonElement value) {
+    return value.getAsDouble() == Math.rint(value.getAsDouble());
+  }
+}

@@ -1,0 +1,113 @@
+package custody.drill.scenario;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** What one line of a scenario asks for. docs/drills.md gives the meaning of each field. */
+public sealed interface Op {
+  /** The first line. */
+  record Cluster(int zones, int replicas, long warmupMs, Map<String, String> settings)
+      implements Op {}
+
+  /** An op on the links between two groups of sites. */
+  sealed interface Between extends Op {
+    List<String> a();
+
+    List<String> b();
+
+    /** Each site in {@code a} with each different site in {@code b}. */
+    default List<Way> ways() {
+      return a().stream()
+          .flatMap(from -> b().stream().filter(to -> !to.equals(from)).map(to -> new Way(from, to)))
+          .toList();
+    }
+  }
+
+  /** One direction of a link. */
+  record Way(String from, String to) {
+    public Way reversed() {
+      return new Way(to, from);
+    }
+  }
+
+  /**
+   * Sets links, both ways.
+   *
+   * @param mbitPerSecond 0 for no cap
+   */
+  record Link(
+      List<String> a,
+      List<String> b,
+      double rttMs,
+      double jitterMs,
+      double loss,
+      double duplicate,
+      double mbitPerSecond)
+      implements Between {}
+
+  /** Drops traffic for a while. */
+  record Cut(List<String> a, List<String> b, long forMs, boolean oneWay) implements Between {}
+
+  /** Creates paying jobs. */
+  record Create(
+      String zone,
+      String prefix,
+      int count,
+      int stateBytes,
+      int stepMs,
+      Map<String, String> labels,
+      int hops)
+      implements Op {
+    public String job(int index) {
+      return prefix + index;
+    }
+  }
+
+  /** Replaces a zone's policy. */
+  record Policy(String zone, Map<String, String> denyLabels) implements Op {}
+
+  /** Moves a job from wherever it is. */
+  record Move(String job, String to, int copies) implements Op {}
+
+  /**
+   * Moves jobs out of a zone.
+   *
+   * @param to empty for every other zone
+   * @param perMinute 0 for no cap
+   */
+  record Drain(String zone, List<String> to, Map<String, String> labels, int perMinute)
+      implements Op {}
+
+  /** Verifies a job's lineage. */
+  record Audit(String job) implements Op {}
+
+  /**
+   * Harms one process for a while.
+   *
+   * @param who {@link #LEADER}, {@link #FOLLOWER}, {@link #WORKER} or a replica's number
+   */
+  record Harm(Kind kind, String site, String who, long forMs) implements Op {
+    public static final String LEADER = "leader";
+    public static final String FOLLOWER = "follower";
+    public static final String WORKER = "worker";
+
+    /** The ways to harm a process. */
+    public enum Kind {
+      KILL,
+      PAUSE,
+      ISOLATE,
+      WIPE,
+      ROLLBACK;
+
+      /** Its name in a scenario. */
+      public String op() {
+        return name().toLowerCase(Locale.ROOT);
+      }
+
+      public boolean losesData() {
+        return this == WIPE || this == ROLLBACK;
+      }
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package custody.drill.scenario;
+
+import static java.lang.Integer.MAX_VALUE;
+
+import custody.api.Caller;
+import custody.api.Limits;
+import custody.drill.ClusterPlan;
+import custody.drill.scenario.Op.Harm;
+import custody.lineage.Labels;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Reads the ops after the first, and checks each against the cluster and the earlier lines. */
+final class OpReader {
+  private static final int MAX_JOBS_PER_LINE = 100_000_000;
+  private static final int MAX_COPIES = 100;
+  private static final int MAX_DELAY_MS = 60_000;
+
+  private final Op.Cluster cluster;
+  private final JobNames jobs;
+
+  /** Each name maps to itself, so that a million lines share one string. */
+  private final Map<String, String> sites;
+
+  OpReader(Op.Cluster cluster, JobNames jobs) {
+    this.cluster = cluster;
+    this.jobs = jobs;
+    this.sites =
+        ClusterPlan.ofZones(cluster.zones()).siteNames().stream()
+            .collect(Collectors.toMap(Function.identity(), Function.identity()));
+  }
+
+  static Op.Cluster cluster(Fields fields) {
+    if (!fields.text("op").equals("cluster")) {
+      throw new BadLine(
+          "the first line must describe the cluster. Begin with {\"op\":\"cluster\",\"zones\":3}.");
+    }
+    int zones = fields.whole("zones", 1, ClusterPlan.MAX_ZONES);
+    int replicas = fields.whole("replicas", 3, 5, 3);
+    if (replicas == 4) {
+      throw new BadLine("\"replicas\" is 4. Make it 3 or 5.");
+    }
+    return new Op.Cluster(
+        zones, replicas, fields.whole("warmup_ms", 0, MAX_VALUE, 0), fields.settings("settings"));
+  }
+
+  Op read(Fields fields, boolean timed) {
+    String op = fields.text("op");
+    return switch (op) {
+      case "move" ->
+          new Op.Move(
+              job(fields), zone(fields.text("to")), fields.whole("copies", 1, MAX_COPIES, 1));
+      case "link" -> link(fields);
+      case "create" -> create(fields, timed);
+      case "policy" -> new Op.Policy(zone(fields.text("zone")), labels(fields, "deny_labels"));
+      case "drain" -> drain(fields);
+      case "audit" -> new Op.Audit(job(fields));
+      case "cut" ->
+          new Op.Cut(sites(fields, "a"), sites(fields, "b"), forMs(fields), fields.flag("one_way"));
+      case "kill" -> harm(Harm.Kind.KILL, fields, timed);
+      case "pause" -> harm(Harm.Kind.PAUSE, fields, timed);
+      case "isolate" -> harm(Harm.Kind.ISOLATE, fields, timed);
+      case "wipe" -> harm(Harm.Kind.WIPE, fields, timed);
+      case "rollback" -> harm(Harm.Kind.ROLLBACK, fields, timed);
+      case "cluster" -> throw new BadLine("only the first line describes the cluster. Remove it.");
+      default ->
+          throw new BadLine(
+              "there is no op "
+                  + Fields.quote(op)
+                  + ". Use link, create, policy, move, drain, audit, cut, kill, pause, isolate,"
+                  + " wipe or rollback.");
+    };
+  }
+
+  private Op.Link link(Fields fields) {
+    var link =
+        new Op.Link(
+            sites(fields, "a"),
+            sites(fields, "b"),
+            fields.number("rtt_ms", MAX_DELAY_MS, 0),
+            fields.number("jitter_ms", MAX_DELAY_MS, 0),
+            fields.number("loss", 1, 0),
+            fields.number("duplicate", 1, 0),
+            fields.number("mbit_s", MAX_VALUE, 0));
+    if (fields.has("mbit_s") && link.mbitPerSecond() == 0) {
+      throw new BadLine("\"mbit_s\" is 0. Leave it out for no cap, or use a cut.");
+    }
+    return link;
+  }
+
+  private Op.Create create(Fields fields, boolean timed) {
+    var create =
+        new Op.Create(
+            zone(fields.text("zone")),
+            fields.text("prefix"),
+            fields.whole("count", 1, MAX_JOBS_PER_LINE),
+            fields.whole("state_bytes", 0, Limits.STATE_BYTES, 256),
+            fields.whole("step_ms", 1, MAX_VALUE, 60_000),
+            labels(fields, "labels"),
+            fields.whole("hops", 0, MAX_VALUE, 0));
+    if (create.job(create.count() - 1).length() > Limits.NAME_CHARS) {
+      throw new BadLine(
+          "a job id has at most " + Limits.NAME_CHARS + " characters. Shorten \"prefix\".");
+    }
+    if (create.hops() % 2 != 0) {
+      throw new BadLine("an odd number of \"hops\" cannot end in \"zone\". Make it even.");
+    }
+    if (create.hops() > 0 && timed) {
+      throw new BadLine("\"hops\" are made only in set-up. Remove \"at_ms\" or \"hops\".");
+    }
+    if (create.hops() > 0 && cluster.zones() < 2) {
+      throw new BadLine("\"hops\" need a second zone. Add one to the cluster.");
+    }
+    jobs.add(create);
+    return create;
+  }
+
+  private Op.Drain drain(Fields fields) {
+    String zone = zone(fields.text("zone"));
+    List<String> to =
+        fields.has("to") ? fields.texts("to").stream().map(this::zone).toList() : List.of();
+    if (to.contains(zone)) {
+      throw new BadLine("a zone cannot drain into itself. Take " + zone + " out of \"to\".");
+    }
+    return new Op.Drain(
+        zone, to, labels(fields, "labels"), fields.whole("per_minute", 1, MAX_VALUE, 0));
+  }
+
+  private Harm harm(Harm.Kind kind, Fields fields, boolean timed) {
+    var harm = new Harm(kind, site(fields.text("zone")), fields.textOrNumber("who"), forMs(fields));
+    if (!harm.who().matches("leader|follower|worker|[1-" + cluster.replicas() + "]")) {
+      throw new BadLine(
+          "\"who\" is %s. Make it leader, follower, worker or a number from 1 to %d."
+              .formatted(Fields.quote(harm.who()), cluster.replicas()));
+    }
+    if (harm.who().equals(Harm.WORKER) && harm.site().equals(Caller.SINK)) {
+      throw new BadLine("the sink has no workers. Choose a replica, or a zone.");
+    }
+    if (harm.who().equals(Harm.WORKER) && kind.losesData()) {
+      throw new BadLine("a worker has no disk. Choose a replica, or use kill.");
+    }
+    if (kind == Harm.Kind.ROLLBACK && !timed) {
+      throw new BadLine("a rollback goes back to the end of set-up. Give it an \"at_ms\".");
+    }
+    return harm;
+  }
+
+  private static int forMs(Fields fields) {
+    return fields.whole("for_ms", 0, MAX_VALUE);
+  }
+
+  private String job(Fields fields) {
+    String job = fields.text("job");
+    if (jobs.creator(job) == null) {
+      throw new BadLine(
+          "no earlier line creates " + Fields.quote(job) + ". Check its prefix and the count.");
+    }
+    return job;
+  }
+
+  private static Map<String, String> labels(Fields fields, String name) {
+    Map<String, String> labels = fields.labels(name);
+    try {
+      var _ = Labels.encode(labels);
+      return labels;
+    } catch (IllegalArgumentException e) {
+      throw new BadLine("in \"" + name + "\": " + e.getMessage());
+    }
+  }
+
+  private List<String> sites(Fields fields, String name) {
+    return fields.texts(name).stream().map(this::site).toList();
+  }
+
+  private String zone(String name) {
+    if (name.equals(Caller.SINK)) {
+      throw new BadLine("the sink holds no jobs. Name a zone.");
+    }
+    return site(name);
+  }
+
+  private String site(String name) {
+    String site = sites.get(name);
+    if (site == null) {
+      throw new BadLine(
+          "there is no zone %s. Use z01 to %s, or add zones on the first line."
+              .formatted(Fields.quote(name), ClusterPlan.zoneName(cluster.zones())));
+    }
+    return site;
+  }
+}
