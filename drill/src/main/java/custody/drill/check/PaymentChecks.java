@@ -1,0 +1,148 @@
+package custody.drill.check;
+
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
+import custody.api.Payment;
+import custody.api.Written;
+import custody.client.worker.Step;
+import custody.drill.job.SettlementJob;
+import custody.drill.record.Call;
+import custody.lineage.Hashes;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Promise 1: each step is paid once, as the job's state dictates, by whoever held the epoch. */
+record PaymentChecks(Findings findings) {
+  private static final SettlementJob JOB = new SettlementJob();
+
+  void check(History history) {
+    checkPayers(history);
+    checkProbes(history);
+    if (checkSteps(history)) {
+      replay(history);
+    }
+  }
+
+  /** Returns whether the steps run 1, 2, 3 and so on. */
+  private boolean checkSteps(History history) {
+    List<Payment> payments = history.ledger().payments();
+    Set<Long> paid = new HashSet<>();
+    long lastStep = history.facts().getAtSink().getLastStep();
+    Payment firstAstray = null;
+    for (Payment payment : payments) {
+      boolean inTurn = paid.add(payment.getStep()) && payment.getStep() == paid.size();
+      firstAstray = inTurn || firstAstray != null ? firstAstray : payment;
+      lastStep = Math.max(lastStep, payment.getStep());
+    }
+    long lost = lastStep - paid.size();
+    int doubled = payments.size() - paid.size();
+    findings.lost.add(lost);
+    findings.doubled.add(doubled);
+    if (lost > 0) {
+      findings.violation(
+          Check.NO_STEP_LOST, history.job(), "the ledger lacks %d of %d steps", lost, lastStep);
+    }
+    if (firstAstray != null && (doubled > 0 || lost == 0)) {
+      findings.violation(
+          Check.STEPS_PAID_ONCE, history.job(), "%s is a repeat or out of turn", show(firstAstray));
+    }
+    return firstAstray == null;
+  }
+
+  private void checkPayers(History history) {
+    Payment before = Payment.getDefaultInstance();
+    for (Payment payment : history.ledger().payments()) {
+      if (!history.chain().opened(payment.getEpoch(), payment.getZone())) {
+        findings.violation(
+            Check.PAID_BY_HOLDER, history.job(), "%s: that zone never held it", show(payment));
+      } else if (payment.getEpoch() < before.getEpoch()) {
+        findings.violation(
+            Check.EPOCHS_PAY_IN_ORDER, history.job(), "%s follows %s", show(payment), show(before));
+      } else if (payment.getEpoch() == before.getEpoch()
+          && !payment.getWorker().equals(before.getWorker())) {
+        findings.violation(
+            Check.ONE_WORKER_PER_EPOCH,
+            history.job(),
+            "%s follows %s",
+            show(payment),
+            show(before));
+      }
+      before = payment;
+    }
+  }
+
+  private void checkProbes(History history) {
+    for (Call call : history.facts().getCallsList()) {
+      for (Written written : call.getReply().getWrite().getResultsList()) {
+        findings.probes.increment();
+        if (written.getResult() != Written.Result.STALE) {
+          findings.violation(
+              Check.STALE_WRITE_REJECTED,
+              history.job(),
+              "after \"done\", a write in epoch %d was answered %s",
+              call.getRequest().getWrite().getWrites(0).getEpoch(),
+              written.getResult());
+        }
+      }
+    }
+  }
+
+  /** Runs the job from its first state, and compares each payment and each sealed state. */
+  private void replay(History history) {
+    Set<Long> sealedSteps =
+        history.chain().transfers().stream()
+            .map(transfer -> transfer.seal().getStep())
+            .collect(Collectors.toSet());
+    ByteString state =
+        SettlementJob.initialState(
+            history.job(), history.creator().stateBytes(), history.creator().stepMs());
+    Map<Long, ByteString> stateHashes = new HashMap<>();
+    if (sealedSteps.contains(0L)) {
+      stateHashes.put(0L, Hashes.sha256(state));
+    }
+    for (Payment payment : history.ledger().payments()) {
+      Step.Continue step = JOB.step(state, payment.getStep());
+      if (!step.effects().equals(payment.getEffectsList())) {
+        findings.violation(
+            Check.EFFECTS_FOLLOW_STATE,
+            history.job(),
+            "%s is not the payment that the job's state gives",
+            show(payment));
+        return;
+      }
+      state = step.state();
+      if (sealedSteps.contains(payment.getStep())) {
+        stateHashes.put(payment.getStep(), Hashes.sha256(state));
+      }
+    }
+    history.chain().transfers().forEach(transfer -> checkSeal(history, transfer, stateHashes));
+  }
+
+  private void checkSeal(History history, Chain.Transfer transfer, Map<Long, ByteString> hashes) {
+    CustodyRecord seal = transfer.seal();
+    Payment last = history.ledger().lastUpTo(seal.getEpoch());
+    if (seal.getStep() > (last == null ? 0 : last.getStep())
+        || !seal.getStateHash().equals(hashes.get(seal.getStep()))) {
+      findings.violation(
+          Check.SEAL_CARRIES_STATE,
+          history.job(),
+          "%s does not carry the state after %d paid steps",
+          transfer,
+          seal.getStep());
+    }
+  }
+
+  static String show(Payment payment) {
+    return "payment %d (step %d, epoch %d, by %s/%s)"
+        .formatted(
+            payment.getSequence(),
+            payment.getStep(),
+            payment.getEpoch(),
+            payment.getZone(),
+            payment.getWorker());
+  }
+}

@@ -1,0 +1,93 @@
+package custody.drill.check;
+
+import custody.drill.record.Audit;
+import custody.drill.record.Begun;
+import custody.drill.record.RecordFiles;
+import custody.drill.scenario.Line;
+import custody.drill.scenario.Op;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Makes the checks that are not about one job's history, and puts the report together. */
+record Reporter(Timeline timeline, Findings findings) {
+  Report report() {
+    var speeds = new Speeds(timeline, findings.handoffs);
+    List<Report.Drain> drains = checkDrains(speeds);
+    Report.Audits audits = checkAudits();
+    Begun begun = timeline.begun;
+    return new Report(
+        RecordFiles.FORMAT,
+        findings.violations(),
+        findings.violationCount(),
+        timeline.problems,
+        moves(),
+        speeds.handoff(),
+        speeds.overhead(),
+        findings.blackouts.spread(),
+        speeds.byPrefix(),
+        drains,
+        timeline.peakUnsettled,
+        findings.settlementsAfterHeal.spread().max(),
+        new Report.Payments(
+            findings.accepted.sum(),
+            Math.max(0, timeline.staleRejected() - findings.probes.sum()),
+            findings.doubled.sum(),
+            findings.lost.sum()),
+        audits,
+        speeds.cost(),
+        speeds.donePerSecond(),
+        speeds.leaderPauses(),
+        findings.sendLags.spread(),
+        new Report.Checked(findings.jobs.sum(), findings.records.sum(), findings.probes.sum()),
+        seconds(begun.getSetUpBeganUs(), begun.getTimeUs()),
+        speeds.bySecond());
+  }
+
+  private Report.Moves moves() {
+    return new Report.Moves(
+        timeline.scenario.ops(Op.Move.class).count(),
+        findings.done.sum(),
+        findings.returned.sum(),
+        findings.failed.values().stream().reduce(0L, Long::sum),
+        findings.unsettled.sum(),
+        new TreeMap<>(findings.refused),
+        new TreeMap<>(findings.failed));
+  }
+
+  private List<Report.Drain> checkDrains(Speeds speeds) {
+    var drains = new ArrayList<Report.Drain>();
+    for (Line line : timeline.scenario.lines().toList()) {
+      if (line.op() instanceof Op.Drain drain) {
+        Timeline.DrainNews news = timeline.drainsByLine.get(line.number());
+        if (news == null || !news.ended()) {
+          findings.violation(
+              Check.DRAIN_ENDS, "", "the drain on line %d was never heard to end", line.number());
+        }
+        if (news != null) {
+          drains.add(
+              new Report.Drain(
+                  drain.zone(),
+                  news.drain().getMoved(),
+                  news.drain().getLeft(),
+                  seconds(news.dueUs(), news.heardUs()),
+                  speeds.drainHandoff(line.number())));
+        }
+      }
+    }
+    return drains;
+  }
+
+  private Report.Audits checkAudits() {
+    List<Audit> failed = timeline.audits.stream().filter(a -> !a.getFailure().isEmpty()).toList();
+    for (Audit audit : failed) {
+      findings.violation(
+          Check.AUDIT_VERIFIES, audit.getJob(), "line %d: %s", audit.getLine(), audit.getFailure());
+    }
+    return new Report.Audits(timeline.audits.size() - failed.size(), failed.size());
+  }
+
+  private static double seconds(long fromUs, long toUs) {
+    return Speeds.round((toUs - fromUs) / 1e6);
+  }
+}

@@ -1,0 +1,140 @@
+package custody.drill.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import custody.api.Bundle;
+import custody.api.Certificate;
+import custody.api.DrainedJob;
+import custody.api.Federation;
+import custody.api.HeadsReply;
+import custody.api.ListPaymentsReply;
+import custody.api.Payment;
+import custody.api.RecordsReply;
+import custody.api.Request;
+import custody.drill.DrillException;
+import custody.drill.record.Call;
+import custody.drill.record.Drained;
+import custody.drill.record.Event;
+import custody.drill.record.JobFacts;
+import custody.drill.record.MessageFile;
+import custody.drill.record.RecordFiles;
+import custody.lineage.HashedRecord;
+import custody.lineage.LineageException;
+import custody.lineage.OpenBundle;
+import custody.lineage.Roster;
+import custody.lineage.Rosters;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Reads a record's files, and sends what they say of each job to the shuffle. */
+record Sorter(RecordFiles files, Timeline timeline, Shuffle shuffle, Findings findings) {
+  private static final int PAGES_AT_ONCE = 8;
+
+  /** One for each file. They may run at once. */
+  List<Runnable> tasks(Federation federation) {
+    var rosters = new Rosters(federation);
+    var tasks = new ArrayList<Runnable>();
+    tasks.add(this::sortEvents);
+    tasks.add(() -> forEachPage(files.ledger(), ListPaymentsReply.parser(), this::sortPayments));
+    tasks.add(() -> forEachPage(files.heads(), HeadsReply.parser(), this::sortHeads));
+    federation
+        .getZonesList()
+        .forEach(zone -> tasks.add(() -> sortRecords(zone.getName(), rosters)));
+    return tasks;
+  }
+
+  private void sortEvents() {
+    try (Stream<Event> file = MessageFile.read(files.events(), Event.parser())) {
+      var events = file.iterator();
+      if (!events.hasNext() || events.next().getFormat() != RecordFiles.FORMAT) {
+        throw new DrillException(
+            files.events() + " has another format. Check it with the version that wrote it.");
+      }
+      events.forEachRemaining(event -> {
+        timeline.add(event);
+        sortCall(event.getCall());
+      });
+    }
+  }
+
+  private void sortCall(Call call) {
+    Request request = call.getRequest();
+    if (request.hasMove()) {
+      shuffle.add(about(request.getMove().getJob()).addCalls(call).build());
+    } else if (request.hasCreateJob()) {
+      shuffle.add(about(request.getCreateJob().getJob()).addCalls(call).build());
+    } else if (request.hasWrite()) {
+      shuffle.add(about(request.getWrite().getWrites(0).getJob()).addCalls(call).build());
+    }
+    for (DrainedJob job : call.getReply().getWatchDrain().getDoneList()) {
+      var drained =
+          Drained.newBuilder()
+              .setLine(call.getLine())
+              .setFrom(call.getSite())
+              .setHeardUs(call.getHeardUs())
+              .setJob(job);
+      shuffle.add(about(job.getJob()).addDrained(drained).build());
+    }
+  }
+
+  private void sortPayments(ListPaymentsReply page) {
+    page.getPaymentsList().stream()
+        .collect(groupingBy(Payment::getJob))
+        .forEach((job, payments) -> shuffle.add(about(job).addAllPayments(payments).build()));
+  }
+
+  private void sortHeads(HeadsReply page) {
+    page.getJobsList().forEach(job -> shuffle.add(about(job.getJob()).setAtSink(job).build()));
+  }
+
+  private void sortRecords(String zone, Rosters rosters) {
+    forEachPage(
+        files.records(zone),
+        RecordsReply.parser(),
+        page -> {
+          try {
+            List<Roster> named = page.getRostersList().stream().map(rosters::open).toList();
+            page.getBundlesList().forEach(bundle -> sortCertified(bundle, named));
+          } catch (LineageException e) {
+            findings.violation(
+                Check.RECORDS_CERTIFIED,
+                "",
+                "%s's records before leaf %d: %s",
+                zone,
+                page.getNextIndex(),
+                String.valueOf(e.getMessage()));
+          }
+        });
+  }
+
+  private void sortCertified(Bundle bundle, List<Roster> rosters) {
+    Certificate certificate = bundle.getCertificate();
+    Rosters.find(rosters, certificate.getZone(), certificate.getRosterVersion()).check(certificate);
+    for (HashedRecord record : OpenBundle.open(bundle).records()) {
+      shuffle.add(about(record.record().getJob()).addRecords(record.bytes()).build());
+    }
+  }
+
+  private static JobFacts.Builder about(String job) {
+    return JobFacts.newBuilder().setJob(job);
+  }
+
+  private static <P extends MessageLite> void forEachPage(
+      Path file, Parser<P> parser, Consumer<P> sort) {
+    Function<P, P> sorted =
+        page -> {
+          sort.accept(page);
+          return page;
+        };
+    try (Stream<P> pages = MessageFile.read(file, parser)) {
+      pages.gather(Gatherers.mapConcurrent(PAGES_AT_ONCE, sorted)).forEach(_ -> {});
+    }
+  }
+}

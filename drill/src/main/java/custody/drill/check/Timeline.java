@@ -1,0 +1,103 @@
+package custody.drill.check;
+
+import custody.api.DrainInfo;
+import custody.api.SinkInfo;
+import custody.drill.record.Audit;
+import custody.drill.record.Begun;
+import custody.drill.record.Call;
+import custody.drill.record.Ended;
+import custody.drill.record.Event;
+import custody.drill.record.Outage;
+import custody.drill.record.Usage;
+import custody.drill.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The events that are not about one job. It is filled by one thread, and then only read. */
+final class Timeline {
+  /** The newest that the drill heard of a drain, or the first in which it had ended. */
+  record DrainNews(DrainInfo drain, long dueUs, long heardUs) {
+    boolean ended() {
+      return drain.getState() == DrainInfo.State.FINISHED
+          || drain.getState() == DrainInfo.State.CANCELLED;
+    }
+  }
+
+  final Scenario scenario;
+  final List<Outage> outages = new ArrayList<>();
+  final List<Audit> audits = new ArrayList<>();
+  final List<String> problems = new ArrayList<>();
+  final Map<Integer, DrainNews> drainsByLine = new HashMap<>();
+  Begun begun = Begun.getDefaultInstance();
+  @Nullable Ended ended;
+  @Nullable Usage usage;
+  long peakUnsettled;
+
+  private final NavigableMap<Long, SinkInfo> sinkByTimeAsked = new TreeMap<>();
+
+  Timeline(Scenario scenario) {
+    this.scenario = scenario;
+  }
+
+  void add(Event event) {
+    switch (event.getEventCase()) {
+      case BEGUN -> begun = event.getBegun();
+      case CALL -> add(event.getCall());
+      case OUTAGE -> {
+        outages.add(event.getOutage());
+        outages.sort(Comparator.comparingLong(Outage::getBeginUs));
+      }
+      case CENSUS -> {
+        long sum = event.getCensus().getUnsettledMap().values().stream().reduce(0L, Long::sum);
+        peakUnsettled = Math.max(peakUnsettled, sum);
+      }
+      case AUDIT -> audits.add(event.getAudit());
+      case USAGE -> usage = event.getUsage();
+      case PROBLEM -> problems.add(event.getProblem());
+      case ENDED -> ended = event.getEnded();
+      case FORMAT, EVENT_NOT_SET -> {}
+    }
+  }
+
+  private void add(Call call) {
+    if (call.getReply().hasGetSink()) {
+      sinkByTimeAsked.put(call.getSentUs(), call.getReply().getGetSink());
+    } else if (call.getReply().hasWatchDrain()) {
+      var news =
+          new DrainNews(
+              call.getReply().getWatchDrain().getDrain(), call.getDueUs(), call.getHeardUs());
+      drainsByLine.merge(call.getLine(), news, (older, newer) -> older.ended() ? older : newer);
+    }
+  }
+
+  /** Where the warm-up ends. */
+  long measuredFromUs() {
+    return begun.getTimeUs() + scenario.cluster().warmupMs() * 1000;
+  }
+
+  boolean sharedClock() {
+    return ended != null && ended.getSharedClock();
+  }
+
+  /**
+   * The most payments that the sink can have accepted by then. No clock but the drill's is used.
+   */
+  long mostPaymentsBy(long timeUs) {
+    Map.Entry<Long, SinkInfo> later = sinkByTimeAsked.ceilingEntry(timeUs);
+    return later == null ? Long.MAX_VALUE : later.getValue().getPayments();
+  }
+
+  /** The writes that the sink called stale between the drill's first and last look. */
+  long staleRejected() {
+    return sinkByTimeAsked.isEmpty()
+        ? 0
+        : sinkByTimeAsked.lastEntry().getValue().getStaleRejected()
+            - sinkByTimeAsked.firstEntry().getValue().getStaleRejected();
+  }
+}
