@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Checks an export offline, trusting only the root keys in the federation file. */
+/** Checks an export offline, trusting only the federation file. */
 public final class ExportVerifier {
   private final Rosters trusted;
   private final Consumer<Chain> verified;
@@ -37,7 +37,9 @@ public final class ExportVerifier {
     var lines = new BoundedLines(export);
     try {
       for (String line = lines.next(); line != null; line = lines.next()) {
-        verifier.accept(ExportLine.parse(line));
+        if (!line.isBlank()) {
+          verifier.accept(ExportLine.parse(line));
+        }
       }
       verifier.finish(verifier.current());
     } catch (LineageException e) {
@@ -59,7 +61,7 @@ public final class ExportVerifier {
     }
   }
 
-  private static void append(Section section, Entry entry) {
+  private void append(Section section, Entry entry) {
     HashedRecord record = certified(entry, section.rosters());
     long headPosition = section.header().headPosition();
     if (section.chain().records().size() == record.record().getPosition()) {
@@ -75,22 +77,27 @@ public final class ExportVerifier {
     section.chain().append(record);
   }
 
-  private static HashedRecord certified(Entry entry, List<Roster> rosters) {
+  private HashedRecord certified(Entry entry, List<Roster> rosters) {
     SignedNote note = SignedNote.parse(entry.checkpoint());
     Checkpoint checkpoint = Checkpoint.parse(note.text());
     Roster roster = Rosters.find(rosters, checkpoint.zone(), entry.rosterVersion());
-    roster.check(
+    Certificate certificate =
         Certificate.newBuilder()
             .setZone(checkpoint.zone())
             .setRosterVersion(entry.rosterVersion())
             .setSize(checkpoint.size())
             .setRoot(checkpoint.root())
             .addAllSignatures(note.signatures().stream().map(roster::cosignatureOf).toList())
-            .build());
+            .build();
+    roster.check(certificate);
     HashedRecord record = HashedRecord.parse(entry.bytes());
     Proofs.checkInclusion(
         record.hash(), entry.index(), checkpoint.size(), checkpoint.root(), entry.proof());
     record.checkWrittenBy(checkpoint.zone());
+    String objection = trusted.objection(roster, certificate, record.record());
+    if (objection != null) {
+      throw new LineageException(objection);
+    }
     return record;
   }
 
@@ -104,7 +111,8 @@ public final class ExportVerifier {
 
   private Section current() {
     if (section == null) {
-      throw new LineageException("an export starts with a header; make one with `custody lineage`");
+      throw new LineageException(
+          "an export starts with a header; make one with `custody lineage export`");
     }
     return section;
   }

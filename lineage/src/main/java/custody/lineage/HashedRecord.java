@@ -61,8 +61,12 @@ public record HashedRecord(ByteString bytes, CustodyRecord record, ByteString ha
     if (record.getJob().isEmpty() || record.getZone().isEmpty()) {
       throw new LineageException("the record does not name its job and its zone");
     }
-    if (record.getPosition() < 0 || record.getEpoch() < 1 || record.getStep() < 0) {
-      throw new LineageException("the record's position, epoch or step is out of range");
+    if (record.getEpoch() < 1
+        || record.getPosition() < 0
+        || record.getTimeMs() < 0
+        || record.getStep() < 0
+        || record.getPolicyVersion() < 0) {
+      throw new LineageException("one of the record's numbers is out of range");
     }
     checkHash("previous", record.getPrevious());
     checkHash("state_hash", record.getStateHash());

@@ -1,22 +1,28 @@
 package custody.lineage;
 
+import custody.api.Certificate;
+import custody.api.Cosignature;
+import custody.api.CustodyRecord;
 import custody.api.Federation;
+import custody.api.RetiredRoster;
 import custody.api.Site;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Opens rosters against a federation's root keys, checking each note once. Thread-safe. */
+/** The rosters that a federation file vouches for, and how far. Thread-safe. */
 public final class Rosters {
-  private final Map<String, String> rootKeys = new HashMap<>();
+  private final Map<String, Site> zones = new HashMap<>();
 
   /** Holds only what root keys have signed, so it grows by one with each rotation. */
   private final Map<String, Roster> byNote = new ConcurrentHashMap<>();
 
   public Rosters(Federation federation) {
     for (Site zone : federation.getZonesList()) {
-      rootKeys.put(zone.getName(), zone.getRootKey());
+      zones.put(zone.getName(), zone);
     }
   }
 
@@ -26,7 +32,30 @@ public final class Rosters {
    * @throws LineageException if that zone's root key did not sign it
    */
   public Roster open(String note) {
-    return byNote.computeIfAbsent(note, _ -> Roster.open(note, rootKeys::get));
+    return byNote.computeIfAbsent(note, _ -> Roster.open(note, this::rootKeyOf));
+  }
+
+  /** Why the federation no longer takes this certificate's word for the record, or null. */
+  public @Nullable String objection(Roster roster, Certificate certificate, CustodyRecord record) {
+    Site zone = zones.getOrDefault(roster.zone(), Site.getDefaultInstance());
+    for (Cosignature cosignature : certificate.getSignaturesList()) {
+      if (zone.getRevokedKeysList().contains(roster.keys().get(cosignature.getKeyIndex()))) {
+        return "revoked key: %s certifies nothing; a new export has the zone's present keys"
+            .formatted(roster.signerOf(cosignature).name());
+      }
+    }
+    for (RetiredRoster retired : zone.getRetiredRostersList()) {
+      if (roster.version() <= retired.getVersion() && record.getTimeMs() > retired.getTimeMs()) {
+        return "retired keys: %s certifies nothing dated after %s"
+            .formatted(roster, Instant.ofEpochMilli(retired.getTimeMs()));
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String rootKeyOf(String name) {
+    Site zone = zones.get(name);
+    return zone == null ? null : zone.getRootKey();
   }
 
   /**

@@ -1,9 +1,11 @@
 package custody.transport;
 
 import custody.api.Caller;
+import custody.api.RetiredRoster;
 import custody.api.Site;
 import custody.lineage.Roster;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -75,6 +77,21 @@ public final class Rotation {
     KeyFiles.write(
         keys.roster(), Roster.issue(last.zone(), last.version() + 1, verifierKeys, root));
     return roster(directory);
+  }
+
+  /**
+   * Tells auditors, in the site's next version, that the rosters before {@link #roster} certify
+   * nothing newer than now, and the revoked keys nothing at all. Call it once the zone has taken
+   * that roster.
+   */
+  public static Site retireOldRosters(Path directory, Instant now, List<String> revokedKeys) {
+    var keys = new SiteDirectory(directory);
+    var retired =
+        RetiredRoster.newBuilder()
+            .setVersion(roster(directory).version() - 1)
+            .setTimeMs(now.toEpochMilli());
+    return keys.publish(
+        keys.site().toBuilder().addRetiredRosters(retired).addAllRevokedKeys(revokedKeys));
   }
 
   /** The last signing key of each listed replica, whose directories must all be in this one. */

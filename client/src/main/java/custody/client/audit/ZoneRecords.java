@@ -60,7 +60,15 @@ final class ZoneRecords {
         Certificate certificate = bundle.getCertificate();
         Roster roster =
             Rosters.find(rosters, certificate.getZone(), certificate.getRosterVersion());
-        records.addAll(CertifiedRecord.allOf(OpenBundle.open(bundle), roster));
+        for (CertifiedRecord found : CertifiedRecord.allOf(OpenBundle.open(bundle), roster)) {
+          String objection = inquiry.rosters().objection(roster, certificate, found.record());
+          // A copy keeps the signatures that it came with, so its keeper is not at fault.
+          if (objection == null) {
+            records.add(found);
+          } else if (roster.zone().equals(zone)) {
+            throw new LineageException(objection);
+          }
+        }
       }
       return records;
     } catch (LineageException e) {
