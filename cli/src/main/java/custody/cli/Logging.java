@@ -2,6 +2,7 @@ package custody.cli;
 
 import com.google.common.base.Throwables;
 import com.google.gson.JsonObject;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.logging.ConsoleHandler;
@@ -21,8 +22,15 @@ public final class Logging {
 
   private Logging() {}
 
+  /** The usual manager drops its handlers when shutdown begins, and a server's last words too. */
+  public static final class LastingManager extends LogManager {
+    @Override
+    public void reset() {}
+  }
+
   /** For commands that a person waits for: only errors, as plain lines. */
   static void forPeople() {
+    System.setProperty("java.util.logging.manager", LastingManager.class.getName());
     install(
         Level.SEVERE,
         entry -> levelOf(entry) + ": " + Text.printable(messageOf(entry)) + "\n" + traceOf(entry));
@@ -47,8 +55,8 @@ public final class Logging {
   }
 
   private static void install(Level usual, Function<LogRecord, String> format) {
-    LogManager.getLogManager().reset();
     Logger root = Logger.getLogger("");
+    Arrays.stream(root.getHandlers()).forEach(root::removeHandler);
     root.setLevel(LEVELS.getOrDefault(System.getenv().getOrDefault("CUSTODY_LOG", ""), usual));
     var handler = new ConsoleHandler();
     handler.setLevel(Level.ALL);

@@ -1,5 +1,6 @@
 package custody.cli;
 
+import custody.cli.process.WorkerCommand;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,7 +15,15 @@ import picocli.CommandLine.ScopeType;
     footer = "%nNew here? Try `custody demo`.")
 public final class Main {
   /** In the order of the help. */
-  private static final List<Class<?>> COMMANDS = List.of(CompletionCommand.class);
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          // Running
+          WorkerCommand.class,
+          // Operating
+          // Evidence
+          // Testing
+          // Other
+          CompletionCommand.class);
 
   @Option(
       names = {"-h", "--help"},

@@ -1,5 +1,9 @@
 package custody.cli;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
@@ -31,6 +35,23 @@ public final class Text {
   /** "1 job", "2,000 jobs". */
   public static String count(long number, String noun) {
     return number(number) + " " + noun + (number == 1 ? "" : "s");
+  }
+
+  /** "40 ms", "3.2 s", "5 min 12 s", "2 h 5 min". */
+  public static String duration(long millis) {
+    Duration time = Duration.ofMillis(millis);
+    if (time.toHours() > 0) {
+      return time.toHours() + " h " + time.toMinutesPart() + " min";
+    } else if (time.toMinutes() > 0) {
+      return time.toMinutes() + " min " + time.toSecondsPart() + " s";
+    }
+    return millis < 1000 ? millis + " ms" : String.format(Locale.ROOT, "%.1f s", millis / 1000.0);
+  }
+
+  /** ISO 8601 in UTC, always with milliseconds, so that times line up and sort. */
+  public static String time(long unixMillis) {
+    return DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
+        .format(Instant.ofEpochMilli(unixMillis).atOffset(ZoneOffset.UTC));
   }
 
   /** IN_ANOTHER_MOVE as "in another move". */

@@ -1,0 +1,47 @@
+package custody.cli;
+
+import custody.api.Caller;
+import custody.api.Site;
+import custody.transport.Directory;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the names that people type into the federation's sites. */
+public final class Sites {
+  private Sites() {}
+
+  /** The zones, then the sink. */
+  public static List<String> names(Directory directory) {
+    return Stream.concat(zones(directory, null).stream(), Stream.of(Caller.SINK)).toList();
+  }
+
+  /** The zone that was asked for, or every zone if none was. */
+  public static List<String> zones(Directory directory, @Nullable String asked) {
+    return asked == null
+        ? directory.zones().stream().map(Site::getName).toList()
+        : List.of(zone(directory, asked));
+  }
+
+  /** Returns the name if it is a zone's. */
+  public static String zone(Directory directory, String name) {
+    if (name.equals(Caller.SINK) || directory.site(name) == null) {
+      throw unknown("zone", name, zones(directory, null));
+    }
+    return name;
+  }
+
+  public static Site site(Directory directory, String name) {
+    Site site = directory.site(name);
+    if (site == null) {
+      throw unknown("site", name, names(directory));
+    }
+    return site;
+  }
+
+  private static IllegalArgumentException unknown(String noun, String name, List<String> known) {
+    return new IllegalArgumentException(
+        "there is no %s \"%s\": the federation has %s"
+            .formatted(noun, name, String.join(", ", known)));
+  }
+}

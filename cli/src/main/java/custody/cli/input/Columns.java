@@ -1,0 +1,49 @@
+package custody.cli.input;
+
+import com.google.common.base.CharMatcher;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The columns that a file may have. Any other is an error, since a misspelt one would silently drop
+ * what it holds.
+ *
+ * @param known the first is required, and marks the header; {@link RowFile#LABEL} allows one for
+ *     each label
+ * @param ignored those that the user says do not matter
+ */
+record Columns(List<String> known, Collection<String> ignored) {
+  private static final Pattern LABEL = Pattern.compile("(?i)label\\h*[:.]\\h*(.+)");
+
+  String key() {
+    return known.getFirst();
+  }
+
+  /** " State Base64" as "state_base64". A label's key keeps its case. */
+  static String nameOf(String heading) {
+    Matcher label = LABEL.matcher(trim(heading));
+    return label.matches()
+        ? RowFile.LABEL + label.group(1)
+        : trim(heading).toLowerCase(Locale.ROOT).replaceAll("[\\h\\v-]+", "_");
+  }
+
+  /** Whether to keep the column's cells. */
+  boolean wants(String name) {
+    if (ignored.stream().anyMatch(heading -> nameOf(heading).equals(name))) {
+      return false;
+    } else if (known.contains(name.startsWith(RowFile.LABEL) ? RowFile.LABEL : name)) {
+      return true;
+    }
+    throw new IllegalArgumentException(
+        "unknown column \"%s\". Use %s, or pass --ignore-column '%s'"
+            .formatted(name, String.join(", ", known).replace(RowFile.LABEL, "label:KEY"), name));
+  }
+
+  /** Also strips the no-break spaces that come with text pasted from a page. */
+  static String trim(String text) {
+    return CharMatcher.whitespace().trimFrom(text);
+  }
+}

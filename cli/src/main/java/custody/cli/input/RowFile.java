@@ -1,0 +1,124 @@
+package custody.cli.input;
+
+import custody.cli.Errors;
+import custody.cli.Failure;
+import custody.cli.Text;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Option;
+
+/** Reads a list of jobs or moves from CSV or JSON Lines: all of it, or none if any row is bad. */
+public final class RowFile {
+  /** Begins the name of a column that holds one label. */
+  public static final String LABEL = "label:";
+
+  private static final int PROBLEMS_SHOWN = 100;
+  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "The file's encoding, such as windows-1252 or UTF-16. Default: UTF-8.")
+  Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "NAME",
+      description = "A column to pass over. May be repeated.")
+  List<String> ignored = new ArrayList<>();
+
+  /**
+   * Reads the file, or standard input if it is "-".
+   *
+   * @param columns those that it may have. No two rows may have the same value in the first.
+   * @param parser throws IllegalArgumentException for a bad row
+   */
+  public <T> List<T> read(Path file, List<String> columns, Function<Row, T> parser)
+      throws IOException {
+    var known = new Columns(columns, ignored);
+    var found = new Found<>(known.key(), parser);
+    String text = decode(file);
+    try {
+      if (text.stripLeading().startsWith("{")) {
+        JsonRows.read(text, known, found);
+      } else {
+        CsvRows.read(text, known, found);
+      }
+    } catch (IllegalArgumentException e) {
+      throw Failure.badInput("%s: %s", file, Errors.messageOf(e));
+    }
+    if (found.bad > 0) {
+      throw Failure.badInput(
+          "%s has %s, so nothing was done:%n%s%s",
+          file,
+          Text.count(found.bad, "bad line"),
+          String.join("\n", found.problems),
+          found.bad > PROBLEMS_SHOWN ? "\n  and " + (found.bad - PROBLEMS_SHOWN) + " more" : "");
+    }
+    return found.values;
+  }
+
+  private String decode(Path file) throws IOException {
+    byte[] bytes =
+        file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+    try {
+      String text = encoding.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      return text.startsWith("\ufeff") ? text.substring(1) : text;
+    } catch (CharacterCodingException e) {
+      throw Failure.badInput(
+          "%s is not %s text. Save it as \"CSV UTF-8\", or name its encoding: --encoding windows-1252 or --encoding UTF-16",
+          file, encoding);
+    }
+  }
+
+  private static final class Found<T> implements RowSink {
+    private final String key;
+    private final Function<Row, T> parser;
+    private final Map<String, Long> lines = new HashMap<>();
+    private final List<T> values = new ArrayList<>();
+    private final List<String> problems = new ArrayList<>();
+    private long bad;
+
+    Found(String key, Function<Row, T> parser) {
+      this.key = key;
+      this.parser = parser;
+    }
+
+    @Override
+    public void row(Row row) {
+      String id = row.text(key, "");
+      Long earlier = lines.putIfAbsent(id, row.line());
+      if (id.isEmpty()) {
+        problem(row.line(), "the " + key + " is missing");
+      } else if (ROUNDED_NUMBER.matcher(id).matches()) {
+        problem(row.line(), id + " is a number that a spreadsheet rounded. Format ids as text");
+      } else if (earlier != null) {
+        problem(row.line(), id + " is also on line " + earlier + ". Remove one");
+      } else {
+        try {
+          values.add(parser.apply(row));
+        } catch (IllegalArgumentException e) {
+          problem(row.line(), Errors.messageOf(e));
+        }
+      }
+    }
+
+    @Override
+    public void problem(long line, String problem) {
+      if (++bad <= PROBLEMS_SHOWN) {
+        problems.add("  line " + line + ": " + Text.printable(problem));
+      }
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package custody.cli.output;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.apache.commons.csv.CSVFormat;
+import picocli.CommandLine.Option;
+
+/** Prints any number of rows as a table, as JSON Lines or as CSV. */
+public final class Listing {
+  /**
+   * A long table is aligned a part at a time, so that it starts at once and needs little memory.
+   */
+  private static final int TABLE_ROWS = 10_000;
+
+  @Option(names = "--json", description = "Print one JSON object a line.")
+  boolean json;
+
+  @Option(names = "--csv", description = "Print CSV, for spreadsheets.")
+  boolean csv;
+
+  /** Takes one row at a time, with a cell for each column. */
+  public interface Rows {
+    void add(Object... cells);
+  }
+
+  /**
+   * Prints the rows that `source` adds.
+   *
+   * @param columns their names, separated by spaces
+   * @param ifEmpty what to tell a person when there are none
+   */
+  public void print(String columns, String ifEmpty, Consumer<Rows> source) {
+    String[] names = columns.split(" ", -1);
+    if (json && csv) {
+      throw new IllegalArgumentException("give --json or --csv, not both");
+    } else if (json) {
+      source.accept(cells -> printJson(names, cells));
+    } else if (csv) {
+      printCsv(names);
+      source.accept(Listing::printCsv);
+    } else {
+      var table = new LongTable(names);
+      source.accept(table);
+      table.finish(ifEmpty);
+    }
+  }
+
+  private static void printJson(String[] names, Object[] cells) {
+    var object = new LinkedHashMap<String, Object>();
+    for (int i = 0; i < names.length; i++) {
+      object.put(names[i], cells[i]);
+    }
+    Json.print(object);
+  }
+
+  private static void printCsv(Object[] cells) {
+    try {
+      var line = new StringBuilder();
+      CSVFormat.RFC4180.printRecord(line, Arrays.stream(cells).map(Listing::inert).toArray());
+      System.out.print(line);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A spreadsheet would run text that starts like a formula. An apostrophe keeps it text. */
+  static Object inert(Object cell) {
+    if (cell instanceof Number) {
+      return cell;
+    }
+    String text = cell.toString();
+    String visible = text.stripLeading();
+    return !visible.isEmpty() && "=+-@".indexOf(visible.charAt(0)) >= 0 ? "'" + text : text;
+  }
+
+  private static final class LongTable implements Rows {
+    private final String[] headings;
+    private Table part;
+    private long rows;
+
+    LongTable(String[] names) {
+      headings =
+          Arrays.stream(names)
+              .map(name -> name.replace('_', ' ').toUpperCase(Locale.ROOT))
+              .toArray(String[]::new);
+      part = new Table(headings);
+    }
+
+    @Override
+    public void add(Object... cells) {
+      part.add(cells);
+      if (++rows % TABLE_ROWS == 0) {
+        part.print();
+        part = new Table(headings);
+      }
+    }
+
+    void finish(String ifEmpty) {
+      if (rows == 0) {
+        System.err.println(ifEmpty);
+      } else if (!part.isEmpty()) {
+        part.print();
+      }
+    }
+  }
+}

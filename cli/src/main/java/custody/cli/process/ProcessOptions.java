@@ -1,0 +1,101 @@
+package custody.cli.process;
+
+import com.google.common.net.HostAndPort;
+import custody.api.Caller;
+import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.cli.Logging;
+import custody.transport.Credentials;
+import custody.transport.Route;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** What every long-running process is told, and how it runs until it is told to stop. */
+final class ProcessOptions {
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "This process's keys and data, as made by `custody init`.")
+  Path directory;
+
+  @Option(
+      names = "--federation",
+      required = true,
+      paramLabel = "FILE",
+      description = "The federation file.")
+  Path federation;
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Change a setting.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--proxy",
+      paramLabel = "HOST:PORT",
+      description = "Reach other sites through this HTTP CONNECT proxy.")
+  @Nullable String proxy;
+
+  @Option(names = "--proxy-own-site", description = "Reach this site through the proxy too.")
+  boolean proxyOwnSite;
+
+  Route route() {
+    if (proxy == null) {
+      if (proxyOwnSite) {
+        throw Failure.badInput("--proxy-own-site needs --proxy HOST:PORT");
+      }
+      return Route.DIRECT;
+    }
+    HostAndPort address = HostAndPort.fromString(proxy);
+    if (!address.hasPort()) {
+      throw Failure.badInput("--proxy %s has no port. Write HOST:PORT", proxy);
+    }
+    return new Route(new InetSocketAddress(address.getHost(), address.getPort()), proxyOwnSite);
+  }
+
+  /** Checks that the directory suits the command, and turns to a server's way of logging. */
+  void begin(String command) {
+    Caller self = Credentials.load(directory).caller();
+    if (!commandFor(self).equals(command)) {
+      throw Failure.badInput(
+          "%s belongs to %s, so start it with `custody %s`", directory, self, commandFor(self));
+    }
+    Logging.asJsonLines(self.toString());
+  }
+
+  /** Has SIGTERM and SIGINT close the process. */
+  static void closeOnSignal(AutoCloseable process) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(process), "shutdown"));
+    LoggerFactory.getLogger(ProcessOptions.class).info("Started");
+  }
+
+  /** Ends at once, as a crash would: a broken process cannot be trusted to close in good order. */
+  static void halt(Throwable cause) {
+    LoggerFactory.getLogger(ProcessOptions.class).error("Stopping: " + cause.getMessage(), cause);
+    Runtime.getRuntime().halt(Exit.FAILED);
+  }
+
+  private String commandFor(Caller self) {
+    return switch (self.role()) {
+      case PEER -> self.site().equals(Caller.SINK) ? "sink" : "node";
+      case WORKER -> "worker";
+      case OPERATOR, AUDITOR ->
+          throw Failure.badInput(
+              "%s belongs to %s. Give the directory of a replica or a worker", directory, self);
+    };
+  }
+
+  private static void stop(AutoCloseable process) {
+    var log = LoggerFactory.getLogger(ProcessOptions.class);
+    try {
+      process.close();
+      log.info("Stopped");
+    } catch (Exception e) {
+      log.error("Could not stop cleanly", e);
+    }
+  }
+}

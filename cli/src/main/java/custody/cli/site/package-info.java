@@ -1,0 +1,5 @@
+/** Making sites, and changing their replicas and keys. */
+@NullMarked
+package custody.cli.site;
+
+import org.jspecify.annotations.NullMarked;
