@@ -108,9 +108,9 @@ public final class FederationFile {
   private static void parse(Path file, Message.Builder into, Runnable check) {
     String json = KeyFiles.read(file);
     try {
-      JsonFormat.parser().merge(json, into);
+      ProtoJson.merge(json, into);
       check.run();
-    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+    } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + " is not valid: " + e.getMessage(), e);
     }
   }

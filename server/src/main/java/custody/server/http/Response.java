@@ -1,0 +1,88 @@
+package custody.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonObject;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import com.sun.net.httpserver.HttpExchange;
+import io.grpc.Status;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** An HTTP answer, whole. */
+public record Response(int status, String body, Map<String, String> headers) {
+  private static final String JSON = "application/json";
+
+  public static Response of(String type, String body) {
+    return new Response(200, body, Map.of("Content-Type", type));
+  }
+
+  public static Response json(String body) {
+    return of(JSON, body);
+  }
+
+  public static Response json(Message message) {
+    return json(print(message));
+  }
+
+  /** Protobuf's JSON form, with the fields that are zero or empty too. */
+  public static String print(Message message) {
+    try {
+      return JsonFormat.printer()
+          .alwaysPrintFieldsWithNoPresence()
+          .omittingInsignificantWhitespace()
+          .print(message);
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError("only an Any can fail to print, and the API has none", e);
+    }
+  }
+
+  public static Response error(Status.Code code, String message) {
+    var error = new JsonObject();
+    error.addProperty("code", code.name().toLowerCase(Locale.ROOT));
+    error.addProperty("message", message);
+    return json(error.toString()).withStatus(httpStatus(code));
+  }
+
+  public Response withStatus(int other) {
+    return new Response(other, body, headers);
+  }
+
+  public Response with(String header, String value) {
+    var more = new HashMap<>(headers);
+    more.put(header, value);
+    return new Response(status, body, more);
+  }
+
+  public void send(HttpExchange exchange) throws IOException {
+    headers.forEach(exchange.getResponseHeaders()::set);
+    exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+    if (body.isEmpty() || exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(status, -1);
+      return;
+    }
+    byte[] bytes = body.getBytes(UTF_8);
+    exchange.sendResponseHeaders(status, bytes.length);
+    try (var out = exchange.getResponseBody()) {
+      out.write(bytes);
+    }
+  }
+
+  private static int httpStatus(Status.Code code) {
+    return switch (code) {
+      case INVALID_ARGUMENT, FAILED_PRECONDITION -> 400;
+      case UNAUTHENTICATED -> 401;
+      case PERMISSION_DENIED -> 403;
+      case NOT_FOUND, UNIMPLEMENTED -> 404;
+      case RESOURCE_EXHAUSTED -> 429;
+      case UNAVAILABLE -> 503;
+      case DEADLINE_EXCEEDED -> 504;
+      default -> 500;
+    };
+  }
+}

@@ -1,0 +1,98 @@
+package custody.transport;
+
+import com.google.common.base.Ascii;
+import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.HashSet;
+
+/**
+ * Reads protobuf's JSON form, strictly. Left to itself, protobuf's parser takes the last of two
+ * fields with one name, ignores what follows the first value, and builds a tree of any size.
+ */
+public final class ProtoJson {
+  public static final int MAX_DEPTH = 16;
+  public static final int MAX_VALUES = 200_000;
+  private static final int MAX_ERROR_CHARS = 300;
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private final JsonReader reader;
+  private int values;
+
+  private ProtoJson(String json) {
+    reader = new JsonReader(new StringReader(json));
+    reader.setStrictness(Strictness.STRICT);
+  }
+
+  /** Throws an {@link IllegalArgumentException} that names the cause. */
+  public static void merge(String json, Message.Builder into) {
+    new ProtoJson(json).checkDocument();
+    try {
+      JsonFormat.parser().merge(json.startsWith(BYTE_ORDER_MARK) ? json.substring(1) : json, into);
+    } catch (InvalidProtocolBufferException e) {
+      throw invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void checkDocument() {
+    try {
+      if (reader.peek() != JsonToken.BEGIN_OBJECT) {
+        throw invalid("expected a JSON object, in { }");
+      }
+      checkValue(1);
+      var _ = reader.peek(); // Throws if anything follows.
+    } catch (IOException e) {
+      throw invalid("malformed JSON" + reader.toString().substring("JsonReader".length()));
+    }
+  }
+
+  private void checkValue(int depth) throws IOException {
+    if (depth > MAX_DEPTH || ++values > MAX_VALUES) {
+      throw invalid(
+          "JSON may nest %d deep and hold %d values: send less".formatted(MAX_DEPTH, MAX_VALUES));
+    }
+    switch (reader.peek()) {
+      case BEGIN_OBJECT -> checkObject(depth);
+      case BEGIN_ARRAY -> checkArray(depth);
+      case STRING -> checkText(reader.nextString());
+      default -> reader.skipValue();
+    }
+  }
+
+  private void checkObject(int depth) throws IOException {
+    var names = new HashSet<String>();
+    reader.beginObject();
+    while (reader.hasNext()) {
+      if (!names.add(checkText(reader.nextName()))) {
+        throw invalid(reader.getPath() + " is given twice: keep one");
+      }
+      checkValue(depth + 1);
+    }
+    reader.endObject();
+  }
+
+  private void checkArray(int depth) throws IOException {
+    reader.beginArray();
+    while (reader.hasNext()) {
+      checkValue(depth + 1);
+    }
+    reader.endArray();
+  }
+
+  // Protobuf would store half of a surrogate pair as "?", making two different ids one.
+  private String checkText(String text) {
+    if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw invalid(reader.getPreviousPath() + " holds half of a surrogate pair: send whole text");
+    }
+    return text;
+  }
+
+  private static IllegalArgumentException invalid(String why) {
+    return new IllegalArgumentException(Ascii.truncate(why, MAX_ERROR_CHARS, "..."));
+  }
+}
