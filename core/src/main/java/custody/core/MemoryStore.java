@@ -1,0 +1,57 @@
+package custody.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Rows in memory, for the simulator and for tests. */
+public class MemoryStore implements Store {
+  private final NavigableMap<ByteString, ByteString> rows =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
+  /** A live view of every row. */
+  public NavigableMap<ByteString, ByteString> rows() {
+    return rows;
+  }
+
+  @Override
+  public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
+    ByteString row = rows.get(key);
+    return row == null ? null : parse(row, parser);
+  }
+
+  @Override
+  public void put(ByteString key, MessageLite value) {
+    rows.put(key, value.toByteString());
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    rows.remove(key);
+  }
+
+  @Override
+  public <V extends MessageLite> void scan(
+      ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+    for (Map.Entry<ByteString, ByteString> row : rows.tailMap(from).entrySet()) {
+      if (!row.getKey().startsWith(prefix)
+          || !visitor.test(row.getKey(), parse(row.getValue(), parser))) {
+        return;
+      }
+    }
+  }
+
+  private static <V> V parse(ByteString row, Parser<V> parser) {
+    try {
+      return parser.parseFrom(row);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a row was read as another type than it was written", e);
+    }
+  }
+}

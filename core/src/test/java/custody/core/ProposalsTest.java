@@ -1,0 +1,82 @@
+package custody.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.core.log.Command;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProposalsTest {
+  private final ScriptedHost host = new ScriptedHost();
+  private final Proposals<String> proposals = new Proposals<>(host);
+  private final List<String> heard = new ArrayList<>();
+
+  private static Command.Builder command(String text) {
+    return Command.newBuilder().setReclaim(text);
+  }
+
+  @Test
+  void waitingCommandsShareAnEntryAndEachHearsItsOwnResult() {
+    proposals.submit(command("a"), result -> heard.add("a:" + result));
+    proposals.submit(command("b"), result -> heard.add("b:" + result));
+    proposals.flush();
+    proposals.onApplied(List.of("1", "2"));
+
+    assertThat(host.proposed).hasSize(1);
+    assertThat(heard).containsExactly("a:1", "b:2");
+  }
+
+  @Test
+  void aFullPipelineHoldsCommandsUntilAnEntryIsApplied() {
+    int submitted = 0;
+    for (; proposals.hasRoom(); submitted++) {
+      proposals.submit(command("early"));
+      proposals.flush();
+    }
+    proposals.submit(command("late"));
+    proposals.flush();
+    assertThat(host.proposed).hasSize(submitted);
+
+    proposals.onApplied(List.of("ok"));
+    proposals.flush();
+    assertThat(host.proposed.getLast().getCommands(0).getReclaim()).isEqualTo("late");
+  }
+
+  @Test
+  void anUnhurriedCommandRidesAheadOfTheNextUrgentOne() {
+    proposals.submitUnhurried(command("unhurried"), heard::add);
+    proposals.flush();
+    assertThat(host.proposed).isEmpty();
+
+    proposals.submit(command("urgent"));
+    proposals.flush();
+    assertThat(host.proposed.getFirst().getCommandsList())
+        .extracting(Command::getReclaim)
+        .containsExactly("unhurried", "urgent");
+  }
+
+  @Test
+  void anUnhurriedCommandGoesAloneInTheEnd() {
+    proposals.submitUnhurried(command("unhurried"), heard::add);
+    host.nowMs += 1000;
+    proposals.flush();
+    assertThat(host.proposed).hasSize(1);
+  }
+
+  @Test
+  void aBacklogIsReportedAndClearsAsEntriesAreApplied() {
+    String megabyte = "x".repeat(1 << 20);
+    for (int i = 0; i < 40; i++) {
+      proposals.submit(command(megabyte));
+    }
+    assertThat(proposals.isBacklogged()).isTrue();
+
+    for (int i = 0; i < 40; i++) {
+      proposals.flush();
+      proposals.onApplied(List.of("ok"));
+    }
+    assertThat(proposals.isBacklogged()).isFalse();
+    assertThat(host.proposed).hasSize(40);
+  }
+}

@@ -1,0 +1,34 @@
+package custody.core;
+
+import custody.core.log.Entry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** A host whose clock, commits and barriers wait for the test. */
+final class ScriptedHost implements Host {
+  final List<Entry> proposed = new ArrayList<>();
+  final Queue<Runnable> barriers = new ArrayDeque<>();
+  long nowMs;
+
+  @Override
+  public long monotonicMs() {
+    return nowMs;
+  }
+
+  @Override
+  public long wallMs() {
+    return nowMs;
+  }
+
+  @Override
+  public void propose(Entry entry) {
+    proposed.add(entry);
+  }
+
+  @Override
+  public void afterBarrier(Runnable action) {
+    barriers.add(action);
+  }
+}

@@ -1,0 +1,81 @@
+package custody.core.zone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Advanced;
+import custody.api.Head;
+import custody.core.rows.JobRow;
+import custody.core.rows.Unconfirmed;
+import org.junit.jupiter.api.Test;
+
+class ConfirmationsTest {
+  /**
+   * Held from an Admit at position 2, which the sink has yet to confirm, like the Seal before it.
+   */
+  private static final JobRow ADMITTED =
+      JobRow.newBuilder()
+          .setStanding(JobRow.Standing.HELD)
+          .setHead(Head.newBuilder().setPosition(2))
+          .addUnconfirmed(Unconfirmed.newBuilder().setPosition(1).setHash(hash(1)))
+          .addUnconfirmed(Unconfirmed.newBuilder().setPosition(2).setHash(hash(2)))
+          .build();
+
+  private static ByteString hash(long position) {
+    return ByteString.copyFromUtf8("record " + position);
+  }
+
+  private static Advanced.Builder answer(Advanced.Result result, long position) {
+    return Advanced.newBuilder()
+        .setResult(result)
+        .setPosition(position)
+        .setHash(hash(position))
+        .setHeadPosition(position);
+  }
+
+  @Test
+  void aJobMayRunOnlyOnceItsOpeningRecordIsTaken() {
+    assertThat(
+            Confirmations.mayRun(
+                Confirmations.after(ADMITTED, answer(Advanced.Result.TAKEN, 1).build())))
+        .isFalse();
+    assertThat(
+            Confirmations.mayRun(
+                Confirmations.after(ADMITTED, answer(Advanced.Result.BEHIND, 2).build())))
+        .isFalse();
+    assertThat(
+            Confirmations.mayRun(
+                Confirmations.after(ADMITTED, answer(Advanced.Result.TAKEN, 2).build())))
+        .isTrue();
+  }
+
+  @Test
+  void aLateAnswerUndoesNothing() {
+    JobRow confirmed =
+        Confirmations.after(
+            ADMITTED, answer(Advanced.Result.TAKEN, 2).setEndedEpoch(1).setLastStep(9).build());
+    assertThat(
+            Confirmations.after(confirmed, answer(Advanced.Result.TAKEN, 1).setLastStep(4).build()))
+        .isEqualTo(confirmed);
+  }
+
+  @Test
+  void anAnswerAboutAnotherBranchConfirmsNothing() {
+    assertThat(
+            Confirmations.after(
+                ADMITTED, answer(Advanced.Result.TAKEN, 2).setHash(hash(99)).build()))
+        .isEqualTo(ADMITTED);
+  }
+
+  @Test
+  void aForkOrAHeadBeyondTheHoldersOwnDisputesTheJob() {
+    assertThat(
+            Confirmations.after(ADMITTED, answer(Advanced.Result.FORKED, 1).build()).getStanding())
+        .isEqualTo(JobRow.Standing.DISPUTED);
+    assertThat(
+            Confirmations.after(
+                    ADMITTED, answer(Advanced.Result.TAKEN, 2).setHeadPosition(3).build())
+                .getStanding())
+        .isEqualTo(JobRow.Standing.DISPUTED);
+  }
+}
