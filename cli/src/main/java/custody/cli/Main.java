@@ -1,5 +1,8 @@
 package custody.cli;
 
+import custody.cli.evidence.AuditCommand;
+import custody.cli.evidence.LineageCommand;
+import custody.cli.evidence.VerifyCommand;
 import custody.cli.process.WorkerCommand;
 import java.util.List;
 import picocli.CommandLine;
@@ -21,6 +24,9 @@ public final class Main {
           WorkerCommand.class,
           // Operating
           // Evidence
+          LineageCommand.class,
+          VerifyCommand.class,
+          AuditCommand.class,
           // Testing
           // Other
           CompletionCommand.class);

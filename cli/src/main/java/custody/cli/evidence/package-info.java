@@ -1,4 +1,4 @@
-/** The commands that fetch and check lineages and the ledger. */
+/** The commands that read and check history, and change nothing. */
 @NullMarked
 package custody.cli.evidence;
 

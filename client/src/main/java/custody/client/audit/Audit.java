@@ -5,6 +5,7 @@ import custody.api.GetSinkRequest;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.client.audit.AuditReport.Verdict;
 import custody.client.audit.Census.Page;
 import custody.client.audit.Finding.Check;
 import custody.client.audit.ZoneRecords.Scope;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +59,18 @@ final class Audit {
           tally(checked);
           progress.passed(passed, Math.max(passed, total));
         });
+    SortedMap<String, String> unreachable = inquiry.unreachable();
     return new AuditReport(
+        findingCount > 0
+            ? Verdict.FAILED
+            : unreachable.isEmpty() ? Verdict.PASSED : Verdict.INCOMPLETE,
         jobs,
         incompleteJobs,
         records,
         trees.checkpoints(),
         findingCount,
         List.copyOf(findings),
-        inquiry.unreachable());
+        unreachable);
   }
 
   private Checked check(Page whole) {

@@ -15,6 +15,7 @@ import java.util.SortedMap;
  * @param unreachable each site that could not be read, with a reason that names it
  */
 public record AuditReport(
+    Verdict verdict,
     long jobs,
     long incompleteJobs,
     long records,
@@ -28,12 +29,5 @@ public record AuditReport(
     PASSED,
     INCOMPLETE,
     FAILED
-  }
-
-  public Verdict verdict() {
-    if (findingCount > 0) {
-      return Verdict.FAILED;
-    }
-    return unreachable.isEmpty() ? Verdict.PASSED : Verdict.INCOMPLETE;
   }
 }

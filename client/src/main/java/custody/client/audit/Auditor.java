@@ -4,6 +4,7 @@ import custody.api.Federation;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.client.CustodyClient;
 import custody.lineage.Rosters;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * leads to a root key in the federation file. Its methods block, and are thread-safe.
  */
 public final class Auditor {
-  /** Calls a site's leader, as {@code CustodyClient::call} does. */
+  /** Calls a site's leader, as {@link CustodyClient#exchange} does: a refusal is a reply. */
   @FunctionalInterface
   public interface Calls {
     CompletableFuture<Reply> call(String site, Request request);
@@ -34,6 +35,14 @@ public final class Auditor {
   private final Federation federation;
   private final Rosters rosters;
   private final Duration patience;
+
+  /** Reads the client's federation, with the client's timeout as its patience. */
+  public Auditor(CustodyClient client) {
+    this(
+        (site, request) -> client.exchange(site, request, client.timeout()),
+        client.directory().federation(),
+        client.timeout());
+  }
 
   /** A site that leaves a call unanswered for {@code patience} counts as unreachable. */
   public Auditor(Calls calls, Federation federation, Duration patience) {

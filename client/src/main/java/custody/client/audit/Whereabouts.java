@@ -24,7 +24,8 @@ public record Whereabouts(
     RETIRED
   }
 
-  static Whereabouts after(CustodyRecord record) {
+  /** Where this record leaves its job. */
+  public static Whereabouts after(CustodyRecord record) {
     return switch (record.getType()) {
       case CREATE, ADMIT, RETURN, REASSIGN ->
           new Whereabouts(State.HELD, record.getZone(), "", record);

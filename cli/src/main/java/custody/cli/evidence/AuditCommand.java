@@ -1,0 +1,76 @@
+package custody.cli.evidence;
+
+import custody.cli.Connection;
+import custody.cli.Exit;
+import custody.cli.Text;
+import custody.cli.output.Output;
+import custody.cli.output.Progress;
+import custody.cli.output.Style;
+import custody.cli.output.Table;
+import custody.client.CustodyClient;
+import custody.client.audit.AuditReport;
+import custody.client.audit.Auditor;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Changes nothing, and may run while jobs move. */
+@Command(
+    name = "audit",
+    description = "Check every chain, every zone's tree, and that each job has one holder.")
+public final class AuditCommand implements Callable<Integer> {
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "Only this zone's tree, and the jobs that were ever there.")
+  @Nullable String zone;
+
+  @Mixin Connection connection = new Connection();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() {
+    AuditReport report;
+    try (CustodyClient client = connection.open();
+        var progress = new Progress("Auditing", 0)) {
+      report = new Auditor(client).audit(zone, (jobs, total) -> progress.update(jobs, total, ""));
+    }
+    output.show(report, () -> print(report));
+    return switch (report.verdict()) {
+      case PASSED -> Exit.OK;
+      case FAILED -> Exit.FAILED;
+      case INCOMPLETE -> Exit.NO_ANSWER;
+    };
+  }
+
+  private static void print(AuditReport report) {
+    if (!report.findings().isEmpty()) {
+      var table = new Table("CHECK", "OF", "PROBLEM");
+      report.findings().forEach(one -> table.add(one.check(), one.subject(), one.problem()));
+      table.print();
+    }
+    report.unreachable().values().forEach(why -> System.out.println(Text.printable(why)));
+    System.out.printf(
+        "Checked %s with %s, and %s kept by peers.%n",
+        Text.count(report.jobs(), "job"),
+        Text.count(report.records(), "record"),
+        Text.count(report.checkpoints(), "checkpoint"));
+    System.out.println(
+        switch (report.verdict()) {
+          case PASSED ->
+              Style.GREEN.on("The audit passed")
+                  + ": every chain is whole, every tree only grew, and no job has two holders.";
+          case FAILED ->
+              Style.RED.on("The audit failed") + ": " + Text.count(report.findingCount(), "fault");
+          case INCOMPLETE ->
+              Style.RED.on("The audit is incomplete")
+                  + Text.printable(
+                      ": it could not read %s, and lacks records of %s."
+                          .formatted(
+                              String.join(", ", report.unreachable().keySet()),
+                              Text.count(report.incompleteJobs(), "job")));
+        });
+  }
+}

@@ -1,0 +1,85 @@
+package custody.cli.evidence;
+
+import custody.api.CustodyRecord;
+import custody.cli.Connection;
+import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.cli.Text;
+import custody.cli.input.Times;
+import custody.cli.output.Listing;
+import custody.client.CustodyClient;
+import custody.client.audit.Auditor;
+import custody.client.audit.Departure;
+import custody.client.audit.IncompleteException;
+import custody.lineage.LineageException;
+import java.time.Instant;
+import java.util.Set;
+import java.util.TreeSet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "departures",
+    description = "List what left a zone in a period: where to, who asked, why, and the verdict.")
+final class DeparturesCommand implements Runnable {
+  @Parameters(paramLabel = "ZONE")
+  String zone = "";
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      converter = Times.AsMoment.class,
+      description = "Like 2027-03-01T14:30Z, 2027-03-01, or 90m for that long ago. Default: any.")
+  Instant from = Instant.MIN;
+
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      converter = Times.AsMoment.class,
+      description = "The first moment after the period. Default: any.")
+  Instant until = Instant.MAX;
+
+  @Mixin Connection connection = new Connection();
+  @Mixin Listing listing = new Listing();
+
+  private final Set<String> silentDestinations = new TreeSet<>();
+
+  @Override
+  public void run() {
+    try (CustodyClient client = connection.open()) {
+      listing.print(
+          "time job epoch to outcome requested_by reason verdict_reason",
+          "Nothing left " + zone + " in that period.",
+          rows -> new Auditor(client).departures(zone, from, until, one -> add(one, rows)));
+    } catch (IncompleteException e) {
+      throw new Failure(Exit.NO_ANSWER, String.valueOf(e.getMessage()));
+    } catch (LineageException e) {
+      throw new Failure(Exit.FAILED, String.valueOf(e.getMessage()));
+    }
+    if (!silentDestinations.isEmpty()) {
+      throw new Failure(
+          Exit.NO_ANSWER,
+          "incomplete: some outcomes are unknown, for want of an answer from "
+              + String.join(", ", silentDestinations));
+    }
+  }
+
+  private void add(Departure departure, Listing.Rows rows) {
+    CustodyRecord seal = departure.seal();
+    CustodyRecord verdict = departure.verdict();
+    if (departure.outcome() == Departure.Outcome.UNKNOWN) {
+      silentDestinations.add(seal.getPeer());
+    }
+    rows.add(
+        Text.time(seal.getTimeMs()),
+        seal.getJob(),
+        seal.getEpoch(),
+        seal.getPeer(),
+        departure.outcome(),
+        seal.getRequestedBy(),
+        seal.getReason(),
+        verdict == null ? "" : verdict.getReason());
+  }
+}

@@ -1,0 +1,37 @@
+package custody.cli.evidence;
+
+import custody.api.CustodyRecord;
+import custody.cli.Connection;
+import custody.cli.output.Output;
+import custody.client.CustodyClient;
+import custody.client.audit.Auditor;
+import custody.client.audit.Lineage;
+import custody.lineage.CertifiedRecord;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "show", description = "Fetch a job's lineage, verify it and print it.")
+final class ShowCommand implements Runnable {
+  @Parameters(paramLabel = "JOB")
+  String job = "";
+
+  @Mixin Connection connection = new Connection();
+  @Mixin Output output = new Output();
+
+  record Shown(String job, Lineage.Status status, String problem, List<CustodyRecord> records) {}
+
+  @Override
+  public void run() {
+    Lineage lineage;
+    try (CustodyClient client = connection.open()) {
+      lineage = new Auditor(client).lineage(job);
+    }
+    var records = lineage.records().stream().map(CertifiedRecord::record).toList();
+    output.show(
+        new Shown(job, lineage.status(), lineage.problem(), records),
+        () -> Timeline.print(lineage));
+    Evidence.requireVerified(lineage);
+  }
+}

@@ -1,0 +1,60 @@
+package custody.cli.evidence;
+
+import custody.api.CustodyRecord;
+import custody.cli.Connection;
+import custody.cli.Text;
+import custody.cli.input.Times;
+import custody.cli.output.Listing;
+import custody.client.CustodyClient;
+import custody.client.audit.Auditor;
+import custody.client.audit.Lineage;
+import custody.client.audit.Whereabouts;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "where", description = "Say where jobs were at a time, by their verified lineages.")
+final class WhereCommand implements Runnable {
+  @Parameters(paramLabel = "JOB", arity = "1..*")
+  List<String> jobs = List.of();
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      required = true,
+      converter = Times.AsMoment.class,
+      description = "Like 2027-03-01T14:30Z, 2027-03-01, now, or 90m for that long ago.")
+  Instant time = Instant.EPOCH;
+
+  @Mixin Connection connection = new Connection();
+  @Mixin Listing listing = new Listing();
+
+  @Override
+  public void run() {
+    try (CustodyClient client = connection.open()) {
+      listing.print(
+          "job state zone destination epoch since requested_by reason",
+          "No jobs.",
+          rows -> new Auditor(client).lineages(jobs, lineage -> add(lineage, rows)));
+    }
+  }
+
+  private void add(Lineage lineage, Listing.Rows rows) {
+    Evidence.requireVerified(lineage);
+    Whereabouts at = lineage.at(time);
+    var since = Objects.requireNonNullElse(at.since(), CustodyRecord.getDefaultInstance());
+    rows.add(
+        lineage.job(),
+        at.state(),
+        at.zone(),
+        at.destination(),
+        since.getEpoch(),
+        at.since() == null ? "" : Text.time(since.getTimeMs()),
+        since.getRequestedBy(),
+        since.getReason());
+  }
+}
