@@ -2,6 +2,7 @@ package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
 import custody.cli.Connection;
+import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Text;
@@ -54,9 +55,9 @@ final class DeparturesCommand implements Runnable {
           "Nothing left " + zone + " in that period.",
           rows -> new Auditor(client).departures(zone, from, until, one -> add(one, rows)));
     } catch (IncompleteException e) {
-      throw new Failure(Exit.NO_ANSWER, String.valueOf(e.getMessage()));
+      throw new Failure(Exit.NO_ANSWER, Errors.messageOf(e));
     } catch (LineageException e) {
-      throw new Failure(Exit.FAILED, String.valueOf(e.getMessage()));
+      throw new Failure(Exit.FAILED, Errors.messageOf(e));
     }
     if (!silentDestinations.isEmpty()) {
       throw new Failure(

@@ -2,6 +2,7 @@ package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
 import custody.api.Federation;
+import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Home;
@@ -43,7 +44,7 @@ public final class VerifyCommand implements Callable<Integer> {
       try (InputStream export = open(file)) {
         ExportVerifier.verify(export, federation, this::report);
       } catch (LineageException e) {
-        throw Failure.failed("%s does not verify: %s", file, e.getMessage());
+        throw Failure.failed("%s does not verify: %s", file, Errors.messageOf(e));
       }
     }
     return Exit.OK;
