@@ -4,14 +4,18 @@ import custody.lineage.Ed25519;
 import custody.lineage.LineageException;
 import custody.lineage.NoteSigner;
 import custody.lineage.VerifierKey;
+import custody.transport.token.TokenKey;
+import custody.transport.token.TokenProvider;
+import custody.transport.token.TokenUri;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.ProviderException;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A replica's signing keys. It may hold several, and signs with the one that the roster lists. A
- * key file is the verifier key on one line, then the private key in PEM.
+ * key file is the verifier key on one line, then the private key in PEM, or a {@link TokenUri}.
  */
 public final class SigningKeys {
   static final String DIRECTORY = "signing";
@@ -31,7 +35,32 @@ public final class SigningKeys {
 
   /** Makes one more key on the replica's own disk, and returns its verifier key for a roster. */
   public static String add(Path replicaDirectory) {
+    String name = keyName(replicaDirectory);
+    return create(nextFile(replicaDirectory), name).verifierKey();
+  }
+
+  /** Like {@link #add}, for a key pair that is already in a PKCS#11 token. */
+  public static String addFromToken(Path replicaDirectory, String uri) {
+    String name = keyName(replicaDirectory);
+    try {
+      String verifierKey = VerifierKey.of(name, tokenKey(uri).publicKey()).toString();
+      KeyFiles.writeSecret(nextFile(replicaDirectory), verifierKey + "\n" + uri + "\n");
+      return verifierKey;
+    } catch (ProviderException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  private static String keyName(Path replicaDirectory) {
     var replica = Credentials.load(replicaDirectory).caller();
+    return replica.site() + "/" + replica.name();
+  }
+
+  private static TokenKey tokenKey(String uri) {
+    return TokenKey.at(TokenUri.parse(uri), KeyFiles::readSecret);
+  }
+
+  private static Path nextFile(Path replicaDirectory) {
     Path directory = KeyFiles.createDirectory(replicaDirectory.resolve(DIRECTORY));
     int number = 1;
     for (Path file : KeyFiles.list(directory)) {
@@ -40,8 +69,7 @@ public final class SigningKeys {
         number = Integer.parseInt(name.substring(0, 4)) + 1;
       }
     }
-    Path file = directory.resolve("%04d.key".formatted(number));
-    return create(file, replica.site() + "/" + replica.name()).verifierKey();
+    return directory.resolve("%04d.key".formatted(number));
   }
 
   static NoteSigner create(Path file, String name) {
@@ -55,7 +83,10 @@ public final class SigningKeys {
     String text = KeyFiles.readSecret(file);
     try {
       var key = VerifierKey.parse(text.lines().findFirst().orElse(""));
-      return new NoteSigner(key.name(), Pem.privateKey("Ed25519", text), key.publicKey());
+      String second = text.lines().skip(1).findFirst().orElse("");
+      return second.startsWith(TokenUri.SCHEME)
+          ? new NoteSigner(key.name(), tokenKey(second), key.publicKey(), new TokenProvider())
+          : new NoteSigner(key.name(), Pem.privateKey("Ed25519", text), key.publicKey());
     } catch (GeneralSecurityException | LineageException e) {
       throw new IllegalArgumentException(
           file + " is damaged; restore it, or make a new key: " + e.getMessage(), e);

@@ -1,0 +1,8 @@
+/**
+ * Ed25519 keys in a PKCS#11 token, as a JDK security provider. The JDK's own SunPKCS11 has no
+ * EdDSA.
+ */
+@NullMarked
+package custody.transport.token;
+
+import org.jspecify.annotations.NullMarked;

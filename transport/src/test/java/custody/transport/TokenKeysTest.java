@@ -1,0 +1,90 @@
+package custody.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ByteString;
+import custody.lineage.Ed25519;
+import custody.lineage.NoteSigner;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against a real SoftHSM token. */
+class TokenKeysTest {
+  private static final String MODULE = "/usr/lib/softhsm/libsofthsm2.so";
+  private static final KeyPair PAIR = Ed25519.generate();
+
+  @TempDir static Path home;
+
+  @BeforeAll
+  static void makeToken() throws Exception {
+    Files.writeString(
+        Path.of(Objects.requireNonNull(System.getenv("SOFTHSM2_CONF"))),
+        "directories.tokendir = " + Files.createDirectory(home.resolve("tokens")) + "\n");
+    run("softhsm2-util --init-token --free --label zone --pin 1234 --so-pin 5678");
+    // A process that has logged in to a token is not asked again, so wrong PINs need their own.
+    run("softhsm2-util --init-token --free --label locked --pin 1234 --so-pin 5678");
+    KeyFiles.writeSecret(home.resolve("pair.pem"), Pem.of(PAIR.getPrivate()));
+    run("softhsm2-util --import pair.pem --token zone --label key --id 01 --pin 1234");
+    SiteKeys.create(home.resolve("z01"), "z01", List.of("127.0.0.1:1", "127.0.0.1:3"));
+  }
+
+  @Test
+  void aTokenSignsExactlyAsTheSameKeyDoesInMemory() throws Exception {
+    Path replica = home.resolve("z01/replica-1");
+    KeyFiles.writeSecret(home.resolve("pin"), "1234\n");
+    String added = SigningKeys.addFromToken(replica, uri("zone", "k%65y", MODULE, "pin"));
+
+    var inMemory = new NoteSigner("z01/replica-1", PAIR.getPrivate(), PAIR.getPublic());
+    var inToken = SigningKeys.load(replica).getLast();
+    assertThat(inToken.verifierKey()).isEqualTo(added).isEqualTo(inMemory.verifierKey());
+    var root = ByteString.copyFrom(new byte[32]);
+    for (long size = 1; size < 100; size++) {
+      assertThat(inToken.signCheckpoint("z01", size, root))
+          .isEqualTo(inMemory.signCheckpoint("z01", size, root));
+    }
+    assertThat(Files.readString(replica.resolve("signing/0002.key"))).doesNotContain("PRIVATE");
+  }
+
+  @Test
+  void eachMistakeIsNamedAndAddsNoKey() {
+    KeyFiles.writeSecret(home.resolve("right"), "1234");
+    KeyFiles.writeSecret(home.resolve("wrong"), "4321");
+    KeyFiles.write(home.resolve("public"), "1234");
+    assertRefused(uri("locked", "key", MODULE, "wrong"), "rejects the PIN");
+    assertRefused(uri("zone", "key", MODULE, "public"), "chmod 600");
+    assertRefused(uri("other", "key", MODULE, "right"), "no token \"other\"");
+    assertRefused(uri("zone", "other", MODULE, "right"), "exactly one Ed25519 key pair");
+    assertRefused(uri("zone", "key", home + "/absent.so", "right"), "not a PKCS#11 library");
+    assertRefused("pkcs11:token=zone?pin-value=1234", "pin-source=/FILE");
+    assertThat(SigningKeys.load(home.resolve("z01/replica-2"))).hasSize(1);
+  }
+
+  private static void assertRefused(String uri, String cause) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> SigningKeys.addFromToken(home.resolve("z01/replica-2"), uri))
+        .withMessageContaining(cause);
+  }
+
+  private static String uri(String token, String object, String module, String pinFile) {
+    return "pkcs11:token=%s;object=%s?module-path=%s&pin-source=file:%s"
+        .formatted(token, object, module, home.resolve(pinFile));
+  }
+
+  private static void run(String command) throws Exception {
+    var process =
+        new ProcessBuilder(command.split(" ", -1))
+            .directory(home.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+}
