@@ -7,6 +7,8 @@ import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Site;
 import custody.api.SiteOrBuilder;
+import custody.lineage.LineageException;
+import custody.lineage.VerifierKey;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.Collection;
@@ -60,15 +62,27 @@ public final class FederationFile {
   /** Throws unless the site's description is whole. */
   public static void check(Site site) {
     String name = Subjects.checkName(site.getName());
-    require(
-        name.equals(Caller.SINK) || !site.getRootKey().isEmpty(),
-        name + " has no rootKey: copy it from the zone's site.json");
+    if (!name.equals(Caller.SINK)) {
+      checkRootKey(site);
+    }
     checkReplicas(site);
     try {
       Pem.certificates(site.getTlsAuthority());
     } catch (CertificateException e) {
       throw new IllegalArgumentException(
           "the tlsAuthority of " + name + " is damaged: copy it from the site's site.json", e);
+    }
+  }
+
+  private static void checkRootKey(Site zone) {
+    try {
+      var _ = VerifierKey.parse(zone.getRootKey());
+    } catch (LineageException e) {
+      throw new IllegalArgumentException(
+          "the rootKey of "
+              + zone.getName()
+              + " is missing or damaged: copy it from the zone's site.json",
+          e);
     }
   }
 

@@ -51,7 +51,7 @@ final class Pem {
   private static byte[] contents(String label, String pem) throws GeneralSecurityException {
     String opening = "-----BEGIN " + label + "-----";
     int begin = pem.indexOf(opening);
-    int end = pem.indexOf("-----END " + label + "-----", begin);
+    int end = pem.indexOf("-----END " + label + "-----", begin + opening.length());
     if (begin < 0 || end < 0) {
       throw new GeneralSecurityException("it holds no " + label + " block");
     }
