@@ -31,6 +31,11 @@ public final class Barriers {
     }
   }
 
+  /** The same, for a caller that bounds its own waiting work. */
+  public void after(Runnable step) {
+    waiting.add(step);
+  }
+
   public void read(Answer answer, Supplier<Reply.Builder> result) {
     after(answer, () -> answer.send(result.get()));
   }

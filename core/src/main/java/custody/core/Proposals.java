@@ -13,8 +13,12 @@ import java.util.function.Consumer;
  * @param <R> the result of applying a command
  */
 public final class Proposals<R> {
-  private static final int ENTRIES_IN_FLIGHT = 3;
-  private static final int ENTRY_BYTES = 256 << 10;
+  private static final int ENTRIES_IN_FLIGHT = 4;
+
+  /** Fewer than all, so that an urgent command seldom waits for a place in the pipeline. */
+  private static final int BULK_ENTRIES_IN_FLIGHT = 3;
+
+  private static final int ENTRY_BYTES = 128 << 10;
   private static final int BACKLOG_BYTES = 32 << 20;
 
   /** How long an unhurried command waits for an entry to ride in. */
@@ -23,18 +27,20 @@ public final class Proposals<R> {
   private record Proposal<R>(Command command, Consumer<R> applied) {}
 
   private final Host host;
-  private final Queue<Proposal<R>> waiting = new ArrayDeque<>();
+  private final Line ordered = new Line();
+  private final Line bulk = new Line();
   private final Queue<Consumer<R>> proposed = new ArrayDeque<>();
-  private long waitingBytes;
+  private final Queue<Boolean> inFlightHasBulk = new ArrayDeque<>();
+  private int bulkEntriesInFlight;
   private long dueMs = Long.MAX_VALUE;
-  private int entriesInFlight;
 
   public Proposals(Host host) {
     this.host = host;
   }
 
   public void submit(Command.Builder command, Consumer<R> applied) {
-    enqueue(command, applied, 0);
+    ordered.add(command, applied);
+    dueMs = Long.MIN_VALUE;
   }
 
   public void submit(Command.Builder command) {
@@ -43,51 +49,79 @@ public final class Proposals<R> {
 
   /** Submits a command that nobody is waiting for. It keeps its place in the order. */
   public void submitUnhurried(Command.Builder command, Consumer<R> applied) {
-    enqueue(command, applied, LINGER_MS);
+    ordered.add(command, applied);
+    dueMs = Math.min(dueMs, host.monotonicMs() + LINGER_MS);
+  }
+
+  /** Submits a command that the other kinds may overtake, so that a backlog delays only itself. */
+  public void submitBulk(Command.Builder command, Consumer<R> applied) {
+    bulk.add(command, applied);
   }
 
   /** Whether so much is waiting that new work should be refused. */
   public boolean isBacklogged() {
-    return waitingBytes > BACKLOG_BYTES;
+    return ordered.bytes > BACKLOG_BYTES;
+  }
+
+  public boolean isBulkBacklogged() {
+    return bulk.bytes > BACKLOG_BYTES;
   }
 
   /** Whether a command submitted now would go into the next entry. */
   public boolean hasRoom() {
-    return entriesInFlight < ENTRIES_IN_FLIGHT && waitingBytes < ENTRY_BYTES;
+    return inFlightHasBulk.size() < ENTRIES_IN_FLIGHT && ordered.bytes < ENTRY_BYTES;
   }
 
   public void flush() {
-    while (!waiting.isEmpty()
-        && entriesInFlight < ENTRIES_IN_FLIGHT
-        && (dueMs <= host.monotonicMs() || waitingBytes >= ENTRY_BYTES)) {
-      var commands = new ArrayList<Command>();
-      for (long bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
-        Proposal<R> next = waiting.remove();
-        commands.add(next.command());
-        proposed.add(next.applied());
-        bytes += next.command().getSerializedSize();
-        waitingBytes -= next.command().getSerializedSize();
+    while (inFlightHasBulk.size() < ENTRIES_IN_FLIGHT) {
+      boolean withBulk = !bulk.waiting.isEmpty() && bulkEntriesInFlight < BULK_ENTRIES_IN_FLIGHT;
+      if (!withBulk
+          && ordered.bytes < ENTRY_BYTES
+          && (ordered.waiting.isEmpty() || dueMs > host.monotonicMs())) {
+        return;
       }
-      entriesInFlight++;
+      var commands = new ArrayList<Command>();
+      ordered.takeInto(commands);
+      if (withBulk) {
+        bulk.takeInto(commands);
+        bulkEntriesInFlight++;
+      }
+      if (ordered.waiting.isEmpty()) {
+        dueMs = Long.MAX_VALUE;
+      }
+      inFlightHasBulk.add(withBulk);
       host.propose(Committed.entry(host.wallMs(), commands));
-    }
-    if (waiting.isEmpty()) {
-      dueMs = Long.MAX_VALUE;
     }
   }
 
   /** Takes the results of the oldest entry in flight, in the order of its commands. */
   public void onApplied(List<R> results) {
-    entriesInFlight--;
+    if (inFlightHasBulk.remove()) {
+      bulkEntriesInFlight--;
+    }
     for (R result : results) {
       proposed.remove().accept(result);
     }
   }
 
-  private void enqueue(Command.Builder builder, Consumer<R> applied, int lingerMs) {
-    Command command = builder.build();
-    waiting.add(new Proposal<>(command, applied));
-    waitingBytes += command.getSerializedSize();
-    dueMs = Math.min(dueMs, host.monotonicMs() + lingerMs);
+  private final class Line {
+    final Queue<Proposal<R>> waiting = new ArrayDeque<>();
+    long bytes;
+
+    void add(Command.Builder builder, Consumer<R> applied) {
+      Command command = builder.build();
+      waiting.add(new Proposal<>(command, applied));
+      bytes += command.getSerializedSize();
+    }
+
+    void takeInto(List<Command> commands) {
+      long rest = bytes - ENTRY_BYTES;
+      while (bytes > rest && !waiting.isEmpty()) {
+        Proposal<R> next = waiting.remove();
+        commands.add(next.command());
+        proposed.add(next.applied());
+        bytes -= next.command().getSerializedSize();
+      }
+    }
   }
 }

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * The result of one command.
  *
  * @param refusal why it changed nothing, if it was refused
- * @param verdicts for envelopes, the leaves of the verdicts on them, new or stored
+ * @param leaves of the verdicts on envelopes, new or stored; or of a Create, if it is new
  */
-public record Applied(@Nullable Refused refusal, List<Long> verdicts) {
+public record Applied(@Nullable Refused refusal, List<Long> leaves) {
   static final Applied OK = new Applied(null, List.of());
 
   /** Throws the refusal, if there is one. */

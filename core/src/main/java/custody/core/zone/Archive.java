@@ -107,6 +107,11 @@ public final class Archive {
     return bundle.setProof(tree.prove(certificate.getSize(), ascendingLeaves)).build();
   }
 
+  /** Whether {@link #prove} can certify the record there, given this certificate of the zone's. */
+  public static boolean covers(Certificate certificate, Place place) {
+    return place.getCopy() != 0 || place.getIndex() < certificate.getSize();
+  }
+
   /** Certifies records wherever they are kept: the zone's own by this certificate. */
   public List<Bundle> prove(Certificate certificate, Collection<Place> places) {
     var byCopy = new TreeMap<Long, LongStream.Builder>();
@@ -144,15 +149,16 @@ public final class Archive {
     return store.get(Keys.ending(job, epoch), Episode.parser());
   }
 
+  /** What every key that {@link #episodes} returns for the job begins with. */
+  public static ByteString episodesOf(String job) {
+    return Key.of(Keys.EPISODES, job);
+  }
+
   /** Visits a page of the job's episodes. Returns the key to go on after, if there are more. */
   public @Nullable ByteString episodes(
       String job, ByteString after, int limit, Consumer<Episode> visitor) {
     return store.page(
-        Key.of(Keys.EPISODES, job),
-        after,
-        limit,
-        Episode.parser(),
-        (_, episode) -> visitor.accept(episode));
+        episodesOf(job), after, limit, Episode.parser(), (_, episode) -> visitor.accept(episode));
   }
 
   private record Tiles(Store store) implements TileStore {

@@ -13,14 +13,15 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.Hashes;
+import java.util.List;
 
 /** What a zone does with a job that stays: create, checkpoint, assign and retire. */
 record Holder(ZoneState zone, Scribe scribe) {
-  /** The leader has reserved the id at the sink (R8). */
-  void create(CreateJob command) {
+  /** The leader has reserved the id at the sink (R8). Returns the leaf, unless it exists. */
+  List<Long> create(CreateJob command) {
     String job = command.getJob();
     if (zone.jobs().get(job).hasHead()) {
-      return;
+      return List.of();
     }
     zone.checkMayCreate(command);
     ByteString hash = Hashes.sha256(command.getState());
@@ -42,6 +43,7 @@ record Holder(ZoneState zone, Scribe scribe) {
         row,
         create.head(),
         zone.jobs().putState(create.place().getIndex(), command.getState(), hash, 0));
+    return List.of(create.place().getIndex());
   }
 
   void checkpoint(StoreCheckpoint command) {

@@ -130,7 +130,7 @@ final class Receiver {
 
   private @Nullable String objection(Head head, CustodyRecord seal, Parcel parcel) {
     if (!parcel.hasState()) {
-      return "reclaimed by " + seal.getZone();
+      return ZoneState.reclaimedMessage(seal.getZone());
     }
     if (parcel.getState().size() > Limits.STATE_BYTES
         || !Hashes.sha256(parcel.getState()).equals(seal.getStateHash())) {

@@ -105,7 +105,9 @@ public final class ZoneState {
         return new Applied(
             null, new Receiver(this, scribe, carried).receive(seals, envelopes.getParcelsList()));
       }
-      case CREATE -> holder.create(command.getCreate());
+      case CREATE -> {
+        return new Applied(null, holder.create(command.getCreate()));
+      }
       case SEAL -> sender.seal(command.getSeal());
       case SETTLE -> sender.settle(certified(entry.opened(command.getSettle())));
       case RECLAIM -> sender.reclaim(command.getReclaim());
@@ -151,11 +153,16 @@ public final class ZoneState {
 
   /** Why the job may not be sealed to a known zone, by this zone's policy and that one's advert. */
   public @Nullable Obstacle obstacle(Head job, String to) {
+    return obstacle(job, to, policy());
+  }
+
+  /** The same, if this zone had that policy. */
+  public @Nullable Obstacle obstacle(Head job, String to, Policy own) {
     if (to.equals(name)) {
       return new Obstacle(Outcome.ALREADY_THERE, "");
     }
     Advert advert = peers.get(to).getAdvert();
-    String objection = rules.objectionToExit(policy(), job, name, to);
+    String objection = rules.objectionToExit(own, job, name, to);
     if (objection == null) {
       objection = rules.objectionToEntry(advert.getPolicy(), job, name, to);
     }
@@ -318,6 +325,11 @@ public final class ZoneState {
     return step > stay.getStep()
         ? jobs.putState(stay.getArrival(), state, Hashes.sha256(state), step)
         : stay;
+  }
+
+  /** The reason in the Abort that answers a reclaim. */
+  public static String reclaimedMessage(String sender) {
+    return "reclaimed by " + sender;
   }
 
   static String closedMessage(String zone) {

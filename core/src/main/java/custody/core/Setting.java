@@ -1,0 +1,68 @@
+package custody.core;
+
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeSet;
+
+/** What an operator may tune. None of it decides safety (R1). */
+public enum Setting {
+  /** The most that one replica's key signs. */
+  SIGNATURES_PER_SECOND(1_000_000, 1),
+  MAX_UNSETTLED_PER_LINK(20_000, 1),
+  /** Nothing is sealed towards a zone that has not been heard for this long. */
+  SILENT_AFTER_MS(3_000, 1_500),
+  /** Longer than links are known to stay dark, since an admission is the better end to a wait. */
+  RECLAIM_AFTER_MS(120_000, 1),
+  WORKER_TIMEOUT_MS(3_000, 1_000),
+  /** A drain that can move nothing for this long ends, and names the rest. */
+  DRAIN_PATIENCE_MS(120_000, 1),
+  WITNESS_EVERY_MS(30_000, 100),
+  ELECTION_TIMEOUT_MS(500, 100),
+  CACHE_MIB(32, 1);
+
+  private final int byDefault;
+  private final int least;
+
+  Setting(int byDefault, int least) {
+    this.byDefault = byDefault;
+    this.least = least;
+  }
+
+  /**
+   * Gives every setting its value.
+   *
+   * @throws IllegalArgumentException naming a setting that is unknown or out of range
+   */
+  public static Map<Setting, Integer> parse(Map<String, String> overrides) {
+    var values = new EnumMap<Setting, Integer>(Setting.class);
+    var unknown = new TreeSet<>(overrides.keySet());
+    for (Setting setting : values()) {
+      String text = overrides.get(setting.toString());
+      values.put(setting, text == null ? setting.byDefault : setting.parse(text));
+      unknown.remove(setting.toString());
+    }
+    if (!unknown.isEmpty()) {
+      throw new IllegalArgumentException(
+          "there is no setting " + unknown.first() + "; use one of " + values.keySet());
+    }
+    return values;
+  }
+
+  private int parse(String text) {
+    if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) < least) {
+      throw new IllegalArgumentException(
+          "%s is %s; give a whole number from %d to 999999999".formatted(this, text, least));
+    }
+    return Integer.parseInt(text);
+  }
+
+  public int in(Map<Setting, Integer> values) {
+    return values.getOrDefault(this, byDefault);
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,162 @@
+package custody.core.leader;
+
+import custody.api.AdvanceReply;
+import custody.api.Advanced;
+import custody.api.Certificate;
+import custody.api.Reply;
+import custody.core.log.Command;
+import custody.core.rows.Place;
+import custody.core.rows.Unconfirmed;
+import custody.core.zone.Archive;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/** Takes every record that the sink has not confirmed to it, until it has. */
+final class Advancer {
+  private static final int RECORDS_PER_CALL = 768;
+  private static final int JOBS_IN_FLIGHT = 40_000;
+  private static final int RETRY_MS = 250;
+  private static final int PAUSE_WHEN_FULL_MS = 50;
+
+  /** A job whose records all lie below this size of the tree. */
+  private record Due(String job, long size) {}
+
+  private final Term term;
+  private final SinkLink sink;
+  private final Consumer<String> onAnswered;
+  private final Queue<Due> fresh = new ArrayDeque<>();
+  private final SequencedSet<String> again = new LinkedHashSet<>();
+  private final List<String> later = new ArrayList<>();
+  private long retryAtMs;
+  private long pausedUntilMs = Long.MIN_VALUE;
+
+  /** R4: resumes every unconfirmed job. */
+  Advancer(Term term, SinkLink sink, Consumer<String> onAnswered) {
+    this.term = term;
+    this.sink = sink;
+    this.onAnswered = onAnswered;
+    this.retryAtMs = term.nowMs();
+    term.state()
+        .jobs()
+        .active()
+        .forEach((job, row) -> {
+          if (row.getUnconfirmedCount() > 0) {
+            again.add(job);
+          }
+        });
+  }
+
+  void add(String job) {
+    fresh.add(new Due(job, term.state().archive().tree().size()));
+  }
+
+  void tick() {
+    if (term.nowMs() >= retryAtMs) {
+      retryAtMs = term.nowMs() + RETRY_MS;
+      again.addAll(later);
+      later.clear();
+    }
+  }
+
+  void flush() {
+    Certificate certificate = term.certifier().newest();
+    while (certificate != null
+        && term.nowMs() >= pausedUntilMs
+        && sink.inFlight() < JOBS_IN_FLIGHT) {
+      var batch = new Batch(certificate);
+      while (!batch.isFull()
+          && !fresh.isEmpty()
+          && fresh.element().size() <= certificate.getSize()) {
+        batch.add(fresh.remove().job());
+      }
+      while (!batch.isFull() && !again.isEmpty()) {
+        batch.add(again.removeFirst());
+      }
+      if (batch.jobs.isEmpty()) {
+        return;
+      }
+      var advance =
+          sink.emptyAdvance()
+              .addAllBundles(term.state().archive().prove(certificate, batch.places));
+      if (!sink.advance(advance, batch.jobs.size(), batch)) {
+        batch.onLost();
+        pausedUntilMs = term.nowMs() + PAUSE_WHEN_FULL_MS;
+      }
+    }
+  }
+
+  private final class Batch implements SinkLink.Outcome {
+    final Certificate certificate;
+    final List<String> jobs = new ArrayList<>();
+    final List<Place> places = new ArrayList<>();
+
+    Batch(Certificate certificate) {
+      this.certificate = certificate;
+    }
+
+    boolean isFull() {
+      return places.size() >= RECORDS_PER_CALL;
+    }
+
+    void add(String job) {
+      int before = places.size();
+      for (Unconfirmed record : term.jobs().get(job).getUnconfirmedList()) {
+        if (!Archive.covers(certificate, record.getPlace())) {
+          later.add(job);
+          break;
+        }
+        places.add(record.getPlace());
+      }
+      if (places.size() > before) {
+        jobs.add(job);
+      }
+    }
+
+    @Override
+    public void onLost() {
+      again.addAll(jobs);
+    }
+
+    @Override
+    public void onReply(Reply reply, boolean relayed) {
+      var believed = AdvanceReply.newBuilder();
+      int taken = 0;
+      for (Advanced answer : reply.getAdvance().getJobsList()) {
+        if (answer.getResult() == Advanced.Result.TAKEN) {
+          taken++;
+          believed.addJobs(answer);
+          term.jobs().onTaken(answer);
+          onAnswered.accept(answer.getJob());
+        } else if (answer.getResult() == Advanced.Result.FORKED && !relayed) {
+          // Only the sink itself may put a job in dispute.
+          believed.addJobs(answer);
+        }
+      }
+      if (taken != jobs.size()) {
+        later.addAll(jobs);
+      }
+      if (believed.getJobsCount() > 0) {
+        log(believed.build());
+      }
+    }
+  }
+
+  private void log(AdvanceReply answers) {
+    term.proposals()
+        .submitUnhurried(
+            Command.newBuilder().setConfirm(answers),
+            _ -> {
+              for (Advanced answer : answers.getJobsList()) {
+                term.jobs().onLogged(answer);
+                if (answer.getResult() == Advanced.Result.FORKED) {
+                  onAnswered.accept(answer.getJob());
+                }
+              }
+            });
+  }
+}

@@ -1,0 +1,195 @@
+package custody.core.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.Certificate;
+import custody.api.Head;
+import custody.api.JobInfo;
+import custody.api.JobInfo.Status;
+import custody.api.LinkInfo;
+import custody.api.ListJobsReply;
+import custody.api.ListJobsRequest;
+import custody.api.ListTransfersReply;
+import custody.api.ListTransfersRequest;
+import custody.api.TransferInfo;
+import custody.api.WorkerInfo;
+import custody.api.ZoneInfo;
+import custody.core.Inputs;
+import custody.core.rows.JobRow;
+import custody.core.rows.PeerRow;
+import custody.core.rows.Transfer;
+import custody.core.zone.Confirmations;
+import custody.core.zone.ZoneState;
+import custody.lineage.Labels;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Describes the zone, its jobs and its transfers. */
+record Catalogue(Term term, Links links, SinkLink sink, Crew crew, Latencies latencies) {
+  private static final int SCANNED_PER_PAGE = 5000;
+
+  JobInfo describe(String job) {
+    JobRow row = term.jobs().get(job);
+    Head head = row.getHead();
+    var info =
+        JobInfo.newBuilder()
+            .setJob(job)
+            .setZone(term.state().name())
+            .setEpoch(head.getEpoch())
+            .setKind(head.getKind())
+            .putAllLabels(Labels.decode(head.getLabels()))
+            .setWorker(row.getWorker());
+    // R6: a job has neither left nor retired until the sink has ended its epoch.
+    boolean ended = JobView.hasEnded(row);
+    return (switch (row.getStanding()) {
+          case HELD -> describeHeld(row, info);
+          case SEALED -> {
+            boolean admitted = links.isAdmitted(term.state().transfers().get(job, head.getEpoch()));
+            yield info.setStatus(admitted && ended ? Status.DEPARTED : Status.SEALED)
+                .setDestination(head.getPeer());
+          }
+          case DEPARTED ->
+              info.setStatus(ended ? Status.DEPARTED : Status.SEALED)
+                  .setDestination(head.getPeer());
+          case RETIRED ->
+              ended
+                  ? info.setStatus(Status.RETIRED)
+                  : info.setStatus(Status.WAITING).setProblem("retiring; waiting for the sink");
+          case DISPUTED ->
+              info.setStatus(Status.DISPUTED).setProblem(Outcomes.disputed().getDetail());
+          case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED);
+        })
+        .build();
+  }
+
+  private JobInfo.Builder describeHeld(JobRow row, JobInfo.Builder info) {
+    Crew.Placement placement = crew.placement(info.getJob());
+    if (placement != null && term.state().workers().isLive(row.getWorker())) {
+      return info.setStatus(placement.problem().isEmpty() ? Status.RUNNING : Status.FAILED)
+          .setProblem(placement.problem());
+    }
+    String awaited =
+        term.state().workers().choose(row.getHead()).isEmpty()
+            ? "no worker has the kind " + info.getKind()
+            : Confirmations.mayRun(row) ? "waiting for its worker" : "waiting for the sink";
+    return info.setStatus(Status.WAITING).setProblem(awaited);
+  }
+
+  ListJobsReply.Builder list(ListJobsRequest request) {
+    Predicate<Head> labelled = ZoneState.labelled(request.getLabelsMap());
+    int limit = Inputs.pageSize(request.getLimit());
+    var reply = ListJobsReply.newBuilder();
+    String next =
+        term.state()
+            .jobs()
+            .page(
+                request.getAfter(),
+                request.getLabelsCount() == 0 ? limit : SCANNED_PER_PAGE,
+                job -> {
+                  if (reply.getJobsCount() < limit
+                      && labelled.test(term.state().jobs().get(job).getHead())) {
+                    JobInfo info = describe(job);
+                    if (info.getStatus() != Status.DEPARTED && info.getStatus() != Status.RETIRED) {
+                      reply.addJobs(info);
+                    }
+                  }
+                });
+    boolean cutShort = request.getLabelsCount() > 0 && reply.getJobsCount() == limit;
+    return reply.setNext(cutShort ? reply.getJobs(limit - 1).getJob() : next);
+  }
+
+  ListTransfersReply.Builder list(ListTransfersRequest request) {
+    if (!request.getTo().isEmpty()) {
+      term.state().checkZone(request.getTo());
+    }
+    var reply = ListTransfersReply.newBuilder();
+    String next =
+        term.state()
+            .transfers()
+            .page(
+                request.getAfter(),
+                Inputs.pageSize(request.getLimit()),
+                transfer -> {
+                  Head seal = transfer.getSeal();
+                  if (request.getTo().isEmpty() || request.getTo().equals(seal.getPeer())) {
+                    reply.addTransfers(
+                        TransferInfo.newBuilder()
+                            .setJob(seal.getJob())
+                            .setEpoch(seal.getEpoch())
+                            .setTo(seal.getPeer())
+                            .setAgeMs(ageMs(transfer))
+                            .setReason(
+                                term.state().archive().record(transfer.getLeaf()).getReason())
+                            .setWaitingFor(awaited(transfer)));
+                  }
+                });
+    return reply.setNext(next);
+  }
+
+  private String awaited(Transfer transfer) {
+    Link link = links.of(transfer);
+    Outgoing outgoing = link.find(transfer);
+    Certificate certificate = term.certifier().newest();
+    if (outgoing == null || outgoing.verdict != null) {
+      return "this zone's log";
+    }
+    if (certificate == null || certificate.getSize() <= transfer.getLeaf()) {
+      return "this zone's signatures";
+    }
+    return (outgoing.reclaiming ? "an answer to the reclaim from " : "a verdict from ")
+        + link.zone()
+        + (link.neighbour().isSilent() ? ", which is silent" : "");
+  }
+
+  ZoneInfo.Builder zone() {
+    ZoneState state = term.state();
+    List<Hand> hands =
+        crew.roll().hands().stream().filter(hand -> state.workers().isLive(hand.id)).toList();
+    var info =
+        ZoneInfo.newBuilder()
+            .setSite(requireNonNull(state.trust().site(state.name())))
+            .setHeld(state.jobs().countHeld())
+            .setRunning(hands.stream().mapToLong(hand -> hand.jobs - hand.failed).sum())
+            .setFailed(hands.stream().mapToLong(hand -> hand.failed).sum())
+            .setDisputed(state.jobs().countDisputed())
+            .setUnsettled(state.otherZones().stream().mapToLong(state.transfers()::countTo).sum())
+            .setOldestUnsettledMs(state.transfers().all().mapToLong(this::ageMs).max().orElse(0))
+            .setUnconfirmed(state.jobs().countUnconfirmed())
+            .setClosed(state.isClosed())
+            .setSinkReachable(sink.isReachable())
+            .setPolicy(state.policy())
+            .setRoster(state.roster().note())
+            .setTreeSize(state.archive().tree().size())
+            .setHandoffP50Ms(latencies.percentile(50))
+            .setHandoffP99Ms(latencies.percentile(99));
+    for (WorkerInfo worker : state.workers().all()) {
+      Hand hand = crew.roll().get(worker.getId());
+      info.addWorkers(worker.toBuilder().setRunning(hand == null ? 0 : hand.jobs - hand.failed));
+    }
+    state.otherZones().forEach(zone -> describeLink(zone, info));
+    state.drains().recent().forEach(drain -> info.addDrains(drain.getInfo()));
+    return info;
+  }
+
+  private void describeLink(String zone, ZoneInfo.Builder info) {
+    PeerRow peer = term.state().peers().get(zone);
+    Neighbour neighbour = links.to(zone).neighbour();
+    var link =
+        LinkInfo.newBuilder()
+            .setZone(zone)
+            .setSilent(neighbour.isSilent())
+            .setClosed(peer.getAdvert().getClosed())
+            .setRoundTripMs(neighbour.roundTripMs())
+            .setUnsettled(term.state().transfers().countTo(zone))
+            .setAdmitted(peer.getAdmitted())
+            .setReturned(peer.getReturned());
+    info.addLinks(peer.hasWitnessed() ? link.setWitnessed(peer.getWitnessed()) : link);
+    if (peer.hasAlarm()) {
+      info.addAlarms(peer.getAlarm());
+    }
+  }
+
+  private long ageMs(Transfer transfer) {
+    return Math.max(0, term.host().wallMs() - transfer.getSealedMs());
+  }
+}

@@ -1,0 +1,90 @@
+package custody.core.leader;
+
+import custody.api.Certificate;
+import custody.api.Cosignature;
+import custody.core.zone.ZoneState;
+import custody.lineage.Roster;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects a quorum's signatures, only ever on the newest root, so one covers all that waited. */
+final class Certifier {
+  private static final int ASK_AGAIN_MS = 100;
+
+  private record Waiter(long size, Consumer<Certificate> action) {}
+
+  private final ZoneState state;
+  private final ZoneHost host;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private @Nullable Certificate newest;
+  private Certificate.@Nullable Builder round;
+  private long askedMs;
+
+  Certifier(ZoneState state, ZoneHost host) {
+    this.state = state;
+    this.host = host;
+  }
+
+  /** The newest certificate, unless the roster that signed it has been replaced. */
+  @Nullable Certificate newest() {
+    return newest != null && newest.getRosterVersion() == state.roster().version() ? newest : null;
+  }
+
+  /** Runs the action once every record written so far is certified. */
+  void whenCertified(Consumer<Certificate> action) {
+    waiters.add(new Waiter(state.archive().tree().size(), action));
+  }
+
+  int waiting() {
+    return waiters.size();
+  }
+
+  void onCosignature(long size, Cosignature cosignature) {
+    Roster roster = state.roster();
+    if (round == null
+        || round.getSize() != size
+        || round.getRosterVersion() != roster.version()
+        || round.getSignaturesList().stream()
+            .anyMatch(had -> had.getKeyIndex() == cosignature.getKeyIndex())
+        || !roster.accepts(cosignature, size, round.getRoot())) {
+      return;
+    }
+    if (round.addSignatures(cosignature).getSignaturesCount() == roster.quorum()) {
+      newest = round.build();
+      round = null;
+    }
+  }
+
+  void flush() {
+    ask();
+    Certificate certificate = newest();
+    while (certificate != null
+        && !waiters.isEmpty()
+        && waiters.element().size() <= certificate.getSize()) {
+      waiters.remove().action().accept(certificate);
+    }
+  }
+
+  private void ask() {
+    long size = state.archive().tree().size();
+    long version = state.roster().version();
+    if (round != null && round.getRosterVersion() == version) {
+      if (host.monotonicMs() - askedMs < ASK_AGAIN_MS) {
+        return;
+      }
+    } else if (newest == null || newest.getSize() < size) {
+      round =
+          Certificate.newBuilder()
+              .setZone(state.name())
+              .setRosterVersion(version)
+              .setSize(size)
+              .setRoot(state.archive().tree().root(size));
+    } else {
+      return;
+    }
+    askedMs = host.monotonicMs();
+    host.askForSignatures(round.getSize());
+  }
+}

@@ -1,0 +1,121 @@
+package custody.core.leader;
+
+import custody.api.Certificate;
+import custody.api.Envelopes;
+import custody.api.Parcel;
+import custody.api.PeerCall;
+import custody.core.rows.Place;
+import custody.core.rows.Transfer;
+import custody.core.rows.Unconfirmed;
+import custody.core.zone.Archive;
+import custody.core.zone.ZoneState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+
+/** Carries envelopes down one lane, in batches, until each has a verdict. */
+final class Courier {
+  private static final int BATCH_BYTES = 192 << 10;
+  private static final int IN_FLIGHT_BYTES = 24 << 20;
+  private static final int BYTES_BESIDE_STATE = 200;
+  private static final int PAUSE_WHEN_FULL_MS = 50;
+
+  private final Term term;
+  private final String zone;
+  private final Lane lane;
+  private final Deque<Outgoing> queue = new ArrayDeque<>();
+  private final Unanswered<Outgoing> unanswered = new Unanswered<>();
+  private long pausedUntilMs = Long.MIN_VALUE;
+
+  Courier(Term term, String zone, Lane lane) {
+    this.term = term;
+    this.zone = zone;
+    this.lane = lane;
+  }
+
+  void add(Outgoing outgoing) {
+    queue.add(outgoing);
+  }
+
+  Unanswered<Outgoing> unanswered() {
+    return unanswered;
+  }
+
+  boolean hasQueued() {
+    return !queue.isEmpty();
+  }
+
+  void onConnected() {
+    pausedUntilMs = Long.MIN_VALUE;
+  }
+
+  void flush() {
+    Certificate certificate = term.certifier().newest();
+    while (certificate != null
+        && term.nowMs() >= pausedUntilMs
+        && unanswered.weight() < IN_FLIGHT_BYTES) {
+      SequencedMap<Long, Outgoing> batch = takeBatch(certificate);
+      if (batch.isEmpty()) {
+        return;
+      }
+      long nowMs = term.nowMs();
+      if (term.host()
+          .toPeer(
+              zone, lane, PeerCall.newBuilder().setEnvelopes(pack(certificate, batch)).build())) {
+        batch.values().forEach(outgoing -> unanswered.add(outgoing, bytes(outgoing), nowMs));
+      } else {
+        batch.sequencedValues().reversed().forEach(queue::addFirst);
+        pausedUntilMs = nowMs + PAUSE_WHEN_FULL_MS;
+      }
+    }
+  }
+
+  /** By leaf, which is the order that a bundle needs. */
+  private SequencedMap<Long, Outgoing> takeBatch(Certificate certificate) {
+    var batch = new TreeMap<Long, Outgoing>();
+    int bytes = 0;
+    while (bytes < BATCH_BYTES
+        && !queue.isEmpty()
+        && queue.element().transfer.getLeaf() < certificate.getSize()) {
+      Outgoing next = queue.remove();
+      if (next.verdict == null) {
+        batch.put(next.transfer.getLeaf(), next);
+        bytes += bytes(next);
+      }
+    }
+    return batch;
+  }
+
+  private Envelopes.Builder pack(Certificate certificate, SequencedMap<Long, Outgoing> batch) {
+    ZoneState state = term.state();
+    var envelopes = Envelopes.newBuilder().setRoster(state.roster().note());
+    var earlier = new ArrayList<Place>();
+    for (Outgoing outgoing : batch.values()) {
+      Transfer transfer = outgoing.transfer;
+      envelopes.addParcels(
+          outgoing.reclaiming
+              ? Parcel.getDefaultInstance()
+              : Parcel.newBuilder().setState(state.jobs().state(transfer.getStay())).build());
+      for (Unconfirmed record : term.jobs().get(outgoing.job()).getUnconfirmedList()) {
+        Place place = record.getPlace();
+        if (record.getPosition() < transfer.getSeal().getPosition()
+            && Archive.covers(certificate, place)) {
+          earlier.add(place);
+        }
+      }
+    }
+    long[] leaves = batch.keySet().stream().mapToLong(Long::longValue).toArray();
+    return envelopes
+        .setSeals(state.archive().prove(certificate, leaves))
+        .addAllUnconfirmed(state.archive().prove(certificate, earlier));
+  }
+
+  private static int bytes(Outgoing outgoing) {
+    Transfer transfer = outgoing.transfer;
+    return BYTES_BESIDE_STATE
+        + transfer.getSeal().getLabels().length()
+        + (outgoing.reclaiming ? 0 : transfer.getStay().getStateBytes());
+  }
+}

@@ -1,0 +1,294 @@
+package custody.core.leader;
+
+import custody.api.Head;
+import custody.api.HeldJob;
+import custody.api.Inventory;
+import custody.api.JobReport;
+import custody.api.Limits;
+import custody.api.Order;
+import custody.api.Start;
+import custody.api.Stop;
+import custody.api.WorkerOrders;
+import custody.api.WorkerReport;
+import custody.core.log.AssignJob;
+import custody.core.log.Command;
+import custody.core.log.RetireJob;
+import custody.core.log.StoreCheckpoint;
+import custody.core.rows.JobRow;
+import custody.core.zone.Confirmations;
+import custody.core.zone.Workforce;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each held job running on the one worker that the log names, and nowhere else (R4, R7). */
+final class Crew {
+  /** A job that a worker is known to have. */
+  record Placement(Hand hand, long epoch, String problem) {
+    void count(int change) {
+      hand.jobs += change;
+      hand.failed += problem.isEmpty() ? 0 : change;
+    }
+  }
+
+  private final Term term;
+  private final Roll roll;
+  private final Map<String, Placement> placed = new HashMap<>();
+  private final Queue<String> toReview = new ArrayDeque<>();
+
+  /** Jobs to leave alone, because they are being sealed, assigned or retired. */
+  private final Set<String> setAside = new HashSet<>();
+
+  private final Map<String, Consumer<JobReport>> stopping = new HashMap<>();
+  private long sequence;
+
+  Crew(Term term) {
+    this.term = term;
+    this.roll = new Roll(term, this::reviewAll);
+    reviewAll();
+  }
+
+  Roll roll() {
+    return roll;
+  }
+
+  @Nullable Placement placement(String job) {
+    return placed.get(job);
+  }
+
+  void review(String job) {
+    toReview.add(job);
+  }
+
+  /**
+   * Keeps the job from running until {@link #release}, and asks its worker for its state. Returns
+   * false if there is no worker to ask.
+   */
+  boolean stop(String job, Consumer<JobReport> onStopped) {
+    stopping.put(job, onStopped);
+    Placement placement = placed.get(job);
+    return placement != null && takeAway(job, placement);
+  }
+
+  void release(String job) {
+    stopping.remove(job);
+    review(job);
+  }
+
+  void onDetached(Consumer<WorkerOrders> stream) {
+    Hand hand = roll.on(stream);
+    if (hand != null) {
+      hand.attach(null);
+    }
+  }
+
+  void onReport(Consumer<WorkerOrders> stream, WorkerReport report) {
+    if (report.hasInventory()) {
+      onInventory(stream, report.getInventory());
+    }
+    Hand hand = roll.on(stream);
+    if (hand != null) {
+      hand.silentMs = 0;
+      report.getJobsList().forEach(job -> onReport(hand, job));
+    }
+  }
+
+  private void onInventory(Consumer<WorkerOrders> stream, Inventory inventory) {
+    Hand hand = roll.onInventory(inventory);
+    if (hand == null) {
+      return;
+    }
+    if (inventory.getComplete()) {
+      hand.attach(stream);
+      placed.values().removeIf(placement -> placement.hand().id.equals(hand.id));
+      hand.jobs = 0;
+      hand.failed = 0;
+      inventory.getJobsList().forEach(held -> adopt(hand, held));
+      reviewAll();
+    } else if (hand.isOn(stream)) {
+      hand.onCount(inventory, term.number());
+    }
+    toReview.addAll(hand.deferred);
+    hand.deferred.clear();
+  }
+
+  private void adopt(Hand hand, HeldJob held) {
+    if (isRightful(hand, held.getJob(), held.getEpoch())) {
+      place(held.getJob(), new Placement(hand, held.getEpoch(), held.getProblem()));
+    } else {
+      hand.order(stopOrder(held.getJob(), held.getEpoch()));
+    }
+  }
+
+  private void onReport(Hand hand, JobReport report) {
+    String job = report.getJob();
+    long epoch = report.getEpoch();
+    Placement placement = placed.get(job);
+    boolean current =
+        placement != null && placement.hand().equals(hand) && placement.epoch() == epoch;
+    if (current && report.getEvent() == JobReport.Event.FENCED) {
+      unplace(job);
+    }
+    if (!isRightful(hand, job, epoch)) {
+      return;
+    }
+    switch (report.getEvent()) {
+      case STOPPED -> stopping.getOrDefault(job, _ -> {}).accept(report);
+      case CHECKPOINT -> {
+        if (hasUsableState(report) && !term.proposals().isBulkBacklogged()) {
+          var checkpoint =
+              StoreCheckpoint.newBuilder()
+                  .setJob(job)
+                  .setEpoch(epoch)
+                  .setState(report.getState())
+                  .setStep(report.getStep());
+          term.proposals().submitBulk(Command.newBuilder().setCheckpoint(checkpoint), _ -> {});
+        }
+      }
+      case FENCED -> assign(job, epoch, true);
+      case FAILED -> {
+        if (current) {
+          place(
+              job,
+              new Placement(
+                  hand, epoch, report.getProblem().isEmpty() ? "failed" : report.getProblem()));
+        }
+      }
+      case FINISHED -> {
+        var retire =
+            RetireJob.newBuilder()
+                .setJob(job)
+                .setRequestedBy(term.state().name() + "/worker/" + hand.id)
+                .setReason("finished");
+        decide(job, Command.newBuilder().setRetire(retire));
+      }
+      case EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
+    }
+  }
+
+  static boolean hasUsableState(JobReport report) {
+    return report.hasState() && report.getState().size() <= Limits.STATE_BYTES;
+  }
+
+  void flush() {
+    while (!toReview.isEmpty()) {
+      bringInLine(toReview.remove());
+    }
+    for (Hand hand : roll.hands()) {
+      hand.flush(term.number(), () -> ++sequence);
+    }
+  }
+
+  private void bringInLine(String job) {
+    Placement placement = placed.get(job);
+    JobRow logged = term.state().jobs().active().get(job);
+    JobRow row =
+        logged == null || logged.getStanding() != JobRow.Standing.HELD
+            ? JobRow.getDefaultInstance()
+            : term.jobs().get(job);
+    if (placement != null && !isRightful(row, placement.hand(), placement.epoch())) {
+      takeAway(job, placement);
+      placement = null;
+    }
+    if (row.getStanding() != JobRow.Standing.HELD
+        || stopping.containsKey(job)
+        || setAside.contains(job)) {
+      return;
+    }
+    Workforce workers = term.state().workers();
+    if (!workers.isLive(row.getWorker())) {
+      if (!workers.choose(row.getHead()).isEmpty() && Confirmations.hasRoom(row)) {
+        assign(job, row.getHead().getEpoch(), false);
+      }
+    } else if (placement == null && Confirmations.mayRun(row)) {
+      start(job, row);
+    }
+  }
+
+  private void start(String job, JobRow row) {
+    Hand hand = roll.get(row.getWorker());
+    if (hand == null || !hand.isReady()) {
+      return;
+    }
+    if (!hand.hasRoom()) {
+      hand.deferred.add(job);
+      return;
+    }
+    Head head = row.getHead();
+    place(job, new Placement(hand, head.getEpoch(), ""));
+    hand.order(
+        Order.newBuilder()
+            .setStart(
+                Start.newBuilder()
+                    .setJob(job)
+                    .setKind(head.getKind())
+                    .setEpoch(head.getEpoch())
+                    .setOpening(head.getHash())
+                    .setState(term.state().jobs().state(row.getStay()))
+                    .setStep(row.getStay().getStep())
+                    .setLastStep(row.getLastStep())));
+  }
+
+  private void assign(String job, long epoch, boolean fenced) {
+    decide(
+        job,
+        Command.newBuilder()
+            .setAssign(AssignJob.newBuilder().setJob(job).setEpoch(epoch).setFenced(fenced)));
+  }
+
+  private void decide(String job, Command.Builder command) {
+    if (!stopping.containsKey(job) && setAside.add(job)) {
+      term.proposals()
+          .submit(
+              command,
+              _ -> {
+                setAside.remove(job);
+                review(job);
+              });
+    }
+  }
+
+  private void reviewAll() {
+    toReview.addAll(term.state().jobs().active().keySet());
+  }
+
+  private boolean isRightful(Hand hand, String job, long epoch) {
+    return isRightful(
+        term.state().jobs().active().getOrDefault(job, JobRow.getDefaultInstance()), hand, epoch);
+  }
+
+  private static boolean isRightful(JobRow row, Hand hand, long epoch) {
+    return JobView.holds(row, epoch) && row.getWorker().equals(hand.id);
+  }
+
+  /** A worker that is not ready is told when its inventory comes. */
+  private boolean takeAway(String job, Placement placement) {
+    unplace(job);
+    if (placement.hand().isReady()) {
+      placement.hand().order(stopOrder(job, placement.epoch()));
+    }
+    return placement.hand().isReady();
+  }
+
+  private void place(String job, Placement placement) {
+    unplace(job);
+    placed.put(job, placement);
+    placement.count(1);
+  }
+
+  private void unplace(String job) {
+    Placement placement = placed.remove(job);
+    if (placement != null) {
+      placement.count(-1);
+    }
+  }
+
+  private static Order.Builder stopOrder(String job, long epoch) {
+    return Order.newBuilder().setStop(Stop.newBuilder().setJob(job).setEpoch(epoch));
+  }
+}

@@ -1,0 +1,306 @@
+package custody.core.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.DrainedJob;
+import custody.api.Head;
+import custody.api.LeftJob;
+import custody.api.Limits;
+import custody.api.MoveReply;
+import custody.api.MoveReply.Outcome;
+import custody.core.Setting;
+import custody.core.log.Command;
+import custody.core.log.LeaveBehind;
+import custody.core.log.SealJob;
+import custody.core.rows.DrainRow;
+import custody.core.rows.JobRow;
+import custody.core.zone.Confirmations;
+import custody.core.zone.Obstacle;
+import custody.core.zone.ZoneState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out one drain for one term. All that it knows is rebuilt from the log (R4). */
+final class DrainRun {
+  private static final int RETRY_MS = 250;
+
+  /** A paced drain that has fallen behind makes up no more than this. */
+  private static final int CATCH_UP_MS = 1000;
+
+  private final Term term;
+  private final Sealer sealer;
+  private final SinkLink sink;
+  private final Outcomes outcomes;
+  private final DrainFeed feed;
+  private final String id;
+  private final long horizon;
+  private final List<Outlet> outlets;
+  private final Deque<String> todo = new ArrayDeque<>();
+  private final List<String> later = new ArrayList<>();
+  private final Set<String> open = new HashSet<>();
+  private final Map<String, String> blocked = new LinkedHashMap<>();
+  private final Map<String, Map<String, String>> refusals = new HashMap<>();
+  private int nextOutlet;
+  private double slotMs;
+  private long retriedMs;
+  private long progressMs;
+  private int refreshing;
+  private boolean lookedAgain;
+  private boolean finishing;
+
+  DrainRun(Term term, Links links, Sealer sealer, SinkLink sink, DrainFeed feed, DrainRow drain) {
+    DrainPlan plan = drain.getInfo().getPlan();
+    this.term = term;
+    this.sealer = sealer;
+    this.sink = sink;
+    this.outcomes = new Outcomes(term, links);
+    this.feed = feed;
+    this.id = plan.getId();
+    this.horizon = drain.getHorizon();
+    this.outlets =
+        term.state().destinations(plan).stream().map(links::to).map(Outlet::new).toList();
+    this.slotMs = (double) term.nowMs();
+    this.retriedMs = term.nowMs();
+    this.progressMs = term.nowMs();
+    Predicate<Head> selector = term.state().selector(plan);
+    term.state()
+        .jobs()
+        .active()
+        .forEach((job, row) -> {
+          if (row.hasStay()
+              && row.getStay().getArrival() < horizon
+              && selector.test(row.getHead())) {
+            todo.add(job);
+          }
+        });
+  }
+
+  void flush() {
+    DrainInfo drain = term.state().drains().get(id).getInfo();
+    long nowMs = term.nowMs();
+    int perMinute = drain.getPlan().getPerMinute();
+    if (drain.getState() != DrainInfo.State.RUNNING || finishing) {
+      progressMs = nowMs;
+      slotMs = (double) nowMs;
+      return;
+    }
+    double gapMs = perMinute == 0 ? 0 : 60_000.0 / Integer.toUnsignedLong(perMinute);
+    slotMs = Math.clamp(slotMs, (double) nowMs - (perMinute == 0 ? 0 : CATCH_UP_MS), nowMs + gapMs);
+    if (nowMs - retriedMs >= RETRY_MS && todo.isEmpty()) {
+      retriedMs = nowMs;
+      todo.addAll(later);
+      later.clear();
+    }
+    while (!todo.isEmpty()
+        && slotMs <= nowMs
+        && sealer.hasRoomForDrain()
+        && consider(todo.element(), drain, gapMs)) {
+      todo.remove();
+    }
+    if (slotMs > nowMs && !todo.isEmpty()) {
+      progressMs = nowMs;
+    }
+    if (todo.isEmpty() && later.isEmpty() && open.isEmpty() && refreshing == 0) {
+      conclude();
+    } else if (nowMs - progressMs > term.setting(Setting.DRAIN_PATIENCE_MS)) {
+      giveUp();
+    }
+  }
+
+  /** Deals with the job, or returns false if it should stay at the head of the line. */
+  private boolean consider(String job, DrainInfo drain, double gapMs) {
+    JobRow row = term.state().jobs().get(job);
+    Head head = row.getHead();
+    if (row.getStay().getArrival() >= horizon) {
+      return true;
+    }
+    switch (row.getStanding()) {
+      case SEALED, DEPARTED -> {
+        open.add(job);
+        outcomes.await(
+            job,
+            head.getEpoch(),
+            head.getPeer(),
+            outcome -> onOutcome(job, head.getPeer(), outcome));
+      }
+      case DISPUTED -> blocked.put(job, Outcomes.disputed().getDetail());
+      case HELD -> {
+        if (sealer.pending(job) != null || !Confirmations.hasRoom(row)) {
+          later.add(job);
+        } else {
+          return dispatch(job, row, drain, gapMs);
+        }
+      }
+      case STRANGER, RETIRED, UNRECOGNIZED -> {}
+    }
+    return true;
+  }
+
+  private boolean dispatch(String job, JobRow row, DrainInfo drain, double gapMs) {
+    boolean busy = false;
+    boolean silent = false;
+    for (int tried = 0; tried < outlets.size(); tried++) {
+      Outlet outlet = outlets.get((nextOutlet + tried) % outlets.size());
+      if (objection(job, row, outlet) != null) {
+        continue;
+      }
+      if (outlet.hasRoom() && sealer.isOpen(outlet.link.zone())) {
+        nextOutlet = (nextOutlet + tried + 1) % outlets.size();
+        send(job, row, drain, outlet);
+        slotMs += gapMs;
+        return true;
+      }
+      silent |= outlet.link.neighbour().isSilent();
+      busy |= !outlet.link.neighbour().isSilent();
+    }
+    if (busy
+        || (silent && outlets.stream().allMatch(outlet -> outlet.link.neighbour().isSilent()))) {
+      return false;
+    }
+    if (silent) {
+      later.add(job);
+    } else {
+      blocked.put(
+          job,
+          DrainDesk.summarize(
+              outlets.stream().map(outlet -> requireNonNull(objection(job, row, outlet)))));
+    }
+    return true;
+  }
+
+  private @Nullable String objection(String job, JobRow row, Outlet outlet) {
+    Obstacle obstacle = term.state().obstacle(row.getHead(), outlet.link.zone());
+    return obstacle != null
+        ? obstacle.detail()
+        : refusals.getOrDefault(job, Map.of()).get(outlet.link.zone());
+  }
+
+  private void send(String job, JobRow row, DrainInfo drain, Outlet outlet) {
+    String to = outlet.link.zone();
+    long epoch = row.getHead().getEpoch();
+    long startMs = term.nowMs();
+    long slotWallMs = term.host().wallMs() - (startMs - (long) slotMs);
+    int weight = Outlet.weight(row);
+    String reason = drain.getPlan().getReason().isEmpty() ? "drain" : drain.getPlan().getReason();
+    var seal =
+        SealJob.newBuilder()
+            .setJob(job)
+            .setEpoch(epoch)
+            .setTo(to)
+            .setRequestedBy(drain.getRequestedBy())
+            .setReason(reason)
+            .setRequestId(id)
+            .setDrain(id);
+    open.add(job);
+    outlet.onTaken(weight);
+    sealer.begin(
+        new Sealer.Move(
+            seal,
+            startMs + term.setting(Setting.SILENT_AFTER_MS),
+            sealed -> {
+              if (!sealed) {
+                outlet.onEnded(weight, Long.MAX_VALUE);
+                open.remove(job);
+                later.add(job);
+                return;
+              }
+              outcomes.await(
+                  job,
+                  epoch,
+                  to,
+                  outcome -> {
+                    int floorMs =
+                        Math.max(outlet.link.neighbour().roundTripMs(), sink.roundTripMs());
+                    outlet.onEnded(weight, term.nowMs() - startMs - floorMs);
+                    if (outcome.getOutcome() == Outcome.DONE) {
+                      feed.add(
+                          DrainedJob.newBuilder()
+                              .setJob(job)
+                              .setTo(to)
+                              .setEpoch(epoch + 1)
+                              .setSlotMs(slotWallMs)
+                              .setDoneMs(term.host().wallMs())
+                              .build());
+                    }
+                    onOutcome(job, to, outcome);
+                  });
+            }));
+  }
+
+  private void onOutcome(String job, String to, MoveReply outcome) {
+    open.remove(job);
+    if (outcome.getOutcome() == Outcome.DONE) {
+      progressMs = term.nowMs();
+    } else if (outcome.getOutcome() != Outcome.RETURNED) {
+      blocked.put(job, outcome.getDetail());
+    } else {
+      if (!outcome.getDetail().equals(ZoneState.reclaimedMessage(term.state().name()))) {
+        refusals.computeIfAbsent(job, _ -> new HashMap<>()).put(to, outcome.getDetail());
+      }
+      later.add(job);
+    }
+  }
+
+  /** Before a job is left behind, it gets one more look under the destinations' newest adverts. */
+  private void conclude() {
+    if (blocked.isEmpty() || lookedAgain) {
+      finish();
+      return;
+    }
+    lookedAgain = true;
+    refreshing = outlets.size();
+    outlets.forEach(outlet ->
+        outlet.link.afterRefresh(() -> {
+          if (--refreshing == 0) {
+            todo.addAll(blocked.keySet());
+            blocked.clear();
+          }
+        }));
+  }
+
+  private void giveUp() {
+    Stream.of(todo, later, open)
+        .flatMap(Collection::stream)
+        .forEach(job -> {
+          JobRow row = term.state().jobs().get(job);
+          if (row.getStanding() == JobRow.Standing.SEALED) {
+            blocked.put(
+                job, "sealed to " + row.getHead().getPeer() + ", which has given no verdict");
+          } else if (row.getStanding() == JobRow.Standing.HELD
+              && row.getStay().getArrival() < horizon) {
+            blocked.put(
+                job,
+                sink.isReachable()
+                    ? "no destination that may admit it is answering"
+                    : "the sink is not answering");
+          }
+        });
+    finish();
+  }
+
+  private void finish() {
+    finishing = true;
+    var batch = LeaveBehind.newBuilder().setDrain(id);
+    blocked.forEach((job, reason) -> {
+      if (batch.addJobs(LeftJob.newBuilder().setJob(job).setReason(reason)).getJobsCount()
+          == Limits.PAGE_ITEMS) {
+        term.proposals().submit(Command.newBuilder().setLeaveBehind(batch));
+        batch.clearJobs();
+      }
+    });
+    term.proposals().submit(Command.newBuilder().setLeaveBehind(batch.setLast(true)));
+  }
+}

@@ -1,0 +1,125 @@
+package custody.core.leader;
+
+import custody.api.AbortReply;
+import custody.api.AbortRequest;
+import custody.api.Caller;
+import custody.api.Federation;
+import custody.api.Policy;
+import custody.api.ReopenReply;
+import custody.api.ReopenRequest;
+import custody.api.Reply;
+import custody.api.SetPolicyReply;
+import custody.api.SetPolicyRequest;
+import custody.api.SetRosterReply;
+import custody.api.SetRosterRequest;
+import custody.api.SetSiteReply;
+import custody.api.SetSiteRequest;
+import custody.core.Answer;
+import custody.core.Inputs;
+import custody.core.log.Command;
+import custody.core.rows.Transfer;
+import custody.core.zone.Governance;
+import custody.core.zone.Rules;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers operators' requests to change the zone itself, and to abort a transfer. */
+record GovernanceDesk(Term term, Links links, DrainDesk drains) {
+  private static final int MAX_SITE_BYTES = 64 << 10;
+
+  /** Logs what the replica's configuration says and the log does not, and then opens the zone. */
+  void found(Federation federation, String roster, Runnable open) {
+    var commands = new ArrayList<Command.Builder>();
+    term.state()
+        .trust()
+        .newsIn(federation)
+        .forEach(site -> commands.add(Command.newBuilder().setLearnSite(site)));
+    if (!term.state().isFounded()) {
+      commands.add(Command.newBuilder().setSetRoster(roster));
+    }
+    if (commands.isEmpty()) {
+      open.run();
+      return;
+    }
+    Command.Builder last = commands.removeLast();
+    commands.forEach(term.proposals()::submit);
+    term.proposals()
+        .submit(
+            last,
+            applied -> {
+              if (!term.state().isFounded()) {
+                applied.check();
+              }
+              open.run();
+            });
+  }
+
+  void setPolicy(Caller caller, SetPolicyRequest request, Answer answer) {
+    Policy asked = request.getPolicy().toBuilder().setRequestedBy(caller.toString()).build();
+    Rules.check("enter", asked.getEnter());
+    Rules.check("leave", asked.getLeave());
+    Rules.check("stay", asked.getStay());
+    if (request.getDryRun()) {
+      term.barriers().read(answer, () -> Reply.newBuilder().setSetPolicy(preview(asked)));
+      return;
+    }
+    term.commit(
+        Command.newBuilder().setSetPolicy(request.toBuilder().setPolicy(asked)),
+        answer,
+        () -> {
+          Policy policy = term.state().policy();
+          String eviction = Governance.eviction(policy).getId();
+          var reply = SetPolicyReply.newBuilder().setPolicy(policy);
+          return Reply.newBuilder()
+              .setSetPolicy(
+                  term.state().drains().find(eviction) == null ? reply : reply.setDrain(eviction));
+        });
+  }
+
+  private SetPolicyReply.Builder preview(Policy asked) {
+    Policy policy = asked.toBuilder().setVersion(term.state().policy().getVersion() + 1).build();
+    var reply = SetPolicyReply.newBuilder().setPolicy(policy);
+    return policy.getStay().isEmpty()
+        ? reply
+        : reply.setPreview(drains.preview(Governance.eviction(policy).build(), policy));
+  }
+
+  void reopen(Answer answer) {
+    term.commit(
+        Command.newBuilder().setReopen(ReopenRequest.getDefaultInstance()),
+        answer,
+        () -> Reply.newBuilder().setReopen(ReopenReply.getDefaultInstance()));
+  }
+
+  void setRoster(SetRosterRequest request, Answer answer) {
+    Inputs.atMost("the roster", request.getSerializedSize(), MAX_SITE_BYTES, "bytes");
+    term.commit(
+        Command.newBuilder().setSetRoster(request.getRoster()),
+        answer,
+        () ->
+            Reply.newBuilder()
+                .setSetRoster(
+                    SetRosterReply.newBuilder().setVersion(term.state().roster().version())));
+  }
+
+  void setSite(SetSiteRequest request, Answer answer) {
+    Inputs.atMost("the site", request.getSerializedSize(), MAX_SITE_BYTES, "bytes");
+    term.commit(
+        Command.newBuilder().setLearnSite(request.getSite()),
+        answer,
+        () -> Reply.newBuilder().setSetSite(SetSiteReply.getDefaultInstance()));
+  }
+
+  void abort(AbortRequest request, Answer answer) {
+    String job = Inputs.name("the job's id", request.getJob());
+    term.commit(
+        Command.newBuilder().setReclaim(job),
+        answer,
+        () -> {
+          List<Transfer> transfers = term.state().transfers().of(job);
+          transfers.forEach(links::reclaim);
+          return Reply.newBuilder()
+              .setAbort(AbortReply.newBuilder().setReclaiming(!transfers.isEmpty()));
+        });
+  }
+}

@@ -1,0 +1,84 @@
+package custody.core.leader;
+
+import custody.api.Advanced;
+import custody.core.rows.JobRow;
+import custody.core.zone.Confirmations;
+import custody.core.zone.Jobs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Jobs as the log has them, plus what the sink has confirmed since, and a way to wait on them. */
+final class JobView {
+  private static final int MAX_WATCHED = 250_000;
+
+  private final Jobs jobs;
+  private final Map<String, Advanced> unlogged = new HashMap<>();
+  private final Map<String, List<BooleanSupplier>> watches = new HashMap<>();
+
+  JobView(Jobs jobs) {
+    this.jobs = jobs;
+  }
+
+  JobRow get(String job) {
+    JobRow row = jobs.get(job);
+    Advanced answer = unlogged.get(job);
+    return answer == null ? row : Confirmations.after(row, answer);
+  }
+
+  /** The sink never takes back a confirmation, so nothing need wait for the log to have it. */
+  void onTaken(Advanced answer) {
+    unlogged.merge(
+        answer.getJob(),
+        answer,
+        (old, next) -> next.getPosition() >= old.getPosition() ? next : old);
+  }
+
+  void onLogged(Advanced answer) {
+    unlogged.remove(answer.getJob(), answer);
+  }
+
+  /** Runs the check now, and after each change to the job, until it returns true. */
+  void watch(String job, BooleanSupplier check) {
+    if (!check.getAsBoolean()) {
+      watches.computeIfAbsent(job, _ -> new ArrayList<>(1)).add(check);
+    }
+  }
+
+  /** R6: runs the action once the sink has ended the retired job's last epoch, or refused to. */
+  void awaitEnd(String job, Consumer<JobRow> action) {
+    watch(
+        job,
+        () -> {
+          JobRow row = get(job);
+          boolean over = hasEnded(row) || row.getStanding() == JobRow.Standing.DISPUTED;
+          if (over) {
+            action.accept(row);
+          }
+          return over;
+        });
+  }
+
+  boolean isCrowded() {
+    return watches.size() > MAX_WATCHED;
+  }
+
+  void onChanged(String job) {
+    List<BooleanSupplier> checks = watches.remove(job);
+    if (checks != null) {
+      checks.forEach(check -> watch(job, check));
+    }
+  }
+
+  static boolean holds(JobRow row, long epoch) {
+    return row.getStanding() == JobRow.Standing.HELD && row.getHead().getEpoch() == epoch;
+  }
+
+  /** R6: whether the sink has ended the epoch of the job's last record here. */
+  static boolean hasEnded(JobRow row) {
+    return row.getEndedEpoch() >= row.getHead().getEpoch();
+  }
+}

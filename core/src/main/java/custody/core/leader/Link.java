@@ -1,0 +1,181 @@
+package custody.core.leader;
+
+import custody.api.Bundle;
+import custody.api.Pong;
+import custody.api.RecordType;
+import custody.core.Setting;
+import custody.core.log.Command;
+import custody.core.rows.Transfer;
+import custody.core.zone.Applied;
+import custody.lineage.HashedRecord;
+import custody.lineage.OpenBundle;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sees this zone's transfers to one other zone through to their verdicts. */
+final class Link {
+  static final int IDLE_PING_MS = 1000;
+
+  /** A ping's answer is what shows that the envelopes before it were lost. */
+  private static final int BUSY_PING_MS = 200;
+
+  private final Term term;
+  private final String zone;
+  private final Neighbour neighbour;
+  private final Courier express;
+  private final Courier bulk;
+  private final Map<Long, Outgoing> byLeaf = new HashMap<>();
+  private final SequencedSet<Outgoing> notYetReclaimed = new LinkedHashSet<>();
+  private final Map<Lane, Long> pingedMs = new EnumMap<>(Lane.class);
+  private boolean pingWanted;
+
+  Link(Term term, String zone) {
+    this.term = term;
+    this.zone = zone;
+    this.neighbour = new Neighbour(term, zone);
+    this.express = new Courier(term, zone, Lane.EXPRESS);
+    this.bulk = new Courier(term, zone, Lane.BULK);
+  }
+
+  String zone() {
+    return zone;
+  }
+
+  Neighbour neighbour() {
+    return neighbour;
+  }
+
+  void afterRefresh(Runnable action) {
+    pingWanted = true;
+    neighbour.afterRefresh(action);
+  }
+
+  @Nullable Outgoing find(Transfer transfer) {
+    return byLeaf.get(transfer.getLeaf());
+  }
+
+  void send(Transfer transfer, Lane lane) {
+    long ageMs = Math.max(0, term.host().wallMs() - transfer.getSealedMs());
+    var outgoing = new Outgoing(transfer, term.nowMs() - ageMs);
+    byLeaf.put(transfer.getLeaf(), outgoing);
+    notYetReclaimed.add(outgoing);
+    courier(lane).add(outgoing);
+  }
+
+  /** R2: this only asks. A reclaim takes the express lane if that lets it pass its big envelope. */
+  void reclaim(Outgoing outgoing) {
+    outgoing.reclaiming = true;
+    (Lane.isBig(outgoing.transfer.getStay()) ? express : bulk).add(outgoing);
+  }
+
+  void onSettled(Transfer transfer) {
+    Outgoing outgoing = byLeaf.remove(transfer.getLeaf());
+    if (outgoing != null) {
+      notYetReclaimed.remove(outgoing);
+      outgoing.verdict = Objects.requireNonNullElse(outgoing.verdict, RecordType.UNRECOGNIZED);
+    }
+  }
+
+  void onConnected(Lane lane) {
+    neighbour.onHeard();
+    pingWanted = true;
+    courier(lane).onConnected();
+    courier(lane).unanswered().removeAll(this::resend);
+  }
+
+  void onPong(Lane lane, Pong pong) {
+    neighbour.onHeard();
+    neighbour.onPong(pong);
+    courier(lane).unanswered().onEcho(Math.min(pong.getSentMs(), term.nowMs()), term.nowMs());
+  }
+
+  /** A certified Admit is final, so its move is done without waiting for this zone's log. */
+  void onVerdicts(OpenBundle verdicts) {
+    if (!term.state().trust().certifies(verdicts.bundle().getCertificate())) {
+      // The peer may have a new roster.
+      pingWanted = true;
+      return;
+    }
+    neighbour.onHeard();
+    long nowMs = term.nowMs();
+    var decided = new ArrayList<Outgoing>(verdicts.records().size());
+    for (HashedRecord verdict : verdicts.records()) {
+      Transfer transfer = term.state().transfers().decidedBy(verdict);
+      Outgoing outgoing = transfer == null ? null : find(transfer);
+      if (outgoing != null && outgoing.verdict == null) {
+        outgoing.verdict = verdict.record().getType();
+        express.unanswered().onAnswer(outgoing, nowMs);
+        bulk.unanswered().onAnswer(outgoing, nowMs);
+        decided.add(outgoing);
+      }
+    }
+    if (!decided.isEmpty()) {
+      settle(verdicts.bundle(), decided);
+      decided.forEach(outgoing -> term.jobs().onChanged(outgoing.job()));
+    }
+  }
+
+  private void settle(Bundle verdicts, List<Outgoing> decided) {
+    Command.Builder command = Command.newBuilder().setSettle(verdicts);
+    Consumer<Applied> applied = _ -> decided.forEach(this::askAgainIfUnsettled);
+    if (decided.stream().allMatch(outgoing -> outgoing.verdict == RecordType.ADMIT)) {
+      term.proposals().submitUnhurried(command, applied);
+    } else {
+      term.proposals().submit(command, applied);
+    }
+  }
+
+  /** The log refuses a verdict whose roster was replaced on the way. */
+  private void askAgainIfUnsettled(Outgoing outgoing) {
+    if (find(outgoing.transfer) != null) {
+      outgoing.verdict = null;
+      bulk.unanswered().add(outgoing, 0, term.nowMs());
+    }
+  }
+
+  void tick() {
+    long nowMs = term.nowMs();
+    neighbour.tick();
+    long reclaimBeforeMs = nowMs - term.setting(Setting.RECLAIM_AFTER_MS);
+    while (!notYetReclaimed.isEmpty() && notYetReclaimed.getFirst().sealedMs < reclaimBeforeMs) {
+      reclaim(notYetReclaimed.removeFirst());
+    }
+    for (Lane lane : Lane.values()) {
+      Unanswered<Outgoing> unanswered = courier(lane).unanswered();
+      unanswered.removeLost(nowMs, this::resend);
+      boolean waiting = unanswered.hasOlderThan(nowMs - neighbour.roundTripMs() - BUSY_PING_MS / 2);
+      long quietMs = nowMs - pingedMs.getOrDefault(lane, nowMs - IDLE_PING_MS);
+      if ((waiting && quietMs >= BUSY_PING_MS)
+          || (lane == Lane.EXPRESS && (pingWanted || quietMs >= IDLE_PING_MS))) {
+        pingedMs.put(lane, nowMs);
+        term.host().toPeer(zone, lane, neighbour.ping());
+      }
+    }
+    pingWanted = false;
+  }
+
+  void flush() {
+    if (express.hasQueued()) {
+      express.flush();
+    }
+    if (bulk.hasQueued()) {
+      bulk.flush();
+    }
+  }
+
+  private void resend(Outgoing outgoing) {
+    bulk.add(outgoing);
+  }
+
+  private Courier courier(Lane lane) {
+    return lane == Lane.EXPRESS ? express : bulk;
+  }
+}

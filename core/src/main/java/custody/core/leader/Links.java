@@ -1,0 +1,79 @@
+package custody.core.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.RecordType;
+import custody.core.rows.Transfer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The link to every other zone. */
+final class Links {
+  private final Term term;
+  private final Map<String, Link> byZone = new HashMap<>();
+  private final List<Link> all = new ArrayList<>();
+  private int sitesKnown;
+
+  /** R4: resumes every unsettled transfer. */
+  Links(Term term) {
+    this.term = term;
+    term.state()
+        .transfers()
+        .all()
+        .sorted(Comparator.comparingLong(Transfer::getLeaf))
+        .forEach(transfer -> of(transfer).send(transfer, Lane.BULK));
+  }
+
+  Link to(String zone) {
+    Link link = byZone.get(zone);
+    if (link == null) {
+      link = new Link(term, zone);
+      byZone.put(zone, link);
+      all.add(link);
+    }
+    return link;
+  }
+
+  Link of(Transfer transfer) {
+    return to(transfer.getSeal().getPeer());
+  }
+
+  void onSealed(Transfer transfer) {
+    boolean express = transfer.getDrain().isEmpty() && !Lane.isBig(transfer.getStay());
+    of(transfer).send(transfer, express ? Lane.EXPRESS : Lane.BULK);
+  }
+
+  /** Whether the transfer is unsettled, though a certified Admit has been heard. */
+  boolean isAdmitted(@Nullable Transfer transfer) {
+    Outgoing outgoing = transfer == null ? null : of(transfer).find(transfer);
+    return outgoing != null && outgoing.verdict == RecordType.ADMIT;
+  }
+
+  void reclaim(Transfer transfer) {
+    of(transfer).reclaim(requireNonNull(of(transfer).find(transfer)));
+  }
+
+  /** The nearest zone that can pass a call on to the sink, if there is one. */
+  Optional<Link> relay() {
+    return all.stream()
+        .filter(link -> link.neighbour().canRelay())
+        .min(Comparator.comparingInt(link -> link.neighbour().roundTripMs()));
+  }
+
+  void tick() {
+    if (sitesKnown != term.state().trust().sites().size()) {
+      sitesKnown = term.state().trust().sites().size();
+      term.state().otherZones().forEach(this::to);
+    }
+    List.copyOf(all).forEach(Link::tick);
+  }
+
+  void flush() {
+    all.forEach(Link::flush);
+  }
+}

@@ -1,0 +1,115 @@
+package custody.core.leader;
+
+import custody.api.Advert;
+import custody.api.Certificate;
+import custody.api.ConsistencyReply;
+import custody.api.GetConsistencyRequest;
+import custody.api.PeerCall;
+import custody.api.Ping;
+import custody.api.Pong;
+import custody.core.Setting;
+import custody.core.log.Command;
+import custody.core.rows.PeerRow;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Keeps up with one other zone: whether it answers, what it advertises, and its checkpoints. */
+final class Neighbour {
+  private static final int REFRESH_PATIENCE_MS = 1500;
+
+  private record Refresh(long askedMs, Runnable action) {}
+
+  private final Term term;
+  private final String zone;
+  private final Queue<Refresh> refreshes = new ArrayDeque<>();
+  private long heardMs = Long.MIN_VALUE / 2;
+  private long echoedMs = Long.MIN_VALUE;
+  private long witnessAtMs;
+  private int roundTripMs;
+  private boolean reachesSink;
+  private boolean learning;
+
+  Neighbour(Term term, String zone) {
+    this.term = term;
+    this.zone = zone;
+    // Spread out, so that the zones do not all ask at once.
+    int spread = (term.state().name() + zone).hashCode() * 7919;
+    witnessAtMs = term.nowMs() + Math.floorMod(spread, term.setting(Setting.WITNESS_EVERY_MS));
+  }
+
+  boolean isSilent() {
+    return term.nowMs() - heardMs > term.setting(Setting.SILENT_AFTER_MS) || advertVersion() == 0;
+  }
+
+  /** Whether it has just been heard, and said that it reaches the sink. */
+  boolean canRelay() {
+    return reachesSink && term.nowMs() - heardMs < 2L * Link.IDLE_PING_MS;
+  }
+
+  int roundTripMs() {
+    return roundTripMs;
+  }
+
+  PeerCall ping() {
+    return PeerCall.newBuilder()
+        .setPing(Ping.newBuilder().setSentMs(term.nowMs()).setAdvertVersion(advertVersion()))
+        .build();
+  }
+
+  /** Runs the action once a ping sent from now on has brought the advert up to date, or is late. */
+  void afterRefresh(Runnable action) {
+    refreshes.add(new Refresh(term.nowMs(), action));
+  }
+
+  void onHeard() {
+    heardMs = term.nowMs();
+  }
+
+  void onPong(Pong pong) {
+    if (pong.getSentMs() > echoedMs) {
+      echoedMs = pong.getSentMs();
+      roundTripMs = Math.clamp(term.nowMs() - echoedMs, 0, Integer.MAX_VALUE);
+    }
+    reachesSink = pong.getSinkReachable();
+    Advert advert = pong.getAdvert();
+    if (!learning
+        && advert.getVersion() > advertVersion()
+        && advert.getSite().getName().equals(zone)) {
+      learning = true;
+      term.proposals().submit(Command.newBuilder().setLearnAdvert(advert), _ -> learning = false);
+    }
+  }
+
+  void onConsistency(ConsistencyReply reply) {
+    Certificate certificate = reply.getCertificate();
+    if (certificate.getZone().equals(zone)
+        && !certificate.getRoot().equals(row().getWitnessed().getRoot())) {
+      term.proposals().submitUnhurried(Command.newBuilder().setWitness(reply), _ -> {});
+    }
+  }
+
+  void tick() {
+    long nowMs = term.nowMs();
+    while (!refreshes.isEmpty() && isOver(refreshes.element(), nowMs)) {
+      refreshes.remove().action().run();
+    }
+    if (nowMs >= witnessAtMs && !isSilent() && !row().hasAlarm()) {
+      witnessAtMs = nowMs + term.setting(Setting.WITNESS_EVERY_MS);
+      var ask = GetConsistencyRequest.newBuilder().setOldSize(row().getWitnessed().getSize());
+      term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setWitness(ask).build());
+    }
+  }
+
+  private boolean isOver(Refresh refresh, long nowMs) {
+    return (echoedMs >= refresh.askedMs() && !learning)
+        || nowMs - refresh.askedMs() > REFRESH_PATIENCE_MS;
+  }
+
+  private long advertVersion() {
+    return row().getAdvert().getVersion();
+  }
+
+  private PeerRow row() {
+    return term.state().peers().get(zone);
+  }
+}

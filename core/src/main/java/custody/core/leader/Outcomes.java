@@ -1,0 +1,78 @@
+package custody.core.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.CustodyRecord;
+import custody.api.MoveReply;
+import custody.api.MoveReply.Outcome;
+import custody.core.rows.Episode;
+import custody.core.rows.JobRow;
+import custody.core.rows.Transfer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Says how a sealed move ended, but not before the sink has ended the old epoch (R6). */
+record Outcomes(Term term, Links links) {
+  /** Tells the listener, now or later, the outcome of this zone's Seal of that epoch. */
+  void await(String job, long epoch, String to, Consumer<MoveReply> listener) {
+    term.jobs()
+        .watch(
+            job,
+            () -> {
+              MoveReply outcome = outcome(job, epoch, to);
+              if (outcome != null) {
+                listener.accept(outcome);
+              }
+              return outcome != null;
+            });
+  }
+
+  private @Nullable MoveReply outcome(String job, long epoch, String to) {
+    JobRow row = term.jobs().get(job);
+    boolean ended = row.getEndedEpoch() >= epoch;
+    if (row.getStanding() == JobRow.Standing.DISPUTED
+        && (!ended || row.getHead().getEpoch() == epoch)) {
+      return disputed();
+    }
+    if (!ended) {
+      return null;
+    }
+    Transfer transfer = term.state().transfers().get(job, epoch);
+    if (transfer != null) {
+      return links.isAdmitted(transfer) ? done(to, epoch) : null;
+    }
+    Episode ending = requireNonNull(term.state().archive().ending(job, epoch));
+    return switch (ending.getOutcome()) {
+      case ADMIT -> done(to, epoch);
+      case RETURN ->
+          MoveReply.newBuilder()
+              .setOutcome(Outcome.RETURNED)
+              .setZone(term.state().name())
+              .setEpoch(epoch + 1)
+              .setDetail(term.state().archive().record(ending.getRecords(1)).getReason())
+              .build();
+      default -> disputed();
+    };
+  }
+
+  /** The record by which this zone ended an epoch that it held, if it has. */
+  @Nullable CustodyRecord endOf(String job, long epoch) {
+    Transfer transfer = term.state().transfers().get(job, epoch);
+    if (transfer != null) {
+      return term.state().archive().record(transfer.getLeaf());
+    }
+    Episode ending = term.state().archive().ending(job, epoch);
+    return ending == null ? null : term.state().archive().record(ending.getRecords(0));
+  }
+
+  private static MoveReply done(String to, long epoch) {
+    return MoveReply.newBuilder().setOutcome(Outcome.DONE).setZone(to).setEpoch(epoch + 1).build();
+  }
+
+  static MoveReply disputed() {
+    return MoveReply.newBuilder()
+        .setOutcome(Outcome.DISPUTED)
+        .setDetail("the sink has another branch of the job's chain")
+        .build();
+  }
+}

@@ -1,0 +1,138 @@
+package custody.core.leader;
+
+import custody.api.Bundle;
+import custody.api.Envelopes;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Ping;
+import custody.api.Pong;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Answer;
+import custody.core.Proposals;
+import custody.core.log.Command;
+import custody.core.zone.Applied;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Answers what other zones' leaders send. */
+final class Reception {
+  private static final int URGENT_BYTES = 96 << 10;
+  private static final int MAX_ENVELOPES_BYTES = 12 << 20;
+  private static final int MAX_AWAITING_CERTIFICATE = 10_000;
+  private static final int MAX_RELAYED_IN_FLIGHT = 40_000;
+
+  private record Listener(Ping ping, Consumer<PeerAnswer> reply) {}
+
+  private final Term term;
+  private final SinkLink sink;
+  private final Evidence evidence;
+  private final Map<String, Listener> listeners = new TreeMap<>();
+  private long advertised;
+
+  Reception(Term term, SinkLink sink, Evidence evidence) {
+    this.term = term;
+    this.sink = sink;
+    this.evidence = evidence;
+  }
+
+  /** What cannot be taken now is dropped: the peer sends it again. */
+  void onCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
+    switch (call.getCallCase()) {
+      case PING -> {
+        var listener = new Listener(call.getPing(), reply);
+        listeners.put(zone, listener);
+        pong(listener);
+      }
+      case ENVELOPES -> receive(zone, call.getEnvelopes(), reply);
+      case RELAY -> relay(call.getRelay(), reply);
+      case WITNESS ->
+          evidence.consistency(
+              call.getWitness(),
+              new Answer(
+                  0,
+                  answer -> {
+                    if (answer.hasGetConsistency()) {
+                      reply.accept(
+                          PeerAnswer.newBuilder().setWitness(answer.getGetConsistency()).build());
+                    }
+                  }));
+      case CALL_NOT_SET -> {}
+    }
+  }
+
+  /** Tells peers of a new policy or roster without waiting for them to ask. */
+  void flush() {
+    if (advertised != term.state().advertVersion()) {
+      advertised = term.state().advertVersion();
+      listeners.values().forEach(this::pong);
+    }
+  }
+
+  private void pong(Listener listener) {
+    var pong =
+        Pong.newBuilder()
+            .setSentMs(listener.ping().getSentMs())
+            .setSinkReachable(sink.isReachable());
+    if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
+      pong.setAdvert(term.state().advert());
+    }
+    listener.reply().accept(PeerAnswer.newBuilder().setPong(pong).build());
+  }
+
+  private void receive(String zone, Envelopes envelopes, Consumer<PeerAnswer> reply) {
+    int bytes = envelopes.getSerializedSize();
+    Proposals<Applied> proposals = term.proposals();
+    boolean urgent = bytes <= URGENT_BYTES;
+    if (!envelopes.getSeals().getCertificate().getZone().equals(zone)
+        || bytes > MAX_ENVELOPES_BYTES
+        || term.certifier().waiting() > MAX_AWAITING_CERTIFICATE
+        || (urgent ? proposals.isBacklogged() : proposals.isBulkBacklogged())) {
+      return;
+    }
+    Command.Builder command = Command.newBuilder().setReceive(envelopes);
+    if (urgent) {
+      proposals.submit(command, applied -> answer(applied.leaves(), reply));
+    } else {
+      proposals.submitBulk(command, applied -> answer(applied.leaves(), reply));
+    }
+  }
+
+  private void answer(List<Long> verdicts, Consumer<PeerAnswer> reply) {
+    long[] leaves = verdicts.stream().mapToLong(Long::longValue).sorted().distinct().toArray();
+    if (leaves.length > 0) {
+      term.certifier()
+          .whenCertified(certificate ->
+              reply.accept(
+                  PeerAnswer.newBuilder()
+                      .setVerdicts(term.state().archive().prove(certificate, leaves))
+                      .build()));
+    }
+  }
+
+  /** Only an advance is passed on: it carries its own proof, whoever brings it. */
+  private void relay(Request request, Consumer<PeerAnswer> reply) {
+    if (!request.hasAdvance() || !sink.isReachable() || sink.inFlight() > MAX_RELAYED_IN_FLIGHT) {
+      return;
+    }
+    int records =
+        request.getAdvance().getBundlesList().stream().mapToInt(Bundle::getRecordsCount).sum();
+    sink.call(
+        request.toBuilder(),
+        1 + records,
+        new SinkLink.Outcome() {
+          @Override
+          public void onReply(Reply answer, boolean relayed) {
+            reply.accept(
+                PeerAnswer.newBuilder()
+                    .setRelayed(answer.toBuilder().setId(request.getId()))
+                    .build());
+          }
+
+          @Override
+          public void onLost() {}
+        });
+  }
+}

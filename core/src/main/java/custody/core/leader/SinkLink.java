@@ -1,0 +1,149 @@
+package custody.core.leader;
+
+import custody.api.AdvanceRequest;
+import custody.api.PeerCall;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Lru;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Makes calls to the sink, directly or through a peer, and says when one is lost. */
+final class SinkLink {
+  private static final int IDLE_PROBE_MS = 500;
+  private static final int BUSY_PROBE_MS = 200;
+  private static final int UNREACHABLE_AFTER_MS = 1500;
+  private static final int RELAY_TIMEOUT_MS = 1500;
+
+  /** What to do with a call's reply. Exactly one method is called. */
+  interface Outcome {
+    void onReply(Reply reply, boolean relayed);
+
+    void onLost();
+  }
+
+  private static final class Call {
+    final long id;
+    final Outcome outcome;
+
+    Call(long id, Outcome outcome) {
+      this.id = id;
+      this.outcome = outcome;
+    }
+  }
+
+  private final Term term;
+  private final Links links;
+  private final Map<Long, Call> calls = new HashMap<>();
+  private final Unanswered<Call> direct = new Unanswered<>();
+  private final Unanswered<Call> relayed = new Unanswered<>();
+  private final Lru<Long, Long> probesSentMs = new Lru<>(64);
+  private long lastId;
+  private long heardMs;
+  private long probedMs = Long.MIN_VALUE / 2;
+  private int roundTripMs;
+
+  SinkLink(Term term, Links links) {
+    this.term = term;
+    this.links = links;
+    this.heardMs = term.nowMs();
+  }
+
+  boolean isReachable() {
+    return term.nowMs() - heardMs < UNREACHABLE_AFTER_MS;
+  }
+
+  int roundTripMs() {
+    return roundTripMs;
+  }
+
+  /** The weight of the calls that await a reply. */
+  long inFlight() {
+    return (isReachable() ? direct : relayed).weight();
+  }
+
+  AdvanceRequest.Builder emptyAdvance() {
+    return AdvanceRequest.newBuilder()
+        .setZone(term.state().name())
+        .setRoster(term.state().roster().note());
+  }
+
+  /** Returns false, and forgets the call, if it could not be sent. */
+  boolean call(Request.Builder request, int weight, Outcome outcome) {
+    var call = new Call(++lastId, outcome);
+    return term.host().toSink(request.setId(call.id).build()) && await(call, direct, weight);
+  }
+
+  /** R6: as {@link #call}, but through a peer while the sink cannot be reached. */
+  boolean advance(AdvanceRequest.Builder advance, int weight, Outcome outcome) {
+    Request.Builder request = Request.newBuilder().setAdvance(advance);
+    if (isReachable()) {
+      return call(request, weight, outcome);
+    }
+    var call = new Call(++lastId, outcome);
+    PeerCall relay = PeerCall.newBuilder().setRelay(request.setId(call.id)).build();
+    return links
+            .relay()
+            .filter(link -> term.host().toPeer(link.zone(), Lane.EXPRESS, relay))
+            .isPresent()
+        && await(call, relayed, weight);
+  }
+
+  void onConnected() {
+    heardMs = term.nowMs();
+    direct.removeAll(this::lose);
+  }
+
+  void onReply(Reply reply) {
+    heardMs = term.nowMs();
+    Long probeMs = probesSentMs.get(reply.getId());
+    if (probeMs != null) {
+      roundTripMs = Math.clamp(heardMs - probeMs, 0, Integer.MAX_VALUE);
+      direct.onEcho(probeMs, heardMs);
+    }
+    Call call = calls.get(reply.getId());
+    if (call != null && direct.contains(call)) {
+      end(call, direct).onReply(reply, false);
+    }
+  }
+
+  void onRelayed(Reply reply) {
+    Call call = calls.get(reply.getId());
+    if (call != null && relayed.contains(call)) {
+      end(call, relayed).onReply(reply, true);
+    }
+  }
+
+  void tick() {
+    long nowMs = term.nowMs();
+    if (isReachable()) {
+      direct.removeLost(nowMs, this::lose);
+    } else {
+      direct.removeAll(this::lose);
+    }
+    relayed.removeBefore(nowMs - RELAY_TIMEOUT_MS, this::lose);
+    boolean waiting = direct.hasOlderThan(nowMs - roundTripMs - BUSY_PROBE_MS / 2);
+    if (nowMs - probedMs >= (waiting ? BUSY_PROBE_MS : IDLE_PROBE_MS)) {
+      probedMs = nowMs;
+      probesSentMs.put(++lastId, nowMs);
+      term.host().toSink(Request.newBuilder().setId(lastId).setAdvance(emptyAdvance()).build());
+    }
+  }
+
+  private boolean await(Call call, Unanswered<Call> way, int weight) {
+    calls.put(call.id, call);
+    way.add(call, weight, term.nowMs());
+    return true;
+  }
+
+  private Outcome end(Call call, Unanswered<Call> way) {
+    calls.remove(call.id);
+    way.onAnswer(call, term.nowMs());
+    return call.outcome;
+  }
+
+  private void lose(Call call) {
+    calls.remove(call.id);
+    call.outcome.onLost();
+  }
+}

@@ -1,0 +1,59 @@
+package custody.core.leader;
+
+import custody.api.Reply;
+import custody.core.Answer;
+import custody.core.Barriers;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.core.Setting;
+import custody.core.log.Command;
+import custody.core.zone.Applied;
+import custody.core.zone.ZoneState;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** What all the parts of one term's leader share. */
+record Term(
+    long number,
+    ZoneState state,
+    ZoneHost host,
+    Map<Setting, Integer> settings,
+    Proposals<Applied> proposals,
+    Barriers barriers,
+    Certifier certifier,
+    JobView jobs) {
+
+  Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
+    this(
+        number,
+        state,
+        host,
+        settings,
+        new Proposals<>(host),
+        new Barriers(host),
+        new Certifier(state, host),
+        new JobView(state.jobs()));
+  }
+
+  long nowMs() {
+    return host.monotonicMs();
+  }
+
+  int setting(Setting setting) {
+    return setting.in(settings);
+  }
+
+  /** Logs a command, and answers with its refusal or with the result. */
+  void commit(Command.Builder command, Answer answer, Supplier<Reply.Builder> result) {
+    if (proposals.isBacklogged()) {
+      throw Refused.overloaded("commands are waiting");
+    }
+    proposals.submit(
+        command,
+        applied ->
+            answer.sendResultOf(() -> {
+              applied.check();
+              return result.get();
+            }));
+  }
+}

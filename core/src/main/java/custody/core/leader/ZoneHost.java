@@ -1,0 +1,17 @@
+package custody.core.leader;
+
+import custody.api.PeerCall;
+import custody.api.Request;
+import custody.core.Host;
+
+/** What a zone's leader needs from its process. Any message may be lost, repeated or reordered. */
+public interface ZoneHost extends Host {
+  /** Asks every replica, this one too, to sign the tree at this size once it has applied so far. */
+  void askForSignatures(long size);
+
+  /** Returns false if the message was dropped at once. */
+  boolean toPeer(String zone, Lane lane, PeerCall call);
+
+  /** Returns false if the request was dropped at once. */
+  boolean toSink(Request request);
+}

@@ -1,0 +1,255 @@
+package custody.core.leader;
+
+import custody.api.Caller;
+import custody.api.Cosignature;
+import custody.api.Federation;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.WorkerOrders;
+import custody.api.WorkerReport;
+import custody.core.Access;
+import custody.core.Answer;
+import custody.core.Committed;
+import custody.core.Inputs;
+import custody.core.Leader;
+import custody.core.Setting;
+import custody.core.rows.Transfer;
+import custody.core.zone.Applied;
+import custody.core.zone.Changes;
+import custody.core.zone.ZoneState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * One term of a zone's leadership: requests, messages, entries and ticks in; proposals, messages
+ * and replies out. It starts from the replicated state alone (R4), and this class only routes.
+ */
+public final class ZoneLeader implements Leader {
+  private final Term term;
+  private final Links links;
+  private final SinkLink sink;
+  private final Advancer advancer;
+  private final Crew crew;
+  private final Sealer sealer;
+  private final Evidence evidence;
+  private final Reception reception;
+  private final Catalogue catalogue;
+  private final MoveDesk moves;
+  private final JobDesk jobs;
+  private final DrainDesk drains;
+  private final GovernanceDesk governance;
+  private boolean open;
+
+  /**
+   * Takes office.
+   *
+   * @param federation sites to log, if the log has no description of them as new
+   * @param foundingRoster the roster to log if there is none yet
+   */
+  public ZoneLeader(
+      long number,
+      ZoneState state,
+      Federation federation,
+      String foundingRoster,
+      Map<Setting, Integer> settings,
+      ZoneHost host) {
+    var latencies = new Latencies();
+    term = new Term(number, state, host, settings);
+    links = new Links(term);
+    sink = new SinkLink(term, links);
+    crew = new Crew(term);
+    advancer = new Advancer(term, sink, this::onJobNews);
+    sealer = new Sealer(term, links, crew);
+    evidence = new Evidence(term);
+    reception = new Reception(term, sink, evidence);
+    catalogue = new Catalogue(term, links, sink, crew, latencies);
+    moves = new MoveDesk(term, links, sealer, latencies);
+    jobs = new JobDesk(term, sink, catalogue);
+    drains = new DrainDesk(term, links, sealer, sink);
+    governance = new GovernanceDesk(term, links, drains);
+    governance.found(
+        federation,
+        foundingRoster,
+        () -> {
+          open = true;
+          term.barriers().release();
+        });
+  }
+
+  @Override
+  public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+    var answer = new Answer(request.getId(), reply);
+    answer.attempt(() -> {
+      Access.check(term.state().name(), caller, request.getCallCase());
+      if (open) {
+        route(caller, request, answer);
+      } else {
+        term.barriers().after(answer, () -> route(caller, request, answer));
+      }
+    });
+  }
+
+  private void route(Caller caller, Request request, Answer answer) {
+    switch (request.getCallCase()) {
+      case MOVE -> moves.move(caller, request.getMove(), answer);
+      case CREATE_JOB -> jobs.create(caller, request.getCreateJob(), answer);
+      case RETIRE_JOB -> jobs.retire(caller, request.getRetireJob(), answer);
+      case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
+      case UPDATE_DRAIN -> drains.update(request.getUpdateDrain(), answer);
+      case WATCH_DRAIN -> drains.watch(request.getWatchDrain(), answer);
+      case ABORT -> governance.abort(request.getAbort(), answer);
+      case SET_POLICY -> governance.setPolicy(caller, request.getSetPolicy(), answer);
+      case REOPEN -> governance.reopen(answer);
+      case SET_ROSTER -> governance.setRoster(request.getSetRoster(), answer);
+      case SET_SITE -> governance.setSite(request.getSetSite(), answer);
+      case GET_RECORDS -> evidence.records(request.getGetRecords(), answer);
+      case LIST_RECORDS -> evidence.list(request.getListRecords(), answer);
+      case GET_CONSISTENCY -> evidence.consistency(request.getGetConsistency(), answer);
+      default -> term.barriers().read(answer, () -> read(request));
+    }
+  }
+
+  private Reply.Builder read(Request request) {
+    var reply = Reply.newBuilder();
+    return switch (request.getCallCase()) {
+      case GET_JOB ->
+          reply.setGetJob(
+              catalogue.describe(Inputs.name("the job's id", request.getGetJob().getJob())));
+      case LIST_JOBS -> reply.setListJobs(catalogue.list(request.getListJobs()));
+      case LIST_TRANSFERS -> reply.setListTransfers(catalogue.list(request.getListTransfers()));
+      case GET_ZONE -> reply.setGetZone(catalogue.zone());
+      case GET_POLICY -> reply.setGetPolicy(term.state().policy());
+      case PREVIEW_DRAIN ->
+          reply.setPreviewDrain(
+              drains.preview(request.getPreviewDrain().getPlan(), term.state().policy()));
+      case GET_DRAIN ->
+          reply.setGetDrain(
+              term.state()
+                  .drains()
+                  .describe(
+                      Inputs.name("the drain's id", request.getGetDrain().getId()),
+                      request.getGetDrain().getAfter()));
+      default ->
+          throw new IllegalArgumentException(request.getCallCase() + " is not a zone's call");
+    };
+  }
+
+  /** Takes a call from another zone's leader, whose name its certificate gave. */
+  public void onPeerCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
+    if (open && term.state().trust().isZone(zone)) {
+      reception.onCall(zone, call, reply);
+    }
+  }
+
+  public void onPeerConnected(String zone, Lane lane) {
+    links.to(zone).onConnected(lane);
+  }
+
+  public void onPeerAnswer(String zone, Lane lane, Heard heard) {
+    Link link = links.to(zone);
+    PeerAnswer answer = heard.answer();
+    switch (answer.getAnswerCase()) {
+      case PONG -> link.onPong(lane, answer.getPong());
+      case VERDICTS -> {
+        if (heard.verdicts() != null) {
+          link.onVerdicts(heard.verdicts());
+        }
+      }
+      case RELAYED -> sink.onRelayed(answer.getRelayed());
+      case WITNESS -> link.neighbour().onConsistency(answer.getWitness());
+      case ANSWER_NOT_SET -> {}
+    }
+  }
+
+  public void onSinkConnected() {
+    sink.onConnected();
+  }
+
+  public void onSinkReply(Reply reply) {
+    sink.onReply(reply);
+  }
+
+  public void onCosignature(long size, Cosignature cosignature) {
+    if (open) {
+      term.certifier().onCosignature(size, cosignature);
+    }
+  }
+
+  /** Pass the same {@code stream} with every report that came on it. It must be reliable. */
+  public void onWorkerReport(Consumer<WorkerOrders> stream, WorkerReport report) {
+    crew.onReport(stream, report);
+  }
+
+  public void onWorkerDetached(Consumer<WorkerOrders> stream) {
+    crew.onDetached(stream);
+  }
+
+  @Override
+  public void apply(Committed entry) {
+    var changed = new ArrayList<String>();
+    var settled = new ArrayList<String>();
+    List<Applied> results =
+        term.state()
+            .apply(
+                entry,
+                new Changes() {
+                  @Override
+                  public void onJobChanged(String job) {
+                    changed.add(job);
+                  }
+
+                  @Override
+                  public void onSealed(Transfer transfer) {
+                    links.onSealed(transfer);
+                  }
+
+                  @Override
+                  public void onSettled(Transfer transfer) {
+                    links.of(transfer).onSettled(transfer);
+                    settled.add(transfer.getSeal().getJob());
+                  }
+                });
+    changed.forEach(advancer::add);
+    changed.forEach(this::onJobNews);
+    settled.forEach(term.jobs()::onChanged);
+    term.proposals().onApplied(results);
+  }
+
+  private void onJobNews(String job) {
+    crew.review(job);
+    term.jobs().onChanged(job);
+  }
+
+  @Override
+  public void tick() {
+    if (open) {
+      links.tick();
+      sink.tick();
+      advancer.tick();
+      crew.roll().tick();
+      sealer.tick();
+      drains.tick();
+    }
+  }
+
+  /** In the order that a move needs them, so that one flush takes it as far as it can go. */
+  @Override
+  public void flush() {
+    if (open) {
+      term.certifier().flush();
+      links.flush();
+      advancer.flush();
+      reception.flush();
+      jobs.flush();
+      sealer.flush();
+      drains.flush();
+      crew.flush();
+    }
+    term.proposals().flush();
+    term.barriers().flush();
+  }
+}
