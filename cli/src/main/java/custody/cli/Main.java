@@ -2,6 +2,7 @@ package custody.cli;
 
 import custody.cli.evidence.AuditCommand;
 import custody.cli.evidence.LineageCommand;
+import custody.cli.evidence.PaymentsCommand;
 import custody.cli.evidence.VerifyCommand;
 import custody.cli.process.WorkerCommand;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class Main {
           LineageCommand.class,
           VerifyCommand.class,
           AuditCommand.class,
+          PaymentsCommand.class,
           // Testing
           // Other
           CompletionCommand.class);

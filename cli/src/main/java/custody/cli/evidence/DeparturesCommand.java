@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
     name = "departures",
     description = "List what left a zone in a period: where to, who asked, why, and the verdict.")
 final class DeparturesCommand implements Runnable {
-  @Parameters(paramLabel = "ZONE")
+  @Parameters(paramLabel = "ZONE", description = "The zone that they left.")
   String zone = "";
 
   @Option(

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = "Write jobs' lineages with their proofs, for `custody verify` to check offline.")
 final class ExportCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "JOB", arity = "1..*")
+  @Parameters(paramLabel = "JOB", arity = "1..*", description = "The jobs' ids.")
   List<String> jobs = List.of();
 
   @Option(

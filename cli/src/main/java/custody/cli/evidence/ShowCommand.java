@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "show", description = "Fetch a job's lineage, verify it and print it.")
 final class ShowCommand implements Runnable {
-  @Parameters(paramLabel = "JOB")
+  @Parameters(paramLabel = "JOB", description = "The job's id.")
   String job = "";
 
   @Mixin Connection connection = new Connection();

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "where", description = "Say where jobs were at a time, by their verified lineages.")
 final class WhereCommand implements Runnable {
-  @Parameters(paramLabel = "JOB", arity = "1..*")
+  @Parameters(paramLabel = "JOB", arity = "1..*", description = "The jobs' ids.")
   List<String> jobs = List.of();
 
   @Option(

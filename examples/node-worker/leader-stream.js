@@ -1,0 +1,100 @@
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import grpc from '@grpc/grpc-js';
+
+/** @import { Site } from './types.js' */
+
+const HEARTBEAT_MS = 500;
+const SILENT_BEATS = 4;
+const REDIAL_MS = 100;
+const MESSAGE_BYTES = 16 << 20;
+
+/**
+ * A stream to a site's leader, opened again whenever it ends or goes silent.
+ * @template Out, In
+ */
+export class LeaderStream {
+  /** @type {grpc.ClientDuplexStream<Partial<Out>, In> | null} */
+  #call = null;
+  onConnected = () => {};
+  /** @type {(message: In) => void} */
+  onMessage = () => {};
+
+  /**
+   * Drops the message if there is no stream.
+   * @param {Partial<Out>} message
+   */
+  send(message) {
+    this.#call?.write(message);
+  }
+
+  /**
+   * @param {string} directory
+   * @param {Site} site
+   * @param {import('@grpc/proto-loader').MethodDefinition<Partial<Out>, never, unknown, In>} method
+   */
+  async keepOpen(directory, site, { path, requestSerialize, responseDeserialize }) {
+    /** @type {string | undefined} */
+    let leader;
+    for (let turn = 0; ; turn++) {
+      const address = leader ?? site.replicas[turn % site.replicas.length].address;
+      const client = new grpc.Client(address, credentials(directory, site), {
+        'grpc.max_receive_message_length': MESSAGE_BYTES,
+        'grpc.enable_http_proxy': 0,
+      });
+      const status = await this.#serve(
+        client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize),
+      );
+      client.close();
+      leader = status.metadata.get('custody-leader')[0]?.toString();
+      console.error(`no stream to ${site.name} at ${address}: ${status.details}`);
+      await sleep(REDIAL_MS);
+    }
+  }
+
+  /**
+   * @param {grpc.ClientDuplexStream<Partial<Out>, In>} call
+   * @returns {Promise<grpc.StatusObject>}
+   */
+  async #serve(call) {
+    let silentBeats = 0;
+    const heartbeats = setInterval(
+      () => (++silentBeats > SILENT_BEATS ? call.cancel() : this.send({})),
+      HEARTBEAT_MS,
+    );
+    call.on('data', (message) => {
+      silentBeats = 0;
+      if (this.#call !== call) {
+        this.#call = call; // The leader's first heartbeat accepts the stream.
+        this.onConnected();
+      }
+      this.onMessage(message);
+    });
+    call.on('error', () => {}); // The status says the same.
+    const status = await new Promise((resolve) => call.on('status', resolve));
+    call.removeAllListeners('data');
+    clearInterval(heartbeats);
+    this.#call = null;
+    return status;
+  }
+}
+
+/**
+ * A replica is known by its certificate's site and role, not by its host name.
+ * @param {string} directory
+ * @param {Site} site
+ */
+function credentials(directory, site) {
+  return grpc.credentials.createSsl(
+    Buffer.from(site.tlsAuthority),
+    readFileSync(join(directory, 'tls.key')),
+    readFileSync(join(directory, 'tls.crt')),
+    {
+      checkServerIdentity: (_, { subject }) =>
+        subject.O === site.name && subject.OU === 'peer'
+          ? undefined
+          : new Error(`not a replica of ${site.name}`),
+    },
+  );
+}

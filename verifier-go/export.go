@@ -1,0 +1,139 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+var checkpointText = regexp.MustCompile(`^custody/([!-~]+)\n([1-9]\d{0,17})\n([!-~]{44})\n\n— `)
+
+var errNoHeader = errors.New("an export starts with a header")
+
+// A line is a header, a roster or a record.
+type line struct {
+	Format       string
+	Job          string
+	HeadPosition uint64    `json:"head_position"`
+	HeadHash     tlog.Hash `json:"head_hash"`
+
+	Roster string
+
+	Record        []byte
+	Index         int64
+	Proof         tlog.RecordProof
+	Checkpoint    string
+	RosterVersion uint64 `json:"roster_version"`
+}
+
+// A lineage is the lines from one header to the next.
+type lineage struct {
+	chain
+	header  line
+	rosters map[rosterID]*roster
+}
+
+func verifyExport(export io.Reader, zones map[string]site, verified func(string, uint64)) error {
+	var current *lineage
+	finish := func() error {
+		if current == nil {
+			return errNoHeader
+		}
+		if current.length <= current.header.HeadPosition {
+			return errors.New("it is missing")
+		}
+		verified(current.job, current.length)
+		return nil
+	}
+	accept := func(text []byte) error {
+		var next line
+		switch err := json.Unmarshal(text, &next); {
+		case err != nil:
+			return err
+		case next.Format == "" && current == nil:
+			return errNoHeader
+		case next.Format == "":
+			return current.add(next, zones)
+		case next.Format != "custody-lineage/v1":
+			return fmt.Errorf("unknown format %q", next.Format)
+		case current != nil:
+			if err := finish(); err != nil {
+				return err
+			}
+		}
+		current = &lineage{chain{job: next.Job}, next, map[rosterID]*roster{}}
+		return nil
+	}
+
+	lines := bufio.NewScanner(export) // Refuses a line over 64 KiB.
+	var err error
+	for err == nil && lines.Scan() {
+		if text := bytes.Trim(lines.Bytes(), "\ufeff \t"); len(text) > 0 {
+			err = accept(text)
+		}
+	}
+	if err == nil {
+		err = lines.Err()
+	}
+	if err == nil {
+		err = finish()
+	}
+	if err != nil && current != nil {
+		return fmt.Errorf("job %q, record %d: %w", current.job, current.length, err)
+	}
+	return err
+}
+
+func (l *lineage) add(next line, zones map[string]site) error {
+	if next.Roster != "" {
+		opened, err := openRoster(next.Roster, zones)
+		if err == nil {
+			l.rosters[opened.rosterID] = opened
+		}
+		return err
+	}
+	certified, err := l.certified(next)
+	switch head := l.header.HeadPosition; {
+	case err != nil:
+		return err
+	case l.length > head:
+		return errors.New("it lies beyond the sink's head")
+	case l.length == head && certified.position == head && certified.hash != l.header.HeadHash:
+		return errors.New("fork: it is not the sink's head")
+	}
+	return l.extend(certified)
+}
+
+func (l *lineage) certified(entry line) (*record, error) {
+	parsed, err := parseRecord(entry.Record)
+	if err != nil {
+		return nil, err
+	}
+	fields := checkpointText.FindStringSubmatch(entry.Checkpoint)
+	if fields == nil || fields[1] != parsed.zone {
+		return nil, errors.New("its checkpoint is not one of the zone that wrote it")
+	}
+	roster := l.rosters[rosterID{parsed.zone, entry.RosterVersion}]
+	if roster == nil {
+		return nil, fmt.Errorf("roster %d of %s is missing", entry.RosterVersion, parsed.zone)
+	}
+	if err := roster.certifies(entry.Checkpoint, parsed.timeMs); err != nil {
+		return nil, err
+	}
+	size, _ := strconv.ParseInt(fields[2], 10, 64)
+	root, err := tlog.ParseHash(fields[3])
+	if err == nil {
+		err = tlog.CheckRecord(entry.Proof, size, root, entry.Index, parsed.hash)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the inclusion proof fails: %w", err)
+	}
+	return parsed, nil
+}

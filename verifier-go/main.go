@@ -1,0 +1,33 @@
+// Command verifier-go checks a lineage export as docs/formats.md specifies it. It shares no code
+// with Custody: notes and proofs are checked by the packages behind Go's checksum database.
+package main
+
+import (
+	"fmt"
+	"os"
+)
+
+func main() {
+	if len(os.Args) != 3 {
+		exit(2, "usage: verifier-go FEDERATION_FILE EXPORT_FILE")
+	}
+	zones, err := readFederation(os.Args[1])
+	if err != nil {
+		exit(2, err)
+	}
+	file, err := os.Open(os.Args[2])
+	if err != nil {
+		exit(2, err)
+	}
+	err = verifyExport(file, zones, func(job string, records uint64) {
+		fmt.Printf("verified %q: %d records\n", job, records)
+	})
+	if err != nil {
+		exit(1, err)
+	}
+}
+
+func exit(code int, message any) {
+	fmt.Fprintln(os.Stderr, message)
+	os.Exit(code)
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+)
+
+var rosterText = regexp.MustCompile(
+	`^custody-roster/v1\nzone ([!-~]+)\nversion ([1-9]\d{0,17})\nquorum ([1-9]\d?)\n((?:key [!-~]+\n){1,32})\n`)
+
+type rosterID struct {
+	zone    string
+	version uint64
+}
+
+type roster struct {
+	rosterID
+	site   site
+	keys   []note.Verifier
+	quorum int
+}
+
+func openRoster(signed string, zones map[string]site) (*roster, error) {
+	fields := rosterText.FindStringSubmatch(signed)
+	if fields == nil {
+		return nil, errors.New("the roster is malformed")
+	}
+	zone, known := zones[fields[1]]
+	if !known {
+		return nil, fmt.Errorf("the roster is of %s, which is not in the federation", fields[1])
+	}
+	root, err := note.NewVerifier(zone.RootKey)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := openNote(signed, []note.Verifier{root}, 1)
+	if err != nil || opened.Text+"\n" != fields[0] {
+		return nil, fmt.Errorf("the roster is not signed by the root key of %s alone", zone.Name)
+	}
+	version, _ := strconv.ParseUint(fields[2], 10, 64)
+	r := &roster{rosterID: rosterID{zone.Name, version}, site: zone}
+	r.quorum, _ = strconv.Atoi(fields[3])
+	publicKeys := map[string]bool{}
+	for _, line := range strings.Split(strings.TrimSuffix(fields[4], "\n"), "\n") {
+		key, err := note.NewVerifier(strings.TrimPrefix(line, "key "))
+		if err != nil {
+			return nil, err
+		}
+		r.keys = append(r.keys, key)
+		publicKeys[strings.SplitN(line, "+", 3)[2]] = true
+	}
+	if len(publicKeys) != len(r.keys) || r.quorum != len(r.keys)/2+1 {
+		return nil, errors.New("the roster's quorum is not a majority of distinct keys")
+	}
+	return r, nil
+}
+
+// certifies checks that the roster's word counts for a record of this date under this checkpoint.
+func (r *roster) certifies(checkpoint string, timeMs uint64) error {
+	opened, err := openNote(checkpoint, r.keys, r.quorum)
+	if err != nil {
+		return err
+	}
+	for _, signature := range opened.Sigs {
+		for _, revoked := range r.site.RevokedKeys {
+			if strings.HasPrefix(revoked, fmt.Sprintf("%s+%08x+", signature.Name, signature.Hash)) {
+				return fmt.Errorf("revoked key: %s", signature.Name)
+			}
+		}
+	}
+	for _, retired := range r.site.RetiredRosters {
+		if r.version <= retired.Version && timeMs > retired.TimeMs {
+			return fmt.Errorf("retired keys: the record is newer than roster %d", r.version)
+		}
+	}
+	return nil
+}
+
+// openNote is stricter than note.Open, which wants one signer and skips repeats and strangers.
+func openNote(signed string, keys []note.Verifier, quorum int) (*note.Note, error) {
+	opened, err := note.Open([]byte(signed), note.VerifierList(keys...))
+	var unverified *note.UnverifiedNoteError
+	switch {
+	case errors.As(err, &unverified) || err == nil && len(opened.UnverifiedSigs) > 0:
+		return nil, errors.New("unknown key")
+	case err != nil:
+		return nil, err
+	case strings.Count(signed[len(opened.Text)+1:], "\n") != len(opened.Sigs):
+		return nil, errors.New("a signer is counted twice")
+	case len(opened.Sigs) < quorum:
+		return nil, fmt.Errorf("too few signers: %d of the %d needed", len(opened.Sigs), quorum)
+	}
+	return opened, nil
+}
