@@ -144,6 +144,8 @@
           <argLine>${test.jvm.options}</argLine>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- Each runs a cluster of 15 processes or so: one at a time on a small machine. -->
+          <forkCount>0.16C</forkCount>
           <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>
             <custody.root>${project.basedir}/..</custody.root>

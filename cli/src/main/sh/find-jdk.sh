@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Sourced. Points JAVA_HOME at a JDK 25, whatever the default `java` is, and sets jdk_version.
 # Every command starts here, so the usual paths start no process.
 

@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -33,21 +35,47 @@ public final class Connection {
       paramLabel = "TIME",
       converter = Times.AsDuration.class,
       description = "How long to wait for each answer, like 500ms or 2m. Default: 30s.")
-  Duration timeout = Duration.ofSeconds(30);
+  @Nullable Duration timeout;
 
   public Home home() {
     return home;
   }
 
   public Duration timeout() {
-    return timeout;
+    return Objects.requireNonNullElse(timeout, Duration.ofSeconds(30));
   }
 
   public CustodyClient open() {
-    var directory = new Directory(FederationFile.read(home.federationFile()));
-    List<Path> paths = credentials.isEmpty() ? credentialsAtHome(directory) : credentials;
+    return open(timeout());
+  }
+
+  /** For a command whose usual timeout is its own. */
+  public CustodyClient open(Duration usualTimeout) {
+    return open(new Directory(FederationFile.read(home.federationFile())), usualTimeout);
+  }
+
+  /** Reaches and trusts the sites as this directory describes them, not as the file does. */
+  public CustodyClient open(Directory directory, Duration usualTimeout) {
+
     return new CustodyClient(
-        directory, paths.stream().map(Credentials::load).toList(), _ -> Route.DIRECT, timeout);
+        directory,
+        credentials(directory),
+        _ -> Route.DIRECT,
+        Objects.requireNonNullElse(timeout, usualTimeout));
+  }
+
+  public List<Credentials> credentials(Directory directory) {
+    List<Path> paths = credentials.isEmpty() ? credentialsAtHome(directory) : credentials;
+    return paths.stream().map(Credentials::load).toList();
+  }
+
+  /** The sites for which the credentials are an operator's. */
+  public List<String> operatedSites(Directory directory) {
+    return credentials(directory).stream()
+        .map(Credentials::caller)
+        .filter(caller -> caller.role() == Caller.Role.OPERATOR)
+        .map(Caller::site)
+        .toList();
   }
 
   private List<Path> credentialsAtHome(Directory directory) {

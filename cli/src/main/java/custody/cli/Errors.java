@@ -1,5 +1,7 @@
 package custody.cli;
 
+import custody.core.Refused;
+import custody.drill.DrillException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -52,8 +54,8 @@ public final class Errors {
       case NoSuchFileException e -> Failure.badInput("%s does not exist", messageOf(e));
       case FileAlreadyExistsException e -> Failure.badInput("%s already exists", messageOf(e));
       case AccessDeniedException e -> Failure.badInput("no permission for %s", messageOf(e));
-      case IllegalArgumentException _ -> new Failure(Exit.BAD_INPUT, messageOf(error));
-      case IOException _ -> new Failure(Exit.FAILED, messageOf(error));
+      case IllegalArgumentException _, Refused _ -> new Failure(Exit.BAD_INPUT, messageOf(error));
+      case IOException _, DrillException _ -> new Failure(Exit.FAILED, messageOf(error));
       default -> new Failure(Exit.BUG, error.toString());
     };
   }

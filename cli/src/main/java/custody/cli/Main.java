@@ -4,7 +4,21 @@ import custody.cli.evidence.AuditCommand;
 import custody.cli.evidence.LineageCommand;
 import custody.cli.evidence.PaymentsCommand;
 import custody.cli.evidence.VerifyCommand;
+import custody.cli.job.JobCommand;
+import custody.cli.job.MoveCommand;
+import custody.cli.local.DemoCommand;
+import custody.cli.local.DownCommand;
+import custody.cli.local.UpCommand;
 import custody.cli.process.WorkerCommand;
+import custody.cli.site.FederationCommand;
+import custody.cli.site.InitCommand;
+import custody.cli.site.KeysCommand;
+import custody.cli.site.ReplicaCommand;
+import custody.cli.zone.AbortCommand;
+import custody.cli.zone.DrainCommand;
+import custody.cli.zone.PolicyCommand;
+import custody.cli.zone.StatusCommand;
+import custody.cli.zone.TransfersCommand;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,8 +36,22 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // Running
+          DemoCommand.class,
+          UpCommand.class,
+          DownCommand.class,
+          InitCommand.class,
           WorkerCommand.class,
           // Operating
+          StatusCommand.class,
+          JobCommand.class,
+          MoveCommand.class,
+          DrainCommand.class,
+          PolicyCommand.class,
+          TransfersCommand.class,
+          AbortCommand.class,
+          FederationCommand.class,
+          ReplicaCommand.class,
+          KeysCommand.class,
           // Evidence
           LineageCommand.class,
           VerifyCommand.class,

@@ -2,8 +2,11 @@ package custody.cli;
 
 import custody.api.Caller;
 import custody.api.Site;
+import custody.client.CustodyException;
 import custody.transport.Directory;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,23 @@ public final class Sites {
       throw unknown("site", name, names(directory));
     }
     return site;
+  }
+
+  /** Goes on past a site that fails, and throws for all that did once the others are done. */
+  public static void each(List<String> sites, Consumer<String> action) {
+    var messages = new ArrayList<String>();
+    int exitCode = Exit.OK;
+    for (String site : sites) {
+      try {
+        action.accept(site);
+      } catch (CustodyException e) {
+        messages.add(site + " is left out: " + e.getMessage());
+        exitCode = Math.max(exitCode, Errors.explain(e).exitCode());
+      }
+    }
+    if (!messages.isEmpty()) {
+      throw new Failure(exitCode, String.join("\n", messages));
+    }
   }
 
   private static IllegalArgumentException unknown(String noun, String name, List<String> known) {

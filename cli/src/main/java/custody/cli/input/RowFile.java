@@ -3,12 +3,12 @@ package custody.cli.input;
 import custody.cli.Errors;
 import custody.cli.Failure;
 import custody.cli.Text;
+import custody.core.Refused;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +23,7 @@ public final class RowFile {
   /** Begins the name of a column that holds one label. */
   public static final String LABEL = "label:";
 
+  private static final int MAX_BYTES = 512 << 20;
   private static final int PROBLEMS_SHOWN = 100;
   private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
@@ -69,9 +70,8 @@ public final class RowFile {
     return found.values;
   }
 
-  private String decode(Path file) throws IOException {
-    byte[] bytes =
-        file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+  private String decode(Path file) {
+    byte[] bytes = InputFiles.read(file, MAX_BYTES, "one list");
     try {
       String text = encoding.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
       return text.startsWith("\ufeff") ? text.substring(1) : text;
@@ -108,7 +108,7 @@ public final class RowFile {
       } else {
         try {
           values.add(parser.apply(row));
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | Refused e) {
           problem(row.line(), Errors.messageOf(e));
         }
       }

@@ -44,8 +44,14 @@ public final class Listing {
       source.accept(Listing::printCsv);
     } else {
       var table = new LongTable(names);
-      source.accept(table);
-      table.finish(ifEmpty);
+      try {
+        source.accept(table);
+      } finally {
+        table.flush();
+      }
+      if (table.rows == 0) {
+        System.err.println(ifEmpty);
+      }
     }
   }
 
@@ -94,16 +100,14 @@ public final class Listing {
     public void add(Object... cells) {
       part.add(cells);
       if (++rows % TABLE_ROWS == 0) {
-        part.print();
-        part = new Table(headings);
+        flush();
       }
     }
 
-    void finish(String ifEmpty) {
-      if (rows == 0) {
-        System.err.println(ifEmpty);
-      } else if (!part.isEmpty()) {
+    void flush() {
+      if (!part.isEmpty()) {
         part.print();
+        part = new Table(headings);
       }
     }
   }

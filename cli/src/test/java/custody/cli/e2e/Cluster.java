@@ -2,21 +2,29 @@ package custody.cli.e2e;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import custody.cli.Connection;
+import custody.client.CustodyClient;
+import custody.drill.Launcher;
+import custody.drill.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
+import picocli.CommandLine;
 
 /** A cluster of real processes, started by `custody up`. */
 public final class Cluster implements AutoCloseable {
   private final Custody custody;
+  private final List<Custody.Running> servers = new ArrayList<>();
 
   private Cluster(Custody custody) {
     this.custody = custody;
@@ -55,6 +63,34 @@ public final class Cluster implements AutoCloseable {
     return custody.directory().resolve(".custody");
   }
 
+  /** A path for a test's own file. */
+  public Path file(String name) {
+    return custody.directory().resolve(name);
+  }
+
+  /** A client with every site's operator certificate, which the test must close. */
+  public CustodyClient client() {
+    var connection = new Connection();
+    new CommandLine(connection).parseArgs("--home=" + home(), "--timeout=2m");
+    return connection.open();
+  }
+
+  /** The means to kill and restart processes. Closing it ends those that it started. */
+  public LocalCluster processes() {
+    return LocalCluster.open(home(), Launcher.likeThisProcess());
+  }
+
+  /** Starts a process that `up` does not know, from a directory in the home. */
+  public void serve(String command, String directory) {
+    servers.add(
+        custody.start(
+            command,
+            "--dir",
+            home().resolve(directory),
+            "--federation",
+            home().resolve("federation.json")));
+  }
+
   /** Waits for assertions to hold. The limit catches a hang; it is no measure of speed. */
   public static void eventually(ThrowingRunnable assertions) {
     Awaitility.await()
@@ -67,6 +103,7 @@ public final class Cluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    servers.forEach(Custody.Running::close);
     run("down");
     MoreFiles.deleteRecursively(custody.directory(), RecursiveDeleteOption.ALLOW_INSECURE);
   }

@@ -1,0 +1,31 @@
+package custody.cli.input;
+
+import custody.cli.Failure;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Reads a file that a user names, or standard input if that is "-". */
+public final class InputFiles {
+  private InputFiles() {}
+
+  /** Stops at the limit, so that a wrong file cannot fill the memory. */
+  public static byte[] read(Path file, int limitBytes, String what) {
+    if (Files.isDirectory(file)) {
+      throw Failure.badInput("%s is a directory. Name a file", file);
+    }
+    try (InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+      byte[] bytes = in.readNBytes(limitBytes + 1);
+      if (bytes.length > limitBytes) {
+        throw Failure.badInput(
+            "%s is too large: %s may have up to %d MiB. Make it smaller",
+            file, what, limitBytes >> 20);
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package custody.cli.job;
+
+import static java.util.stream.Collectors.joining;
+
+import custody.cli.Errors;
+import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.cli.Text;
+import custody.cli.output.Output;
+import custody.cli.output.Progress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Makes one call for each of many jobs, a window at a time, and accounts for every one. */
+final class Bulk {
+  private static final int IN_FLIGHT = 4000;
+  private static final int PROBLEMS_SHOWN = 100;
+
+  /** A job, and the line that named it, or 0 if it came from no file. */
+  interface Item {
+    String job();
+
+    long line();
+  }
+
+  /** How one call ended. */
+  record Outcome(String name, String detail, int exitCode) {
+    static Outcome good(String name) {
+      return new Outcome(name, "", Exit.OK);
+    }
+
+    static Outcome bad(String name, String detail) {
+      return new Outcome(name, detail, Exit.FAILED);
+    }
+
+    private static Outcome of(Throwable error) {
+      Failure failure = Errors.explain(error);
+      return switch (failure.exitCode()) {
+        case Exit.NO_ANSWER -> new Outcome("unanswered", Errors.messageOf(failure), Exit.NO_ANSWER);
+        case Exit.BUG -> new Outcome("failed", Errors.messageOf(failure), Exit.BUG);
+        default -> bad("refused", Errors.messageOf(failure));
+      };
+    }
+  }
+
+  private record Problem(long line, String job, String outcome, String detail) {}
+
+  private record Summary(long total, Map<String, Long> outcomes, List<Problem> problems) {}
+
+  private final long total;
+  private final Map<String, Long> counts = new TreeMap<>();
+  private final List<Problem> problems = new ArrayList<>();
+  private volatile int exitCode = Exit.OK;
+
+  private Bulk(long total) {
+    this.total = total;
+  }
+
+  /** Starts no more calls once one goes unanswered, since each window would wait as long again. */
+  static <T extends Item> Bulk run(
+      String label, List<T> items, Function<T, CompletableFuture<Outcome>> call) {
+    var bulk = new Bulk(items.size());
+    var window = new Semaphore(IN_FLIGHT);
+    try (var progress = new Progress(label, items.size())) {
+      for (T item : items) {
+        window.acquireUninterruptibly();
+        CompletableFuture<Outcome> outcome =
+            bulk.exitCode >= Exit.NO_ANSWER
+                ? CompletableFuture.completedFuture(Outcome.good("not tried"))
+                : call.apply(item).exceptionally(Outcome::of);
+        var _ =
+            outcome.thenAccept(ended -> {
+              bulk.count(item, ended);
+              progress.advance();
+              window.release();
+            });
+      }
+      window.acquireUninterruptibly(IN_FLIGHT);
+    }
+    return bulk;
+  }
+
+  /** Reports a dry run. */
+  static int checked(List<?> items, String noun, Output output) {
+    output.say(
+        Map.of("total", items.size()),
+        "The file lists %s, and has no bad line.".formatted(Text.count(items.size(), noun)));
+    return Exit.OK;
+  }
+
+  private synchronized void count(Item item, Outcome outcome) {
+    counts.merge(outcome.name(), 1L, Long::sum);
+    if (outcome.exitCode() != Exit.OK) {
+      problems.add(new Problem(item.line(), item.job(), outcome.name(), outcome.detail()));
+      exitCode = Math.max(exitCode, outcome.exitCode());
+    }
+  }
+
+  /** Prints what happened, and returns the exit code. */
+  synchronized int report(Output output) {
+    problems.sort(Comparator.comparingLong(Problem::line).thenComparing(Problem::job));
+    output.show(new Summary(total, counts, problems), this::print);
+    return exitCode;
+  }
+
+  private void print() {
+    for (Problem problem : problems.stream().limit(PROBLEMS_SHOWN).toList()) {
+      String place = problem.line() == 0 ? "" : "line " + problem.line() + ": ";
+      System.out.println(
+          Text.printable(
+              place + problem.job() + ": " + problem.outcome() + ": " + problem.detail()));
+    }
+    if (problems.size() > PROBLEMS_SHOWN) {
+      System.out.printf("and %d more, which --json lists%n", problems.size() - PROBLEMS_SHOWN);
+    }
+    String outcomes =
+        counts.entrySet().stream()
+            .map(count -> Text.number(count.getValue()) + " " + count.getKey())
+            .collect(joining(", "));
+    System.out.println(Text.count(total, "job") + (total == 0 ? "." : ": " + outcomes + "."));
+    if (exitCode == Exit.NO_ANSWER) {
+      System.out.println("See `custody status`, then run this again: nothing is done twice.");
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package custody.cli.job;
+
+import static custody.client.CustodyClient.await;
+
+import com.google.protobuf.ByteString;
+import custody.api.CreateJobReply;
+import custody.api.CreateJobRequest;
+import custody.api.Limits;
+import custody.cli.Connection;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.input.InputFiles;
+import custody.cli.output.Output;
+import custody.client.CustodyClient;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "create", description = "Create a job, and start it.")
+final class CreateCommand implements Runnable {
+  @Parameters(paramLabel = "JOB", description = "An id that no job in the federation has had.")
+  String job;
+
+  @Mixin JobDefaults defaults;
+
+  @Option(names = "--state", paramLabel = "TEXT", description = "Its first state, as text.")
+  @Nullable String stateText;
+
+  @Option(
+      names = "--state-file",
+      paramLabel = "FILE",
+      description = "Its first state, up to 4 MiB.")
+  @Nullable Path stateFile;
+
+  @Mixin Connection connection;
+  @Mixin Output output;
+
+  @Override
+  public void run() {
+    if (defaults.zone.isEmpty()) {
+      throw Failure.badInput("say where the job starts, with --zone ZONE");
+    }
+    CreateJobRequest request = defaults.request(job, defaults.kind, defaults.labels.get(), state());
+    try (CustodyClient client = connection.open()) {
+      CreateJobReply reply =
+          await(client.create(Sites.zone(client.directory(), defaults.zone), request));
+      if (!reply.getCreated()) {
+        throw Failure.failed(
+            "the id %s is taken, by a job created in %s. Choose another", job, reply.getZone());
+      }
+      output.say(reply, "Created %s in %s.".formatted(job, reply.getZone()));
+    }
+  }
+
+  private @Nullable ByteString state() {
+    if (stateFile == null) {
+      return stateText == null ? null : ByteString.copyFromUtf8(stateText);
+    } else if (stateText != null) {
+      throw Failure.badInput("give --state or --state-file, not both");
+    }
+    return ByteString.copyFrom(InputFiles.read(stateFile, Limits.STATE_BYTES, "a job's state"));
+  }
+}

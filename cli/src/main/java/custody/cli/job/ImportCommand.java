@@ -1,0 +1,121 @@
+package custody.cli.job;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import custody.api.CreateJobRequest;
+import custody.cli.Connection;
+import custody.cli.Sites;
+import custody.cli.input.LabelOptions;
+import custody.cli.input.Row;
+import custody.cli.input.RowFile;
+import custody.cli.output.Output;
+import custody.client.CustodyClient;
+import custody.transport.Directory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = "Create the jobs listed in a CSV or JSON Lines file. Safe to run again.",
+    footer = {
+      "%nColumns: job, and any of zone, kind, labels (a=1,b=2), label:KEY, state (text) and"
+          + " state_base64. The options fill in what a row leaves out."
+    })
+final class ImportCommand implements Callable<Integer> {
+  private static final List<String> COLUMNS =
+      List.of("job", "zone", "kind", "labels", RowFile.LABEL, "state", "state_base64");
+
+  @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+  Path file;
+
+  @Option(names = "--dry-run", description = "Only check the file.")
+  boolean dryRun;
+
+  @Mixin JobDefaults defaults;
+  @Mixin RowFile rows;
+  @Mixin Connection connection;
+  @Mixin Output output;
+
+  private record NewJob(long line, String zone, CreateJobRequest request) implements Bulk.Item {
+    @Override
+    public String job() {
+      return request.getJob();
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    try (CustodyClient client = connection.open()) {
+      Map<String, String> labels = defaults.labels.get();
+      List<NewJob> jobs = rows.read(file, COLUMNS, row -> parse(row, labels, client.directory()));
+      if (dryRun) {
+        return Bulk.checked(jobs, "job", output);
+      }
+      return Bulk.run("Importing", jobs, job -> create(client, job)).report(output);
+    }
+  }
+
+  private NewJob parse(Row row, Map<String, String> commonLabels, Directory directory) {
+    String zone = row.text("zone", defaults.zone);
+    if (zone.isEmpty()) {
+      throw new IllegalArgumentException("the zone is missing. Fill it in, or pass --zone");
+    }
+    var labels = new TreeMap<>(commonLabels);
+    labels.putAll(labels(row));
+    CreateJobRequest request =
+        defaults.request(row.text("job", ""), row.text("kind", defaults.kind), labels, state(row));
+    // The same row always has the same request id, so a second import hears "created" for the
+    // jobs of the first, and "taken" only for an id that some other job has.
+    String id =
+        "import-" + Hashing.sha256().hashBytes(request.toByteArray()).toString().substring(0, 32);
+    return new NewJob(
+        row.line(), Sites.zone(directory, zone), request.toBuilder().setRequestId(id).build());
+  }
+
+  private static Map<String, String> labels(Row row) {
+    Map<String, String> labels = LabelOptions.parse(row.text("labels", ""));
+    for (String column : row.cells().keySet()) {
+      if (column.startsWith(RowFile.LABEL)) {
+        LabelOptions.put(labels, column.substring(RowFile.LABEL.length()), row.text(column, ""));
+      }
+    }
+    return labels;
+  }
+
+  private static @Nullable ByteString state(Row row) {
+    String text = row.cells().get("state");
+    String encoded = row.text("state_base64", "");
+    if (encoded.isEmpty()) {
+      return text == null ? null : ByteString.copyFromUtf8(text);
+    } else if (text != null) {
+      throw new IllegalArgumentException("it has both state and state_base64. Remove one");
+    }
+    try {
+      return ByteString.copyFrom(Base64.getDecoder().decode(encoded));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "state_base64 is not base64. Put plain text under state", e);
+    }
+  }
+
+  private static CompletableFuture<Bulk.Outcome> create(CustodyClient client, NewJob job) {
+    return client
+        .create(job.zone(), job.request())
+        .thenApply(reply ->
+            reply.getCreated()
+                ? Bulk.Outcome.good("imported")
+                : Bulk.Outcome.bad(
+                    "id taken", "a different job with this id was created in " + reply.getZone()));
+  }
+}

@@ -1,0 +1,109 @@
+package custody.cli.job;
+
+import static custody.client.CustodyClient.await;
+
+import custody.api.JobInfo;
+import custody.api.RetireJobReply;
+import custody.cli.Connection;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.Text;
+import custody.cli.input.LabelOptions;
+import custody.cli.output.Listing;
+import custody.cli.output.Output;
+import custody.cli.output.Table;
+import custody.client.CustodyClient;
+import custody.lineage.Labels;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody job}. */
+@Command(
+    name = "job",
+    description = "Create, import, show, list and retire jobs.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {CreateCommand.class, ImportCommand.class})
+public final class JobCommand {
+  @Command(name = "show", description = "Find a job, wherever it is.")
+  void show(
+      @Parameters(paramLabel = "JOB", description = "The job's id.") String job,
+      @Mixin Connection connection,
+      @Mixin Output output) {
+    try (CustodyClient client = connection.open()) {
+      JobInfo info = await(client.locate(job));
+      output.show(info, () -> describe(info).print());
+    }
+  }
+
+  @Command(name = "list", description = "List the jobs that zones hold.")
+  void list(
+      @Option(names = "--zone", paramLabel = "ZONE", description = "Only this zone's.")
+          @Nullable String zone,
+      @Mixin LabelOptions labels,
+      @Mixin Connection connection,
+      @Mixin Listing listing) {
+    try (CustodyClient client = connection.open()) {
+      List<String> zones = Sites.zones(client.directory(), zone);
+      listing.print(
+          "job zone status epoch kind labels problem",
+          "No jobs.",
+          rows ->
+              Sites.each(
+                  zones,
+                  name ->
+                      client.zone(name).jobs(labels.get()).forEach(job -> rows.add(cells(job)))));
+    }
+  }
+
+  @Command(name = "retire", description = "End a job for good. Its id is never used again.")
+  void retire(
+      @Parameters(paramLabel = "JOB", description = "The job's id.") String job,
+      @Option(
+              names = "--reason",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "Why, for the lineage.")
+          String reason,
+      @Mixin Connection connection,
+      @Mixin Output output) {
+    try (CustodyClient client = connection.open()) {
+      RetireJobReply reply = await(client.retire(job, reason));
+      if (!reply.getRetired()) {
+        throw Failure.failed(
+            "%s is %s, so it was not retired. See `custody job show`",
+            job, Text.words(reply.getJob().getStatus()));
+      }
+      output.say(reply, "%s is retired, in %s.".formatted(job, reply.getJob().getZone()));
+    }
+  }
+
+  private static Object[] cells(JobInfo job) {
+    return new Object[] {
+      job.getJob(),
+      job.getZone(),
+      job.getStatus(),
+      job.getEpoch(),
+      job.getKind(),
+      Labels.encode(job.getLabelsMap()),
+      job.getProblem()
+    };
+  }
+
+  private static Table describe(JobInfo job) {
+    var table = new Table();
+    table.add("Job", job.getJob());
+    table.add("Zone", job.getZone());
+    table.add("Status", job.getStatus());
+    table.add("Epoch", job.getEpoch());
+    table.addIfSet("Kind", job.getKind());
+    table.addIfSet("Labels", Labels.encode(job.getLabelsMap()));
+    table.addIfSet("Destination", job.getDestination());
+    table.addIfSet("Worker", job.getWorker());
+    table.addIfSet("Problem", job.getProblem());
+    return table;
+  }
+}

@@ -1,0 +1,45 @@
+package custody.cli.local;
+
+import custody.drill.Directories;
+import custody.drill.Launcher;
+import custody.drill.LocalCluster;
+import custody.drill.proxy.Network;
+import custody.transport.Route;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import picocli.CommandLine.Command;
+
+/** {@code custody demo}. */
+@Command(
+    name = "demo",
+    description = "Watch paying jobs move between zones, through a cut link and a killed leader.")
+public final class DemoCommand implements Runnable {
+  @Override
+  public void run() {
+    Path directory = temporaryDirectory();
+    try (var cluster = LocalCluster.create(directory, Demo.PLAN, Launcher.likeThisProcess());
+        var network = new Network(cluster.federation(), Map.of(), Set.of(), 0)) {
+      // A hook runs on Ctrl-C too.
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> erase(cluster)));
+      cluster.routeBy(node -> new Route(network.gate(node.site(), node.name()), false));
+      new Demo(cluster, network).run();
+    }
+  }
+
+  private static Path temporaryDirectory() {
+    try {
+      return Files.createTempDirectory("custody-demo");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void erase(LocalCluster cluster) {
+    cluster.stopAll();
+    Directories.delete(cluster.layout().directory());
+  }
+}

@@ -1,0 +1,45 @@
+package custody.cli.local;
+
+import custody.cli.Failure;
+import custody.cli.HomeDirectory;
+import custody.cli.output.Output;
+import custody.drill.Directories;
+import custody.drill.Launcher;
+import custody.drill.LocalCluster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code custody down}. */
+@Command(name = "down", description = "Stop the cluster that `up` started.")
+public final class DownCommand implements Runnable {
+  @Mixin HomeDirectory home;
+  @Mixin Output output;
+
+  @Option(names = "--delete", description = "Also erase the home directory: jobs, ledger and keys.")
+  boolean delete;
+
+  private record Stopped(long processes, boolean deleted) {}
+
+  @Override
+  public void run() {
+    if (!LocalCluster.exists(home.directory())) {
+      throw Failure.badInput(
+          "%s holds no cluster made by `custody up`. Name its directory with --home",
+          home.directory());
+    }
+    long running;
+    try (var cluster = LocalCluster.open(home.directory(), Launcher.likeThisProcess())) {
+      running = cluster.nodes().stream().filter(cluster::isRunning).count();
+      cluster.stopAll();
+    }
+    if (delete) {
+      Directories.delete(home.directory());
+    }
+    output.say(
+        new Stopped(running, delete),
+        "Stopped %d processes. %s"
+            .formatted(
+                running, delete ? "The data is erased." : "`custody up` resumes from their data."));
+  }
+}

@@ -1,0 +1,104 @@
+package custody.cli.local;
+
+import custody.cli.Errors;
+import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.cli.HomeDirectory;
+import custody.cli.Text;
+import custody.cli.output.Output;
+import custody.client.worker.Jobs;
+import custody.drill.ClusterPlan;
+import custody.drill.DrillException;
+import custody.drill.Launcher;
+import custody.drill.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code custody up}. */
+@Command(
+    name = "up",
+    description = "Start a cluster on this machine, and leave it running.",
+    footer = "%nIn a home directory that has a cluster, it starts whatever is not running.")
+public final class UpCommand implements Runnable {
+  @Mixin HomeDirectory home;
+  @Mixin Output output;
+
+  @Option(names = "--zones", paramLabel = "N", description = "How many zones. Default: 3.")
+  @Nullable Integer zones;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "3 or 5 in each site. Default: 3.")
+  @Nullable Integer replicas;
+
+  @Option(names = "--workers", paramLabel = "N", description = "In each zone. Default: 1.")
+  @Nullable Integer workers;
+
+  @Option(names = "--jobs", paramLabel = "JAR", description = "A jar of jobs for every worker.")
+  List<Path> jars = new ArrayList<>();
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for every replica.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  private record Started(String home, List<String> zones, int processes) {}
+
+  @Override
+  public void run() {
+    try (LocalCluster cluster = LocalCluster.exists(home.directory()) ? reopen() : create()) {
+      cluster.startAll();
+      cluster.awaitReady();
+      cluster.detach();
+      var started =
+          new Started(
+              cluster.layout().directory().toString(),
+              cluster.plan().zoneNames(),
+              cluster.nodes().size());
+      output.say(
+          started,
+          "%s and the sink are up: %d processes, in %s. See `custody status`; stop with `custody down`."
+              .formatted(
+                  Text.count(started.zones().size(), "zone"), started.processes(), started.home()));
+    }
+  }
+
+  private LocalCluster create() {
+    ClusterPlan plan = asked(ClusterPlan.ofZones(3));
+    var _ = Jobs.load(jars); // Refuses a bad jar before anything is made.
+    return LocalCluster.create(home.directory(), plan, Launcher.likeThisProcess());
+  }
+
+  private LocalCluster reopen() {
+    LocalCluster cluster = LocalCluster.open(home.directory(), Launcher.likeThisProcess());
+    if (!asked(cluster.plan()).equals(cluster.plan())) {
+      cluster.close();
+      throw Failure.badInput(
+          "%s holds a cluster made with other options. Leave them out, choose another --home, or erase it with `custody down --delete`",
+          home.directory());
+    }
+    return cluster;
+  }
+
+  /** The plan, with whatever the options change. */
+  private ClusterPlan asked(ClusterPlan plan) {
+    try {
+      return new ClusterPlan(
+          Objects.requireNonNullElse(zones, plan.zones()),
+          Objects.requireNonNullElse(replicas, plan.replicas()),
+          Objects.requireNonNullElse(workers, plan.workers()),
+          plan.jobsPerZone(),
+          plan.stateMibPerZone(),
+          settings.isEmpty() ? plan.settings() : settings,
+          jars.isEmpty()
+              ? plan.jobJars()
+              : jars.stream().map(jar -> jar.toAbsolutePath().normalize().toString()).toList());
+    } catch (DrillException e) {
+      throw new Failure(Exit.BAD_INPUT, Errors.messageOf(e));
+    }
+  }
+}

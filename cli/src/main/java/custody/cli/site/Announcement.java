@@ -1,0 +1,54 @@
+package custody.cli.site;
+
+import static custody.client.CustodyClient.await;
+
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SetSiteRequest;
+import custody.api.Site;
+import custody.cli.Sites;
+import custody.client.CustodyClient;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Who has been given a site's description.
+ *
+ * @param untold the sites whose operators are other people
+ */
+record Announcement(String site, long version, List<String> told, List<String> untold) {
+  static Announcement toOthers(CustodyClient client, List<String> operated, Site site) {
+    var untold = new ArrayList<>(Sites.names(client.directory()));
+    untold.remove(site.getName());
+    List<String> told = untold.stream().filter(operated::contains).toList();
+    untold.removeAll(told);
+    var answers = new HashMap<String, CompletableFuture<Reply>>();
+    told.forEach(name -> answers.put(name, tell(client, name, site)));
+    Sites.each(told, name -> await(Objects.requireNonNull(answers.get(name))));
+    return new Announcement(site.getName(), site.getVersion(), told, untold);
+  }
+
+  static CompletableFuture<Reply> tell(CustodyClient client, String listener, Site site) {
+    return client.call(
+        listener,
+        Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site)).build());
+  }
+
+  @Override
+  public String toString() {
+    var sentences = new ArrayList<String>();
+    if (!told.isEmpty()) {
+      sentences.add(
+          "Version %d of %s is known to %s.".formatted(version, site, String.join(", ", told)));
+    }
+    if (!untold.isEmpty()) {
+      sentences.add(
+          "Send its site.json to the operators of %s, for `custody federation add` and `custody federation announce %s`."
+              .formatted(String.join(", ", untold), site));
+    }
+    return String.join(" ", sentences);
+  }
+}

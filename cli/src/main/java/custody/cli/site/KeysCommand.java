@@ -1,0 +1,170 @@
+package custody.cli.site;
+
+import custody.api.Caller;
+import custody.cli.Failure;
+import custody.cli.HomeDirectory;
+import custody.cli.Sites;
+import custody.cli.Text;
+import custody.cli.output.Listing;
+import custody.cli.output.Output;
+import custody.client.CustodyClient;
+import custody.lineage.Roster;
+import custody.transport.Credentials;
+import custody.transport.Rotation;
+import custody.transport.SigningKeys;
+import custody.transport.SiteKeys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody keys}. */
+@Command(
+    name = "keys",
+    description = "Issue, rotate and revoke a site's certificates and signing keys.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class KeysCommand {
+  @Command(
+      name = "list",
+      description = "List the certificates issued here, and the roster's signing keys.")
+  void list(
+      @Parameters(paramLabel = "SITE", description = "A zone, or sink.") String site,
+      @Mixin HomeDirectory home,
+      @Mixin Listing listing)
+      throws IOException {
+    List<Credentials> certificates;
+    try (Stream<Path> entries = Files.list(home.site(site))) {
+      certificates =
+          entries
+              .filter(it -> Files.exists(it.resolve("tls.crt")))
+              .sorted()
+              .map(Credentials::load)
+              .toList();
+    }
+    List<String> signing =
+        site.equals(Caller.SINK) ? List.of() : Rotation.roster(home.site(site)).keys();
+    listing.print(
+        "use expires key",
+        "No keys.",
+        rows -> {
+          certificates.forEach(
+              it -> rows.add("tls", Text.time(it.expiry().toEpochMilli()), it.caller().toString()));
+          signing.forEach(key -> rows.add("signing", "", key));
+        });
+  }
+
+  @Command(
+      name = "issue",
+      description = "Issue a certificate to a named operator, auditor or worker.")
+  void issue(
+      @Mixin OwnSite own,
+      @Parameters(index = "1", paramLabel = "ROLE", description = "operator, auditor or worker.")
+          Caller.Role role,
+      @Parameters(
+              index = "2",
+              paramLabel = "NAME",
+              description = "Who it is, as lineages will say.")
+          String name) {
+    Path into = own.directory().resolve(name);
+    Caller holder = SiteKeys.issue(own.directory(), role, name, into);
+    own.output.say(
+        Map.of("holder", holder.toString(), "directory", into.toString()),
+        "Issued %s. Its holder passes a copy of %s as %s."
+            .formatted(holder, into, role == Caller.Role.WORKER ? "--dir" : "--credentials"));
+  }
+
+  @Command(name = "add-signing", description = "Make a new signing key on a replica's own disk.")
+  void addSigning(
+      @Parameters(arity = "1..*", paramLabel = "DIR", description = "The replica's directory.")
+          List<Path> directories,
+      @Option(
+              names = "--pkcs11",
+              paramLabel = "URI",
+              description =
+                  "Use a key in a token instead, like pkcs11:token=T;object=K?module-path=/lib.so&pin-source=/file.")
+          @Nullable String token,
+      @Mixin Output output) {
+    for (Path directory : directories) {
+      Caller holder = Credentials.load(directory).caller();
+      if (holder.role() != Caller.Role.PEER || holder.site().equals(Caller.SINK)) {
+        throw Failure.badInput("%s belongs to %s. Only a zone's replicas sign", directory, holder);
+      }
+    }
+    if (token != null && directories.size() > 1) {
+      throw Failure.badInput(
+          "each replica needs a key of its own. Give --pkcs11 one directory at a time");
+    }
+    List<String> keys =
+        directories.stream()
+            .map(it -> token == null ? SigningKeys.add(it) : SigningKeys.addFromToken(it, token))
+            .toList();
+    output.show(
+        Map.of("keys", keys),
+        () -> {
+          keys.forEach(System.out::println);
+          System.out.println("`custody keys rotate-signing` puts new keys to use.");
+        });
+  }
+
+  @Command(
+      name = "rotate-signing",
+      description = "Install a roster of each replica's newest signing key.")
+  void rotateSigning(
+      @Mixin OwnSite own,
+      @Option(
+              names = "--revoke",
+              paramLabel = "KEY",
+              description = "An old key whose past signatures are to count for nothing too.")
+          @Nullable List<String> revoke) {
+    try (CustodyClient client = own.connection.open()) {
+      long before =
+          RosterChange.inForce(client, Sites.zone(client.directory(), own.name)).version();
+      own.tellItself(client);
+      Roster roster =
+          new RosterChange(own, client).apply(Objects.requireNonNullElse(revoke, List.of()));
+      Announcement told = own.tellOthers(client);
+      own.output.say(
+          Map.of("roster_version", roster.version(), "keys", roster.keys(), "announcement", told),
+          (roster.version() == before
+                  ? "No replica has a new key, so roster %d stays. %s"
+                  : "Roster %d is in force, and older ones certify nothing new. %s")
+              .formatted(roster.version(), told));
+    }
+  }
+
+  @Command(
+      name = "renew-tls",
+      description = "Give every holder a new key and certificate from the same authority.")
+  void renewTls(@Mixin OwnSite own) {
+    new TlsRotation(own).renew("");
+  }
+
+  @Command(
+      name = "rotate-tls",
+      description = "Renew every certificate from a new authority: the first half of revoking one.")
+  void rotateTls(
+      @Mixin OwnSite own,
+      @Option(
+              names = "--without",
+              paramLabel = "SITE",
+              description = "Do not wait for this site to trust the new authority.")
+          @Nullable List<String> without)
+      throws IOException {
+    new TlsRotation(own).begin(Objects.requireNonNullElse(without, List.of()));
+  }
+
+  @Command(
+      name = "revoke-old-tls",
+      description = "Revoke every certificate from before `keys rotate-tls`.")
+  void revokeOldTls(@Mixin OwnSite own) {
+    new TlsRotation(own).finish();
+  }
+}

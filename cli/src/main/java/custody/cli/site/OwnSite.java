@@ -1,0 +1,85 @@
+package custody.cli.site;
+
+import static custody.client.CustodyClient.await;
+
+import custody.api.Caller;
+import custody.api.Member;
+import custody.api.Site;
+import custody.cli.Connection;
+import custody.cli.Failure;
+import custody.cli.output.Output;
+import custody.cli.zone.SiteStatus;
+import custody.client.CustodyClient;
+import custody.drill.Await;
+import custody.transport.FederationFile;
+import custody.transport.SiteKeys;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** A site whose root keys are in the home directory, and how changes to it are put into force. */
+final class OwnSite {
+  @Parameters(index = "0", paramLabel = "SITE", description = "A zone, or sink.")
+  String name;
+
+  @Mixin Connection connection;
+  @Mixin Output output;
+
+  Path directory() {
+    Path directory = connection.home().site(name);
+    if (!Files.exists(directory.resolve(SiteKeys.SITE))) {
+      throw Failure.badInput(
+          "%s does not hold the keys of %s. Run this where `custody init` made them, or give --home",
+          connection.home().directory(), name);
+    }
+    return directory;
+  }
+
+  /** Its description as last edited here, which the site itself may not have yet. */
+  Site description() {
+    return FederationFile.readSite(directory().resolve(SiteKeys.SITE));
+  }
+
+  boolean isSink() {
+    return name.equals(Caller.SINK);
+  }
+
+  /** Its description as the running site has it. */
+  Site inForce(CustodyClient client) {
+    return isSink()
+        ? await(client.sink().info()).getFederation().getSink()
+        : await(client.zone(name).info()).getSite();
+  }
+
+  /** Gives the description to the site itself, which changes its replicas to match. */
+  void tellItself(CustodyClient client) {
+    Site site = description();
+    List<Member> members = inForce(client).getReplicasList();
+    for (SiteStatus.Replica replica : SiteStatus.askReplicas(client, site)) {
+      if (replica.info() == null
+          && members.stream().noneMatch(it -> it.getNumber() == replica.number())) {
+        throw Failure.failed(
+            "replica %d is to join %s, but %s. Start it and run `custody replica apply %s`, or remove it",
+            replica.number(), name, replica.obstacle(), name);
+      }
+    }
+    var _ = await(Announcement.tell(client, name, site));
+    var _ = Federations.add(connection.home().federationPath(), List.of(site));
+    client.directory().learn(site);
+  }
+
+  Announcement tellOthers(CustodyClient client) {
+    return Announcement.toOthers(
+        client, connection.operatedSites(client.directory()), description());
+  }
+
+  /** Waits, for as long as a call may, until there is no obstacle. */
+  void awaitClear(Supplier<Optional<String>> obstacle) {
+    Await.until(connection.timeout(), Duration.ofMillis(200), obstacle);
+  }
+}

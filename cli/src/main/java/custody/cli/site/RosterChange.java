@@ -1,0 +1,93 @@
+package custody.cli.site;
+
+import static custody.client.CustodyClient.await;
+
+import custody.api.ReplicaInfo;
+import custody.api.RetiredRoster;
+import custody.api.Site;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.zone.SiteStatus;
+import custody.client.CustodyClient;
+import custody.lineage.LineageException;
+import custody.lineage.Roster;
+import custody.lineage.VerifierKey;
+import custody.transport.Rotation;
+import java.time.Instant;
+import java.util.List;
+
+/** Makes a zone's roster list the newest signing key of each of its replicas. */
+record RosterChange(OwnSite zone, CustodyClient client) {
+  /** Each part is skipped if it is done, so a change that was interrupted can be run again. */
+  Roster apply(List<String> revoked) {
+    Roster roster = inForce(client, zone.name);
+    List<String> keys = newestKeys(roster);
+    for (String key : revoked) {
+      checkRevocable(key, keys);
+    }
+    // A roster that was signed but never installed is superseded too.
+    if (!keys.equals(roster.keys())
+        || Rotation.roster(zone.directory()).version() != roster.version()) {
+      roster = Rotation.nextRoster(zone.directory(), keys);
+    }
+    var _ = await(client.zone(zone.name).setRoster(roster.note()));
+    retireOlderThan(roster, revoked);
+    return roster;
+  }
+
+  static Roster inForce(CustodyClient client, String zone) {
+    String rootKey = Sites.site(client.directory(), zone).getRootKey();
+    return Roster.open(await(client.zone(zone).info()).getRoster(), zone, rootKey);
+  }
+
+  /** Asks the replicas themselves: a roster of keys that they lack would stop the zone signing. */
+  private List<String> newestKeys(Roster roster) {
+    return SiteStatus.askReplicas(client, zone.description()).stream()
+        .map(replica -> newestKey(replica, roster))
+        .toList();
+  }
+
+  private String newestKey(SiteStatus.Replica replica, Roster roster) {
+    ReplicaInfo info = replica.info();
+    if (info != null && info.getSigningKeysCount() > 0) {
+      return info.getSigningKeysList().getLast();
+    }
+    String owner = zone.name + "/replica-" + replica.number();
+    return roster.keys().stream()
+        .filter(key -> ownerOf(key).equals(owner))
+        .findFirst()
+        .orElseThrow(() ->
+            Failure.failed(
+                "%s has no key in the roster, and has not named one. Start it, then run this again",
+                owner));
+  }
+
+  private void checkRevocable(String key, List<String> staying) {
+    if (!ownerOf(key).startsWith(zone.name + "/")) {
+      throw Failure.badInput("%s is not a key of %s. See `custody keys list`", key, zone.name);
+    } else if (staying.contains(key)) {
+      throw Failure.badInput(
+          "%s has no newer key. Make one with `custody keys add-signing`, or replace the replica",
+          ownerOf(key));
+    }
+  }
+
+  private void retireOlderThan(Roster roster, List<String> revoked) {
+    Site site = zone.description();
+    long retired =
+        site.getRetiredRostersList().stream().mapToLong(RetiredRoster::getVersion).max().orElse(0);
+    if (retired < roster.version() - 1 || !site.getRevokedKeysList().containsAll(revoked)) {
+      var _ = Rotation.retireOldRosters(zone.directory(), Instant.now(), revoked);
+    }
+    zone.tellItself(client);
+  }
+
+  private static String ownerOf(String key) {
+    try {
+      return VerifierKey.parse(key).name();
+    } catch (LineageException e) {
+      throw Failure.badInput(
+          "%s is not a signing key. Copy a whole one from `custody keys list`", key);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package custody.cli.zone;
+
+import static custody.client.CustodyClient.await;
+
+import custody.api.AbortReply;
+import custody.cli.Connection;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.output.Output;
+import custody.client.CustodyClient;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody abort}. */
+@Command(
+    name = "abort",
+    description = "Ask for an unsettled transfer back.",
+    footer =
+        "%nOnly the destination decides. The job comes back once that zone agrees, and stays there"
+            + " if it was admitted first.")
+public final class AbortCommand implements Runnable {
+  @Parameters(paramLabel = "JOB", description = "The job's id.")
+  String job;
+
+  @Option(
+      names = "--from",
+      paramLabel = "ZONE",
+      description = "The zone that sealed it. Default: wherever it is found.")
+  @Nullable String from;
+
+  @Mixin Connection connection;
+  @Mixin Output output;
+
+  @Override
+  public void run() {
+    try (CustodyClient client = connection.open()) {
+      String sender =
+          from == null ? await(client.locate(job)).getZone() : Sites.zone(client.directory(), from);
+      AbortReply reply = await(client.zone(sender).abort(job));
+      if (!reply.getReclaiming()) {
+        throw Failure.failed(
+            "%s has no unsettled transfer from %s. See `custody transfers`", job, sender);
+      }
+      output.say(
+          reply,
+          "%s is asking for %s back. `custody transfers` lists it until its destination answers."
+              .formatted(sender, job));
+    }
+  }
+}

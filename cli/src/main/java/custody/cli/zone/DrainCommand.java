@@ -1,0 +1,222 @@
+package custody.cli.zone;
+
+import static custody.client.CustodyClient.await;
+
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.DrainPreview;
+import custody.api.ReopenReply;
+import custody.api.UpdateDrainRequest;
+import custody.cli.Connection;
+import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.Text;
+import custody.cli.input.LabelOptions;
+import custody.cli.output.Listing;
+import custody.cli.output.Output;
+import custody.client.CustodyClient;
+import custody.client.ZoneClient;
+import custody.core.zone.Drains;
+import custody.transport.Directory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody drain}. */
+@Command(
+    name = "drain",
+    description = "Move a zone's jobs to other zones.",
+    synopsisSubcommandLabel = "[COMMAND]",
+    footer =
+        "%nWithout --label or --unless it takes every job, and closes the zone until `drain reopen`."
+            + " The zone runs the drain, so it goes on if this command is interrupted.")
+public final class DrainCommand implements Callable<Integer> {
+  @Parameters(arity = "0..1", paramLabel = "ZONE", description = "The zone to drain.")
+  @Nullable String zone;
+
+  @Mixin LabelOptions labels;
+
+  @Option(
+      names = "--unless",
+      paramLabel = "RULE",
+      description = "Leave jobs that satisfy this CEL rule.")
+  @Nullable String unless;
+
+  @Option(
+      names = "--to",
+      split = ",",
+      paramLabel = "ZONE",
+      description = "Destinations. Default: any.")
+  List<String> to = new ArrayList<>();
+
+  @Option(names = "--per-minute", paramLabel = "N", description = "The pace. Default: 0, uncapped.")
+  @Nullable Integer perMinute;
+
+  @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for each job's lineage.")
+  String reason = "";
+
+  @Option(names = "--id", paramLabel = "ID", description = "Its name. Default: a new one.")
+  @Nullable String id;
+
+  @Option(
+      names = "--dry-run",
+      description = "Only say where jobs would go, and what blocks the rest.")
+  boolean dryRun;
+
+  @Option(names = "--detach", description = "Return once it has started.")
+  boolean detach;
+
+  @Mixin Connection connection;
+  @Mixin Output output;
+
+  @Override
+  public Integer call() {
+    if (zone == null) {
+      throw Failure.badInput("name the zone to drain, or see `custody drain --help`");
+    }
+    try (CustodyClient client = connection.open()) {
+      ZoneClient source = client.zone(Sites.zone(client.directory(), zone));
+      DrainPlan plan = plan(client.directory());
+      if (dryRun) {
+        DrainPreview preview = await(source.previewDrain(plan));
+        output.show(preview, () -> Previews.print(preview));
+        return Exit.OK;
+      }
+      DrainInfo drain = await(source.startDrain(id == null ? sameUnderWay(source, plan) : plan));
+      var watch = new DrainWatch(zone, source, output);
+      if (detach) {
+        watch.say(drain);
+        return Exit.OK;
+      }
+      return watch.follow(drain);
+    }
+  }
+
+  private DrainPlan plan(Directory directory) {
+    if (unless != null && unless.isBlank()) {
+      throw Failure.badInput("--unless is empty, which would take every job. Give a rule");
+    }
+    return DrainPlan.newBuilder()
+        .setId(id != null ? id : "drain-" + UUID.randomUUID().toString().substring(0, 8))
+        .putAllLabels(labels.get())
+        .setUnless(Objects.requireNonNullElse(unless, ""))
+        .addAllTo(to.stream().map(name -> Sites.zone(directory, name)).toList())
+        .setPerMinute(perMinute == null ? 0 : checkPace(perMinute))
+        .setReason(reason)
+        .build();
+  }
+
+  /** Running the command again joins the first drain, rather than doubling its pace. */
+  private DrainPlan sameUnderWay(ZoneClient source, DrainPlan plan) {
+    for (DrainInfo drain : unfinished(source)) {
+      DrainPlan other = drain.getPlan();
+      if (other.getLabelsMap().equals(plan.getLabelsMap())
+          && other.getUnless().equals(plan.getUnless())
+          && Set.copyOf(other.getToList()).equals(Set.copyOf(plan.getToList()))) {
+        if (perMinute != null && perMinute != other.getPerMinute()) {
+          throw Failure.failed(
+              "%s already drains these jobs, at another pace. Use `custody drain pace` or `custody drain cancel`",
+              other.getId());
+        }
+        return other;
+      }
+    }
+    return plan;
+  }
+
+  @Command(name = "list", description = "List drains: those unfinished, and the last few others.")
+  void list(
+      @Parameters(arity = "0..1", paramLabel = "ZONE", description = "Only this zone's.")
+          @Nullable String zone,
+      @Mixin Connection connection,
+      @Mixin Listing listing) {
+    try (CustodyClient client = connection.open()) {
+      List<String> zones = Sites.zones(client.directory(), zone);
+      listing.print(
+          "zone id state total moved left per_minute started reason",
+          "No drains.",
+          rows ->
+              Sites.each(
+                  zones,
+                  name -> {
+                    for (DrainInfo it : await(client.zone(name).info()).getDrainsList()) {
+                      DrainPlan plan = it.getPlan();
+                      rows.add(
+                          name,
+                          plan.getId(),
+                          it.getState(),
+                          it.getTotal(),
+                          it.getMoved(),
+                          it.getLeft(),
+                          plan.getPerMinute(),
+                          Text.time(it.getStartedMs()),
+                          plan.getReason());
+                    }
+                  }));
+    }
+  }
+
+  @Command(name = "watch", description = "Follow a drain to its end.")
+  int watch(@Mixin ChosenDrain drain) {
+    return drain.watch();
+  }
+
+  @Command(name = "pause", description = "Seal no more jobs until it is resumed.")
+  void pause(@Mixin ChosenDrain drain) {
+    drain.update(UpdateDrainRequest.newBuilder().setState(DrainInfo.State.PAUSED));
+  }
+
+  @Command(name = "resume", description = "Go on with a paused drain.")
+  void resume(@Mixin ChosenDrain drain) {
+    drain.update(UpdateDrainRequest.newBuilder().setState(DrainInfo.State.RUNNING));
+  }
+
+  @Command(name = "pace", description = "Change a drain's pace.")
+  void pace(
+      @Mixin ChosenDrain drain,
+      @Option(
+              names = "--per-minute",
+              required = true,
+              paramLabel = "N",
+              description = "0 is uncapped.")
+          int perMinute) {
+    drain.update(UpdateDrainRequest.newBuilder().setPerMinute(checkPace(perMinute)));
+  }
+
+  @Command(name = "cancel", description = "End a drain. The jobs that have moved stay moved.")
+  void cancel(@Mixin ChosenDrain drain) {
+    drain.update(UpdateDrainRequest.newBuilder().setState(DrainInfo.State.CANCELLED));
+  }
+
+  @Command(name = "reopen", description = "Open a drained zone to arrivals again.")
+  void reopen(
+      @Parameters(paramLabel = "ZONE", description = "The zone.") String zone,
+      @Mixin Connection connection,
+      @Mixin Output output) {
+    try (CustodyClient client = connection.open()) {
+      ReopenReply reply = await(client.zone(Sites.zone(client.directory(), zone)).reopen());
+      output.say(reply, zone + " is open.");
+    }
+  }
+
+  static List<DrainInfo> unfinished(ZoneClient zone) {
+    return await(zone.info()).getDrainsList().stream().filter(it -> !Drains.hasEnded(it)).toList();
+  }
+
+  /** The wire's pace is unsigned, so a negative one would mean "almost uncapped". */
+  static int checkPace(int perMinute) {
+    if (perMinute < 0) {
+      throw Failure.badInput("a pace cannot be %d. Give a number of jobs a minute", perMinute);
+    }
+    return perMinute;
+  }
+}

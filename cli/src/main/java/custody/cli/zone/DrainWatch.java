@@ -1,0 +1,81 @@
+package custody.cli.zone;
+
+import static custody.client.CustodyClient.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import custody.api.DrainInfo;
+import custody.api.LeftJob;
+import custody.cli.Exit;
+import custody.cli.Text;
+import custody.cli.output.Output;
+import custody.cli.output.Progress;
+import custody.cli.output.Table;
+import custody.client.ZoneClient;
+import custody.core.zone.Drains;
+import java.time.Duration;
+import java.util.List;
+
+/** Tells how a zone's drain is going. */
+public record DrainWatch(String zone, ZoneClient source, Output output) {
+  private static final int LEFT_JOBS_SHOWN = 20;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+
+  private record Ending(DrainInfo drain, List<LeftJob> leftJobs) {}
+
+  /** Shows progress until the drain ends. Returns the exit code: OK only if it left nothing. */
+  public int follow(DrainInfo start) {
+    DrainInfo drain = awaitEnd(start);
+    List<LeftJob> left = source.leftJobs(drain.getPlan().getId()).toList();
+    output.show(new Ending(drain, left), () -> print(drain, left));
+    return drain.getState() == DrainInfo.State.FINISHED && left.isEmpty() ? Exit.OK : Exit.FAILED;
+  }
+
+  void say(DrainInfo drain) {
+    output.say(drain, summary(drain));
+  }
+
+  private DrainInfo awaitEnd(DrainInfo start) {
+    DrainInfo drain = start;
+    try (var progress = new Progress("Draining " + zone, drain.getTotal())) {
+      while (!Drains.hasEnded(drain)) {
+        Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
+        drain = await(source.drain(drain.getPlan().getId()));
+        boolean paused = drain.getState() == DrainInfo.State.PAUSED;
+        progress.update(drain.getMoved(), drain.getTotal(), paused ? "paused" : "");
+      }
+    }
+    return drain;
+  }
+
+  private void print(DrainInfo drain, List<LeftJob> left) {
+    System.out.println(Text.printable(summary(drain)));
+    if (!left.isEmpty()) {
+      var table = new Table("LEFT BEHIND", "WHY");
+      left.stream().limit(LEFT_JOBS_SHOWN).forEach(job -> table.add(job.getJob(), job.getReason()));
+      table.print();
+    }
+    if (left.size() > LEFT_JOBS_SHOWN) {
+      System.out.println(
+          Text.printable(
+              "and %s more, which `custody drain watch %s %s --json` lists"
+                  .formatted(
+                      Text.number(left.size() - LEFT_JOBS_SHOWN), zone, drain.getPlan().getId())));
+    }
+  }
+
+  private String summary(DrainInfo drain) {
+    int pace = drain.getPlan().getPerMinute();
+    String how =
+        Drains.hasEnded(drain)
+            ? "in " + Text.duration(Math.max(0, drain.getEndedMs() - drain.getStartedMs()))
+            : pace == 0 ? "uncapped" : "at " + Text.number(pace) + " a minute";
+    return "%s of %s is %s: %s of %s moved, %s."
+        .formatted(
+            drain.getPlan().getId(),
+            zone,
+            Text.words(drain.getState()),
+            Text.number(drain.getMoved()),
+            Text.count(drain.getTotal(), "job"),
+            how);
+  }
+}

@@ -1,0 +1,132 @@
+package custody.cli.zone;
+
+import static custody.client.CustodyClient.await;
+
+import custody.api.Caller;
+import custody.api.LinkInfo;
+import custody.api.Member;
+import custody.api.ReplicaInfo;
+import custody.api.SinkInfo;
+import custody.api.Site;
+import custody.api.ZoneInfo;
+import custody.cli.Errors;
+import custody.cli.Text;
+import custody.client.CustodyClient;
+import custody.client.CustodyException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a site and its replicas say of themselves.
+ *
+ * @param zone set if it is a zone, and its leader answered
+ * @param sink set if it is the sink, and its leader answered
+ * @param problems whatever needs an operator's attention, in words
+ */
+public record SiteStatus(
+    String site,
+    List<Replica> replicas,
+    @Nullable ZoneInfo zone,
+    @Nullable SinkInfo sink,
+    List<String> problems) {
+  private static final long LONG_UNSETTLED_MS = 30_000;
+
+  /** One replica: its answer, or why there is none. */
+  public record Replica(int number, String address, @Nullable ReplicaInfo info, String error) {
+    boolean is(ReplicaInfo.Role role) {
+      return info != null && info.getRole() == role;
+    }
+
+    public boolean serves() {
+      return is(ReplicaInfo.Role.LEADER) || is(ReplicaInfo.Role.FOLLOWER);
+    }
+
+    /** Why it does not serve. */
+    public String obstacle() {
+      return info == null ? "is down: " + error : "waits for " + info.getWaitingFor();
+    }
+  }
+
+  /** Blocks until each replica, and then the leader, has answered or timed out. */
+  static SiteStatus ask(CustodyClient client, Site site) {
+    String name = site.getName();
+    List<Replica> replicas = askReplicas(client, site);
+    var problems = new ArrayList<String>();
+    replicas.stream()
+        .filter(replica -> !replica.serves())
+        .forEach(replica -> problems.add("replica " + replica.number() + " " + replica.obstacle()));
+    ZoneInfo zone = null;
+    SinkInfo sink = null;
+    try {
+      if (replicas.stream().noneMatch(Replica::serves)
+          || replicas.stream().filter(it -> it.info() != null).count() <= replicas.size() / 2) {
+        problems.add("it has no leader, and serves nothing until enough replicas are back");
+      } else if (name.equals(Caller.SINK)) {
+        sink = await(client.sink().info());
+      } else {
+        zone = await(client.zone(name).info());
+        problems.addAll(problemsOf(zone, site));
+      }
+    } catch (CustodyException e) {
+      problems.add(e.getMessage());
+    }
+    return new SiteStatus(name, replicas, zone, sink, problems);
+  }
+
+  public static List<Replica> askReplicas(CustodyClient client, Site site) {
+    List<CompletableFuture<Replica>> answers =
+        site.getReplicasList().stream().map(member -> ask(client, site.getName(), member)).toList();
+    return answers.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static CompletableFuture<Replica> ask(CustodyClient client, String site, Member member) {
+    return client
+        .replica(site, member.getAddress(), client.timeout())
+        .handle((info, error) ->
+            new Replica(
+                member.getNumber(),
+                member.getAddress(),
+                info,
+                error == null ? "" : Errors.messageOf(Errors.explain(error))));
+  }
+
+  boolean answered() {
+    return zone != null || sink != null;
+  }
+
+  private static List<String> problemsOf(ZoneInfo zone, Site inFile) {
+    var problems = new ArrayList<String>();
+    if (!zone.getSinkReachable()) {
+      problems.add("it cannot reach the sink");
+    }
+    List<String> silent =
+        zone.getLinksList().stream().filter(LinkInfo::getSilent).map(LinkInfo::getZone).toList();
+    if (!silent.isEmpty()) {
+      problems.add("it hears nothing from " + String.join(", ", silent));
+    }
+    if (zone.getWorkersCount() == 0 && zone.getHeld() > 0) {
+      problems.add("it has no worker, so its jobs wait. Start one with `custody worker`");
+    }
+    if (zone.getFailed() > 0) {
+      problems.add(Text.count(zone.getFailed(), "job") + " failed. See `custody job list`");
+    }
+    if (zone.getDisputed() > 0) {
+      problems.add(Text.count(zone.getDisputed(), "job") + " in dispute. See the runbook");
+    }
+    if (zone.getOldestUnsettledMs() > LONG_UNSETTLED_MS) {
+      problems.add(
+          "a transfer has been unsettled for %s. See `custody transfers`"
+              .formatted(Text.duration(zone.getOldestUnsettledMs())));
+    }
+    zone.getAlarmsList()
+        .forEach(alarm ->
+            problems.add("ALARM about " + alarm.getZone() + ": " + alarm.getDescription()));
+    if (zone.getSite().getVersion() > inFile.getVersion()) {
+      problems.add(
+          "the federation file has an old description of it. See `custody federation add`");
+    }
+    return problems;
+  }
+}

@@ -1,0 +1,181 @@
+package custody.cli.zone;
+
+import custody.api.LinkInfo;
+import custody.api.ReplicaInfo;
+import custody.api.SinkInfo;
+import custody.api.Site;
+import custody.api.ZoneInfo;
+import custody.cli.Text;
+import custody.cli.output.Style;
+import custody.cli.output.Table;
+import custody.core.zone.Drains;
+import custody.lineage.Roster;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sites' status as tables. */
+final class StatusView {
+  private StatusView() {}
+
+  static void printAll(List<SiteStatus> sites) {
+    var table =
+        new Table(
+            "SITE",
+            "STATE",
+            "REPLICAS",
+            "LEADER",
+            "JOBS",
+            "RUNNING",
+            "UNSETTLED",
+            "WORKERS",
+            "HANDOFF P99");
+    for (SiteStatus site : sites) {
+      var cells =
+          new ArrayList<Object>(List.of(site.site(), state(site), serving(site), leader(site)));
+      ZoneInfo zone = site.zone();
+      if (zone != null) {
+        cells.addAll(
+            List.of(
+                zone.getHeld(),
+                zone.getRunning(),
+                zone.getUnsettled(),
+                zone.getWorkersCount(),
+                millis(zone.getHandoffP99Ms())));
+      }
+      table.add(cells.toArray());
+    }
+    table.print();
+    SinkInfo sink = sites.getLast().sink();
+    if (sink != null) {
+      System.out.printf(
+          "%nThe ledger has %s by %s.%n",
+          Text.count(sink.getPayments(), "payment"), Text.count(sink.getJobs(), "job"));
+    }
+    printProblems(sites);
+  }
+
+  static void printOne(SiteStatus site) {
+    var facts = new Table();
+    facts.add("Site", site.site());
+    facts.add("State", state(site));
+    SinkInfo sink = site.sink();
+    ZoneInfo zone = site.zone();
+    if (sink != null) {
+      facts.add("Jobs", sink.getJobs());
+      facts.add("Payments", sink.getPayments());
+      facts.add("Stale writes rejected", sink.getStaleRejected());
+      facts.add("Forks refused", sink.getForksRefused());
+    } else if (zone != null) {
+      addFacts(facts, zone);
+    }
+    facts.print();
+    printSection(replicas(site));
+    if (zone != null) {
+      printSection(links(zone));
+      printSection(workers(zone));
+    }
+    printProblems(List.of(site));
+  }
+
+  private static void addFacts(Table facts, ZoneInfo zone) {
+    facts.add("Jobs", zone.getHeld());
+    facts.add("Running", zone.getRunning());
+    facts.add("Unsettled", zone.getUnsettled());
+    facts.add("Unconfirmed", zone.getUnconfirmed());
+    facts.add("Handoff p50", millis(zone.getHandoffP50Ms()));
+    facts.add("Handoff p99", millis(zone.getHandoffP99Ms()));
+    facts.add("Tree size", zone.getTreeSize());
+    facts.add("Policy", zone.getPolicy().getVersion());
+    Site self = zone.getSite();
+    facts.add("Roster", Roster.open(zone.getRoster(), self.getName(), self.getRootKey()).version());
+  }
+
+  private static Table replicas(SiteStatus site) {
+    var table = new Table("REPLICA", "ADDRESS", "ROLE", "TERM", "APPLIED");
+    for (SiteStatus.Replica replica : site.replicas()) {
+      ReplicaInfo info = replica.info();
+      if (info == null) {
+        table.add(replica.number(), replica.address(), "down");
+      } else {
+        table.add(
+            replica.number(),
+            replica.address(),
+            info.getRole(),
+            info.getTerm(),
+            info.getAppliedIndex());
+      }
+    }
+    return table;
+  }
+
+  private static Table links(ZoneInfo zone) {
+    var table = new Table("LINK TO", "STATE", "ROUND TRIP", "UNSETTLED", "ADMITTED", "RETURNED");
+    for (LinkInfo link : zone.getLinksList()) {
+      String state = link.getSilent() ? "silent" : link.getClosed() ? "closed" : "open";
+      table.add(
+          link.getZone(),
+          state,
+          link.getRoundTripMs() + " ms",
+          link.getUnsettled(),
+          link.getAdmitted(),
+          link.getReturned());
+    }
+    return table;
+  }
+
+  private static Table workers(ZoneInfo zone) {
+    var table = new Table("WORKER", "RUNNING", "KINDS");
+    zone.getWorkersList()
+        .forEach(
+            it -> table.add(it.getId(), it.getRunning(), String.join(", ", it.getKindsList())));
+    return table;
+  }
+
+  private static void printSection(Table table) {
+    if (!table.isEmpty()) {
+      System.out.println();
+      table.print();
+    }
+  }
+
+  private static void printProblems(List<SiteStatus> sites) {
+    List<String> lines =
+        sites.stream()
+            .flatMap(site -> site.problems().stream().map(problem -> site.site() + ": " + problem))
+            .toList();
+    if (!lines.isEmpty()) {
+      System.out.println("\n" + Style.RED.on("Needs attention:"));
+      lines.forEach(line -> System.out.println("  " + Text.printable(line)));
+    }
+  }
+
+  private static String state(SiteStatus site) {
+    ZoneInfo zone = site.zone();
+    if (!site.answered()) {
+      return "down";
+    } else if (zone == null) {
+      return "up";
+    } else if (!zone.getDrainsList().stream().allMatch(Drains::hasEnded)) {
+      return "draining";
+    }
+    return zone.getClosed() ? "closed" : "open";
+  }
+
+  private static String serving(SiteStatus site) {
+    return site.replicas().stream().filter(SiteStatus.Replica::serves).count()
+        + " of "
+        + site.replicas().size();
+  }
+
+  private static String leader(SiteStatus site) {
+    return site.replicas().stream()
+        .filter(replica -> replica.is(ReplicaInfo.Role.LEADER))
+        .map(SiteStatus.Replica::address)
+        .findFirst()
+        .orElse("-");
+  }
+
+  private static String millis(double millis) {
+    return millis == 0 ? "-" : Text.duration(Math.round(millis));
+  }
+}

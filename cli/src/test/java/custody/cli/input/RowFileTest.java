@@ -1,0 +1,131 @@
+package custody.cli.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import custody.cli.Exit;
+import custody.cli.Failure;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.Chars;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowFileTest {
+  private static final List<String> COLUMNS =
+      List.of("job", "zone", "labels", RowFile.LABEL, "state");
+  private static final List<String> CLEAN = List.of("a in z01", "é in z02");
+
+  @TempDir Path directory;
+  private final RowFile reader = new RowFile();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "job,zone\na,z01\né,z02\n",
+        "\ufeffjob,zone\r\na,z01\r\né,z02",
+        "job,zone\ra,z01\ré,z02\r",
+        "job;zone\na;z01\né;z02\n",
+        "sep=;\njob;zone\na;z01\né;z02\n",
+        "job\tzone\na\tz01\né\tz02\n",
+        "\"Job\",\" ZONE \"\n\"a\",\"z01\"\n\"é\",\"z02\"\n",
+        "zone, job\nz01, a\u00a0\nz02, é\n",
+        "Jobs for March,,\n,,\n\njob,zone,\na,z01,\n,,\né,z02,\n,,\n",
+        ",job,zone\n,a,z01\n,é,z02\n",
+        "job,zone\na,z01\njob,zone\né,z02\n",
+        "{\"job\":\"a\",\"zone\":\"z01\"}\r\n\r\n{\"Zone\":\"z02\",\"job\":\"é\",\"state\":null}",
+      })
+  void readsAFileAsItWasSaved(String text) throws IOException {
+    assertThat(read(text)).isEqualTo(CLEAN);
+  }
+
+  @Test
+  void namesEveryBadLineCountingThoseInsideQuotes() {
+    assertThatThrownBy(() ->
+            read(
+                "title\njob,zone,state\na,z01,\"two\nlines\"\n,z01\na,z02\nb,z01,x,y\n1.23457E+17,z01\n"))
+        .hasMessageContainingAll(
+            "4 bad lines",
+            "line 5: the job is missing",
+            "line 6: a is also on line 3",
+            "line 7: cell 4 has no heading",
+            "line 8: 1.23457E+17 is a number that a spreadsheet rounded");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '\'',
+      value = {
+        "''                            | found no header",
+        "'a,z01'                       | found no header",
+        "'job,zoen\na,z01'             | unknown column \"zoen\"",
+        "'job,zone,Zone\na,z01,z02'    | two columns \"zone\"",
+        "'job,zone\n\"a,z01\nb,z02'    | line 2: a quoted cell does not end",
+        "'{\"job\":\"a\"}\n{\"job\":'  | line 2: not a JSON object",
+        "'{\"job\":\"a\"}{\"job\":\"b\"}' | line 1: not a JSON object",
+        "'{\"job\":\"a\",\"job\":\"b\"}'  | given twice",
+        "'{\"job\":[1]}'               | must be a string",
+      })
+  void refusesWhatItCannotBeSureOf(String text, String cause) {
+    assertThatThrownBy(() -> read(text)).isInstanceOf(Failure.class).hasMessageContaining(cause);
+  }
+
+  @Test
+  void anotherEncodingMustBeNamed() throws IOException {
+    Charset windows = Charset.forName("windows-1252");
+    Path file = Files.writeString(directory.resolve("jobs.csv"), "job,zone\na,z01\né,z02", windows);
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("--encoding");
+
+    reader.encoding = windows;
+    assertThat(read(file)).isEqualTo(CLEAN);
+  }
+
+  @Test
+  void anIgnoredColumnIsPassedOver() throws IOException {
+    reader.ignored = List.of("Owner name");
+    assertThat(read("job,owner name,zone\na,Ann,z01\né,Bo,z02")).isEqualTo(CLEAN);
+  }
+
+  @Property
+  void anyTextIsReadOrRefusedCleanly(
+      @ForAll("headers") String header,
+      @ForAll @Chars({'a', ',', ';', '"', '\n', '\r', '{', '}', ':', ' ', '\\'}) String body)
+      throws IOException {
+    Path file = Files.writeString(Files.createTempFile("rows", ".txt"), header + body);
+    try {
+      assertThat(reader.read(file, COLUMNS, row -> row.text("job", "")))
+          .doesNotHaveDuplicates()
+          .doesNotContain("");
+    } catch (Failure refused) {
+      assertThat(refused.exitCode()).isEqualTo(Exit.BAD_INPUT);
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  @Provide
+  Arbitrary<String> headers() {
+    return Arbitraries.of(
+        "", "job\n", "job,zone\n", "job;zone;state\r\n", "{\"job\":", "{\"labels\":{");
+  }
+
+  private List<String> read(String text) throws IOException {
+    return read(Files.writeString(directory.resolve("jobs.csv"), text));
+  }
+
+  private List<String> read(Path file) throws IOException {
+    return reader.read(file, COLUMNS, row -> row.text("job", "") + " in " + row.text("zone", ""));
+  }
+}
