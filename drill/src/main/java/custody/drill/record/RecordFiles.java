@@ -34,6 +34,16 @@ public record RecordFiles(Path directory) {
     return directory.resolve("records-" + zone + ".pb.gz");
   }
 
+  /** The drill's own cluster, for as long as it runs. */
+  public Path cluster() {
+    return directory.resolve("cluster");
+  }
+
+  /** What that cluster's processes printed. */
+  public Path logs() {
+    return directory.resolve("logs");
+  }
+
   public Path report() {
     return directory.resolve("report.json");
   }

@@ -24,6 +24,11 @@ public sealed interface Op {
     }
   }
 
+  /** An op that breaks something, and later mends it. */
+  sealed interface Fault extends Op {
+    long forMs();
+  }
+
   /** One direction of a link. */
   record Way(String from, String to) {
     public Way reversed() {
@@ -47,7 +52,7 @@ public sealed interface Op {
       implements Between {}
 
   /** Drops traffic for a while. */
-  record Cut(List<String> a, List<String> b, long forMs, boolean oneWay) implements Between {}
+  record Cut(List<String> a, List<String> b, long forMs, boolean oneWay) implements Between, Fault {}
 
   /** Creates paying jobs. */
   record Create(
@@ -87,7 +92,7 @@ public sealed interface Op {
    *
    * @param who {@link #LEADER}, {@link #FOLLOWER}, {@link #WORKER} or a replica's number
    */
-  record Harm(Kind kind, String site, String who, long forMs) implements Op {
+  record Harm(Kind kind, String site, String who, long forMs) implements Fault {
     public static final String LEADER = "leader";
     public static final String FOLLOWER = "follower";
     public static final String WORKER = "worker";

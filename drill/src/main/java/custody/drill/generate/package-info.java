@@ -1,0 +1,5 @@
+/** Seeded generators of large scenarios. */
+@NullMarked
+package custody.drill.generate;
+
+import org.jspecify.annotations.NullMarked;

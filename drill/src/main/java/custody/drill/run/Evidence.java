@@ -1,0 +1,146 @@
+package custody.drill.run;
+
+import static custody.client.CustodyClient.await;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import custody.api.Caller;
+import custody.api.HeadsReply;
+import custody.api.ListHeadsRequest;
+import custody.api.ListPaymentsReply;
+import custody.api.ListPaymentsRequest;
+import custody.api.ListRecordsRequest;
+import custody.api.Payment;
+import custody.api.RecordsReply;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.api.Site;
+import custody.client.CustodyClient;
+import custody.client.CustodyException;
+import custody.drill.Await;
+import custody.drill.DrillException;
+import custody.drill.Parallel;
+import custody.drill.record.MessageFile;
+import custody.drill.record.RecordFiles;
+import custody.drill.scenario.JobNames;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToLongFunction;
+
+/**
+ * Copies the sink's heads, then its ledger, then every zone's records. Jobs keep paying meanwhile,
+ * and in that order each part covers all that the one before refers to.
+ */
+final class Evidence {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  private final CustodyClient client;
+  private final RecordFiles files;
+  private final JobNames jobs;
+  private final List<String> missing = new CopyOnWriteArrayList<>();
+
+  Evidence(CustodyClient client, RecordFiles files, JobNames jobs) {
+    this.client = client;
+    this.files = files;
+    this.jobs = jobs;
+  }
+
+  /** Returns what could not be fetched. */
+  List<String> collect() {
+    long openEpochs = copy(files.heads(), this::copyHeads);
+    // The two sums meet once every job has paid in its newest epoch, which may take a moment.
+    var _ =
+        Await.poll(
+            PATIENCE,
+            POLL_INTERVAL,
+            () -> copy(files.ledger(), this::copyLedger),
+            paidEpochs -> paidEpochs >= openEpochs || !missing.isEmpty());
+    Parallel.forEach(
+        client.directory().zones().stream().map(Site::getName).toList(),
+        zone -> this.<RecordsReply>copy(files.records(zone), file -> copyRecords(zone, file)));
+    return List.copyOf(missing);
+  }
+
+  private <M extends MessageLite> long copy(Path path, ToLongFunction<MessageFile<M>> copier) {
+    try (MessageFile<M> file = MessageFile.create(path)) {
+      return copier.applyAsLong(file);
+    } catch (CustodyException | DrillException e) {
+      missing.add(path.getFileName() + " is cut short: " + e.getMessage());
+      return 0;
+    }
+  }
+
+  /** Returns the sum of the scenario's jobs' epochs. */
+  private long copyHeads(MessageFile<HeadsReply> file) {
+    var list = ListHeadsRequest.newBuilder();
+    long epochs = 0;
+    do {
+      HeadsReply page = ask(Caller.SINK, Request.newBuilder().setListHeads(list)).getListHeads();
+      file.append(page);
+      for (SinkJob job : page.getJobsList()) {
+        epochs += jobs.creator(job.getJob()) == null ? 0 : job.getHead().getEpoch();
+      }
+      list.setAfter(page.getNext());
+    } while (!list.getAfter().isEmpty());
+    return epochs;
+  }
+
+  /** Returns the sum of the last epochs in which the scenario's jobs paid. */
+  private long copyLedger(MessageFile<ListPaymentsReply> file) {
+    long epochs = 0;
+    Payment before = Payment.getDefaultInstance();
+    var next = askForPayments(ByteString.EMPTY);
+    while (true) {
+      ListPaymentsReply page = await(next).getListPayments();
+      if (!page.getNext().isEmpty()) {
+        next = askForPayments(page.getNext());
+      }
+      file.append(page);
+      for (Payment payment : page.getPaymentsList()) {
+        if (jobs.creator(payment.getJob()) != null) {
+          boolean sameJob = payment.getJob().equals(before.getJob());
+          epochs += payment.getEpoch() - (sameJob ? before.getEpoch() : 0);
+        }
+        before = payment;
+      }
+      if (page.getNext().isEmpty()) {
+        return epochs;
+      }
+    }
+  }
+
+  private CompletableFuture<Reply> askForPayments(ByteString after) {
+    var list = ListPaymentsRequest.newBuilder().setAfter(after);
+    return client.call(Caller.SINK, Request.newBuilder().setListPayments(list).build());
+  }
+
+  /** Returns the size of the tree. */
+  private long copyRecords(String zone, MessageFile<RecordsReply> file) {
+    long size = await(client.zone(zone).info()).getTreeSize();
+    var list = ListRecordsRequest.newBuilder();
+    while (list.getFromIndex() < size) {
+      // A new leader serves records only once it has had them certified again.
+      RecordsReply page =
+          Await.value(
+              PATIENCE,
+              POLL_INTERVAL,
+              () ->
+                  Optional.of(ask(zone, Request.newBuilder().setListRecords(list)).getListRecords())
+                      .filter(it -> it.getNextIndex() > list.getFromIndex()),
+              zone + " has not certified leaf " + list.getFromIndex() + ".");
+      file.append(page);
+      list.setFromIndex(page.getNextIndex());
+    }
+    return size;
+  }
+
+  private Reply ask(String site, Request.Builder request) {
+    return await(client.call(site, request.build()));
+  }
+}

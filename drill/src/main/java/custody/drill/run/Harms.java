@@ -1,0 +1,105 @@
+package custody.drill.run;
+
+import custody.drill.Await;
+import custody.drill.LocalCluster;
+import custody.drill.Node;
+import custody.drill.proxy.Fault;
+import custody.drill.record.Outage;
+import custody.drill.scenario.Op.Harm;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Harms processes. One that is already being harmed is passed over or, if named, waited for. */
+final class Harms {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private record Victim(Node node, boolean leads) {}
+
+  private final LocalCluster cluster;
+  private final Wiring wiring;
+  private final Meter meter;
+  private final Set<Node> harmed = ConcurrentHashMap.newKeySet();
+  private final Set<String> crashes = new CopyOnWriteArraySet<>();
+
+  Harms(LocalCluster cluster, Wiring wiring, Meter meter) {
+    this.cluster = cluster;
+    this.wiring = wiring;
+    this.meter = meter;
+  }
+
+  /** Blocks until the harm is over. */
+  Outage.Builder inflict(Harm harm) {
+    Victim victim =
+        Await.value(
+            PATIENCE,
+            POLL_INTERVAL,
+            () -> claim(harm),
+            "%s has no %s free to %s.".formatted(harm.site(), harm.who(), harm.kind().op()));
+    Node node = victim.node();
+    try {
+      cluster.crash(node).ifPresent(crashes::add);
+      meter.sample(node);
+      long beginUs = Clock.nowUs();
+      Fault fault = begin(harm.kind(), node);
+      Clock.sleepUntil(beginUs + harm.forMs() * 1000);
+      fault.heal();
+      return Outage.newBuilder()
+          .setBeginUs(beginUs)
+          .setEndUs(Clock.nowUs())
+          .setProcess(node.name())
+          .setWasLeader(victim.leads());
+    } finally {
+      harmed.remove(node);
+    }
+  }
+
+  private Optional<Victim> claim(Harm harm) {
+    if (harm.who().equals(Harm.WORKER)) {
+      return Optional.of(new Victim(Node.worker(harm.site(), 1), false))
+          .filter(victim -> harmed.add(victim.node()));
+    }
+    List<Node> free =
+        cluster.nodes(harm.site()).stream()
+            .filter(node -> node.isReplica() && !harmed.contains(node))
+            .toList();
+    Node leader = cluster.currentLeader(free).orElse(null);
+    Stream<Node> candidates =
+        switch (harm.who()) {
+          case Harm.LEADER -> Stream.ofNullable(leader);
+          case Harm.FOLLOWER -> free.stream().filter(node -> !node.equals(leader));
+          default -> Stream.of(Node.replica(harm.site(), Integer.parseInt(harm.who())));
+        };
+    return candidates
+        .filter(harmed::add)
+        .findFirst()
+        .map(node -> new Victim(node, node.equals(leader)));
+  }
+
+  private Fault begin(Harm.Kind kind, Node node) {
+    return switch (kind) {
+      case KILL -> until(node, cluster::kill, cluster::start);
+      case WIPE -> until(node, cluster::wipe, cluster::start);
+      case ROLLBACK -> until(node, cluster::restoreDisk, cluster::start);
+      case PAUSE -> until(node, cluster::pause, cluster::resume);
+      case ISOLATE -> wiring.isolate(node);
+    };
+  }
+
+  private static Fault until(Node node, Consumer<Node> harm, Consumer<Node> heal) {
+    harm.accept(node);
+    return () -> heal.accept(node);
+  }
+
+  /** How each process ended that was not told to. */
+  List<String> crashes() {
+    cluster.nodes().forEach(node -> cluster.crash(node).ifPresent(crashes::add));
+    return List.copyOf(crashes);
+  }
+}

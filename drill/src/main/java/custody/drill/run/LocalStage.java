@@ -1,0 +1,128 @@
+package custody.drill.run;
+
+import custody.api.Federation;
+import custody.drill.ClusterLayout;
+import custody.drill.Directories;
+import custody.drill.Launcher;
+import custody.drill.LocalCluster;
+import custody.drill.Node;
+import custody.drill.Parallel;
+import custody.drill.record.Outage;
+import custody.drill.record.RecordFiles;
+import custody.drill.record.Usage;
+import custody.drill.scenario.Op;
+import custody.drill.scenario.Scenario;
+import custody.transport.Route;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A fresh cluster on this machine, behind the drill's proxies. Only its logs outlive it. */
+final class LocalStage implements Stage {
+  private final Scenario scenario;
+  private final RecordFiles files;
+  private final LocalCluster cluster;
+  private final Wiring wiring;
+  private final Meter meter;
+  private final Harms harms;
+
+  /** Starts no process. */
+  LocalStage(Scenario scenario, RecordFiles files, Launcher launcher) {
+    this.scenario = scenario;
+    this.files = files;
+    this.cluster = LocalCluster.create(files.cluster(), Sizing.plan(scenario), launcher);
+    this.wiring = new Wiring(scenario, cluster);
+    this.meter = new Meter(cluster);
+    this.harms = new Harms(cluster, wiring, meter);
+  }
+
+  void start() {
+    cluster.routeBy(node -> wiring.route(node));
+    cluster.startAll();
+    cluster.awaitReady();
+  }
+
+  @Override
+  public Federation federation() {
+    return cluster.federation();
+  }
+
+  @Override
+  public ClusterLayout layout() {
+    return cluster.layout();
+  }
+
+  @Override
+  public Route route(String site) {
+    return wiring.clientRoute(site);
+  }
+
+  @Override
+  public boolean sharesClock() {
+    return true;
+  }
+
+  @Override
+  public void setLink(Op.Link link) {
+    wiring.set(link);
+  }
+
+  @Override
+  public CompletableFuture<Outage.Builder> inflict(Op.Fault fault) {
+    return switch (fault) {
+      case Op.Cut cut -> wiring.cut(cut);
+      // Forking and copying disks would pin a virtual thread's carrier.
+      case Op.Harm harm ->
+          CompletableFuture.supplyAsync(
+              () -> harms.inflict(harm), Thread.ofPlatform().daemon()::start);
+    };
+  }
+
+  /** Saves the disks that a rollback may need. */
+  @Override
+  public void endSetUp() {
+    List<String> sites =
+        scenario
+            .ops(Op.Harm.class)
+            .filter(harm -> harm.kind() == Op.Harm.Kind.ROLLBACK)
+            .map(Op.Harm::site)
+            .distinct()
+            .toList();
+    Parallel.forEach(
+        sites,
+        site -> cluster.nodes(site).stream().filter(Node::isReplica).forEach(cluster::saveDisk));
+  }
+
+  @Override
+  public void startMeter() {
+    meter.start();
+  }
+
+  @Override
+  public Optional<Usage> readMeter() {
+    return Optional.of(meter.read());
+  }
+
+  @Override
+  public List<String> crashes() {
+    return harms.crashes();
+  }
+
+  @Override
+  public void close() {
+    meter.close();
+    cluster.close();
+    wiring.close();
+    try {
+      if (Files.exists(layout().logs())) {
+        Files.move(layout().logs(), files.logs());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Directories.delete(files.cluster());
+  }
+}

@@ -1,0 +1,114 @@
+package custody.drill.run;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import custody.api.Caller;
+import custody.api.GetSinkRequest;
+import custody.api.GetZoneRequest;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.ZoneInfo;
+import custody.client.CustodyClient;
+import custody.drill.Readiness;
+import custody.drill.record.Census;
+import custody.drill.record.Event;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** Keeps asking the zones and the sink how they are, and records what they say. */
+final class Lookout implements AutoCloseable {
+  private static final long SINK_INTERVAL_MS = 250;
+  private static final long CENSUS_INTERVAL_MS_PER_ZONE = 25;
+  private static final Duration CENSUS_PATIENCE = Duration.ofMillis(500);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final CustodyClient client;
+  private final Recorder recorder;
+  private final List<String> zones;
+  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
+
+  Lookout(CustodyClient client, Recorder recorder, List<String> zones) {
+    this.client = client;
+    this.recorder = recorder;
+    this.zones = zones;
+  }
+
+  void start() {
+    long censusMs = Math.max(100, CENSUS_INTERVAL_MS_PER_ZONE * zones.size());
+    var _ = timer.scheduleWithFixedDelay(this::takeCensus, 0, censusMs, MILLISECONDS);
+    var _ = timer.scheduleWithFixedDelay(this::countPayments, 0, SINK_INTERVAL_MS, MILLISECONDS);
+  }
+
+  /** How many payments the sink has accepted, or 0 if it does not say. */
+  long countPayments() {
+    var request = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()).build();
+    return recorder
+        .call(
+            Cue.now(0),
+            Caller.SINK,
+            request,
+            it -> client.call(Caller.SINK, it, PATIENCE).thenApply(Lookout::withoutFederation))
+        .join()
+        .getReply()
+        .getGetSink()
+        .getPayments();
+  }
+
+  private static Reply withoutFederation(Reply reply) {
+    return reply.toBuilder().setGetSink(reply.getGetSink().toBuilder().clearFederation()).build();
+  }
+
+  private void takeCensus() {
+    var census = Census.newBuilder().setTimeUs(Clock.nowUs());
+    askZones(CENSUS_PATIENCE).forEach((zone, it) -> census.putUnsettled(zone, it.getUnsettled()));
+    recorder.add(Event.newBuilder().setCensus(census));
+  }
+
+  /** What some zone has yet to finish, if anything. */
+  Optional<String> unfinishedWork() {
+    Map<String, ZoneInfo> answers = askZones(PATIENCE);
+    return zones.stream()
+        .map(zone ->
+            answers.containsKey(zone)
+                ? unfinishedWork(zone, answers.get(zone))
+                : Optional.of(zone + " does not answer"))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  private Optional<String> unfinishedWork(String name, ZoneInfo zone) {
+    long waiting = zone.getHeld() - zone.getRunning() - zone.getFailed();
+    if (zone.getUnsettled() > 0 || zone.getUnconfirmed() > 0 || waiting > 0) {
+      return Optional.of(
+          "%s has %d unsettled transfers, %d jobs that the sink lags on and %d waiting to run"
+              .formatted(name, zone.getUnsettled(), zone.getUnconfirmed(), waiting));
+    }
+    return Readiness.obstacle(zone, 1, zones.size() - 1);
+  }
+
+  /** Leaves out the zones that do not answer in time. */
+  private Map<String, ZoneInfo> askZones(Duration patience) {
+    var request = Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()).build();
+    var answers = new ConcurrentSkipListMap<String, ZoneInfo>();
+    zones.stream()
+        .map(zone ->
+            client
+                .call(zone, request, patience)
+                .thenAccept(reply -> answers.put(zone, reply.getGetZone()))
+                .handle((_, _) -> true))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return answers;
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+  }
+}

@@ -1,0 +1,126 @@
+package custody.drill.run;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.CharMatcher;
+import custody.api.Caller;
+import custody.drill.LocalCluster;
+import custody.drill.Node;
+import custody.drill.Parallel;
+import custody.drill.record.Usage;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** Measures what a local cluster uses. Counts are kept by process, so they outlast a restart. */
+final class Meter implements AutoCloseable {
+  private final LocalCluster cluster;
+  private final Map<Long, Long> cpuUsByPid = new ConcurrentHashMap<>();
+  private final Map<Long, Long> signaturesByPid = new ConcurrentHashMap<>();
+  private final AtomicLong rssBytesMax = new AtomicLong();
+  private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+  private volatile Usage atStart = Usage.getDefaultInstance();
+
+  Meter(LocalCluster cluster) {
+    this.cluster = cluster;
+    var _ = sampler.scheduleWithFixedDelay(this::sampleMemory, 1, 1, SECONDS);
+  }
+
+  /** Counts from now, even if it was started before. */
+  void start() {
+    rssBytesMax.set(0);
+    atStart = totals();
+  }
+
+  Usage read() {
+    sampleMemory();
+    Usage now = totals();
+    return Usage.newBuilder()
+        .setBeginUs(atStart.getEndUs())
+        .setEndUs(now.getEndUs())
+        .setCpuUs(now.getCpuUs() - atStart.getCpuUs())
+        .setDrillCpuUs(now.getDrillCpuUs() - atStart.getDrillCpuUs())
+        .setSignatures(now.getSignatures() - atStart.getSignatures())
+        .setDiskBytes(now.getDiskBytes() - atStart.getDiskBytes())
+        .setReplicaRssBytesMax(rssBytesMax.get())
+        .build();
+  }
+
+  /** Notes a process's counts. Call it before one is killed. */
+  void sample(Node node) {
+    cluster
+        .process(node)
+        .ifPresent(process -> {
+          cpuUsByPid.merge(process.pid(), cpuUs(process), Math::max);
+          if (node.isReplica()) {
+            cluster
+                .describe(node)
+                .ifPresent(info -> signaturesByPid.put(process.pid(), info.getSignatures()));
+          }
+        });
+  }
+
+  private Usage totals() {
+    Parallel.forEach(cluster.nodes(), this::sample);
+    long drillCpuUs = cpuUs(ProcessHandle.current());
+    return Usage.newBuilder()
+        .setEndUs(Clock.nowUs())
+        .setCpuUs(cpuUsByPid.values().stream().reduce(drillCpuUs, Long::sum))
+        .setDrillCpuUs(drillCpuUs)
+        .setSignatures(signaturesByPid.values().stream().reduce(0L, Long::sum))
+        .setDiskBytes(
+            zoneReplicas().stream()
+                .mapToLong(replica -> bytesIn(cluster.layout().data(replica).toFile()))
+                .sum())
+        .build();
+  }
+
+  private void sampleMemory() {
+    for (Node replica : zoneReplicas()) {
+      cluster.process(replica).ifPresent(it -> rssBytesMax.accumulateAndGet(rss(it), Math::max));
+    }
+  }
+
+  private List<Node> zoneReplicas() {
+    return cluster.nodes().stream()
+        .filter(node -> node.isReplica() && !node.site().equals(Caller.SINK))
+        .toList();
+  }
+
+  private static long cpuUs(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1000;
+  }
+
+  /** In bytes. See proc_pid_status(5). */
+  private static long rss(ProcessHandle process) {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
+      return lines
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)) << 10)
+          .sum();
+    } catch (IOException | UncheckedIOException goneOrNotLinux) {
+      return 0;
+    }
+  }
+
+  /** Unlike Files.walk, this takes no offence at a file that vanishes meanwhile. */
+  private static long bytesIn(File file) {
+    File[] children = file.listFiles();
+    return children == null ? file.length() : Stream.of(children).mapToLong(Meter::bytesIn).sum();
+  }
+
+  @Override
+  public void close() {
+    sampler.close();
+  }
+}

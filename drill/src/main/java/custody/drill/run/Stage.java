@@ -1,0 +1,43 @@
+package custody.drill.run;
+
+import custody.api.Federation;
+import custody.drill.ClusterLayout;
+import custody.drill.record.Outage;
+import custody.drill.record.Usage;
+import custody.drill.scenario.Op;
+import custody.transport.Route;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The cluster under a drill, and whatever the drill can do to it other than call it. */
+interface Stage extends AutoCloseable {
+  Federation federation();
+
+  /** Where the credentials are. */
+  ClusterLayout layout();
+
+  /** How a client that sits in the site reaches it. */
+  Route route(String site);
+
+  /** Whether its processes read the drill's clock. */
+  boolean sharesClock();
+
+  void setLink(Op.Link link);
+
+  /** Completes when the fault has healed. */
+  CompletableFuture<Outage.Builder> inflict(Op.Fault fault);
+
+  void endSetUp();
+
+  void startMeter();
+
+  /** What was used since {@link #startMeter}, if that can be known. */
+  Optional<Usage> readMeter();
+
+  /** How each process ended that was not told to. */
+  List<String> crashes();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,125 @@
+package custody.drill.run;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
+
+import com.google.gson.JsonPrimitive;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.Policy;
+import custody.api.Request;
+import custody.api.SetPolicyRequest;
+import custody.api.StartDrainRequest;
+import custody.api.WatchDrainReply;
+import custody.api.WatchDrainRequest;
+import custody.client.audit.Auditor;
+import custody.client.audit.Lineage;
+import custody.drill.record.Audit;
+import custody.drill.record.Event;
+import custody.drill.scenario.Op;
+import custody.drill.scenario.Scenario;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Carries out one line of a scenario at a time, without waiting for it. */
+final class Traffic {
+  private static final Duration AUDIT_PATIENCE = Duration.ofMinutes(2);
+
+  private final Stage stage;
+  private final Calls calls;
+  private final Moves moves;
+  private final Creator creator;
+  private final Auditor auditor;
+  private final Runnable onProgress;
+
+  /** Calls {@code onProgress} whenever a drain that is under way has moved more jobs. */
+  Traffic(Scenario scenario, Stage stage, Calls calls, Probes probes, Runnable onProgress) {
+    this.stage = stage;
+    this.calls = calls;
+    this.moves = new Moves(calls, scenario.jobs(), probes);
+    this.creator = new Creator(calls, moves, scenario.zones());
+    this.auditor = new Auditor(calls.client()::call, stage.federation(), AUDIT_PATIENCE);
+    this.onProgress = onProgress;
+  }
+
+  CompletableFuture<?> issue(Cue cue, Op op) {
+    return switch (op) {
+      case Op.Move move ->
+          moves.move(cue, calls.requestId(cue), move.job(), move.to(), move.copies());
+      case Op.Create create -> inBackground(() -> creator.create(cue, create));
+      case Op.Policy policy -> setPolicy(cue, policy);
+      case Op.Drain drain -> inBackground(() -> drain(cue, drain));
+      case Op.Audit audit -> inBackground(() -> audit(cue, audit));
+      case Op.Fault fault ->
+          stage
+              .inflict(fault)
+              .thenAccept(
+                  it -> calls.recorder().add(Event.newBuilder().setOutage(it.setLine(cue.line()))));
+      case Op.Link link -> {
+        stage.setLink(link);
+        yield completedFuture(true);
+      }
+      case Op.Cluster _ -> completedFuture(true);
+    };
+  }
+
+  private static CompletableFuture<?> inBackground(Runnable steps) {
+    return CompletableFuture.runAsync(steps, Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<?> setPolicy(Cue cue, Op.Policy policy) {
+    var rules = Policy.newBuilder().setEnter(ruleDenying(policy.denyLabels()));
+    var request = Request.newBuilder().setSetPolicy(SetPolicyRequest.newBuilder().setPolicy(rules));
+    return calls.insist(cue, policy.zone(), request.build()).thenApply(Calls::replyOf);
+  }
+
+  /** A JSON string is also a CEL string. */
+  private static String ruleDenying(Map<String, String> labels) {
+    return labels.entrySet().stream()
+        .map(label ->
+            "!(%1$s in labels && labels[%1$s] == %2$s)"
+                .formatted(new JsonPrimitive(label.getKey()), new JsonPrimitive(label.getValue())))
+        .collect(joining(" && "));
+  }
+
+  private void drain(Cue cue, Op.Drain drain) {
+    var plan =
+        DrainPlan.newBuilder()
+            .setId(calls.requestId(cue))
+            .addAllTo(drain.to())
+            .putAllLabels(drain.labels())
+            .setPerMinute(drain.perMinute())
+            .setReason("drill");
+    var start = Request.newBuilder().setStartDrain(StartDrainRequest.newBuilder().setPlan(plan));
+    long moved = calls.require(cue, drain.zone(), start).getStartDrain().getMoved();
+    var watch = WatchDrainRequest.newBuilder().setId(plan.getId());
+    WatchDrainReply news;
+    do {
+      news =
+          calls
+              .require(cue, drain.zone(), Request.newBuilder().setWatchDrain(watch))
+              .getWatchDrain();
+      watch.setCursor(news.getCursor());
+      news.getDoneList().forEach(job -> moves.learn(job.getJob(), job.getTo(), job.getEpoch()));
+      if (news.getDrain().getMoved() > moved) {
+        moved = news.getDrain().getMoved();
+        onProgress.run();
+      }
+    } while (news.getDoneCount() > 0 || isUnfinished(news.getDrain()));
+  }
+
+  private static boolean isUnfinished(DrainInfo drain) {
+    return drain.getState() == DrainInfo.State.RUNNING
+        || drain.getState() == DrainInfo.State.PAUSED;
+  }
+
+  private void audit(Cue cue, Op.Audit audit) {
+    Lineage lineage = auditor.lineage(audit.job());
+    var result = Audit.newBuilder().setLine(cue.line()).setJob(audit.job());
+    if (!lineage.isVerified()) {
+      result.setFailure(lineage.status() + ": " + lineage.problem());
+    }
+    calls.recorder().add(Event.newBuilder().setAudit(result));
+  }
+}

@@ -1,0 +1,108 @@
+package custody.drill.run;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import custody.drill.LocalCluster;
+import custody.drill.Node;
+import custody.drill.proxy.Fault;
+import custody.drill.proxy.LinkSettings;
+import custody.drill.proxy.Network;
+import custody.drill.proxy.SitePair;
+import custody.drill.record.Outage;
+import custody.drill.scenario.Op;
+import custody.drill.scenario.Scenario;
+import custody.transport.Route;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Puts proxies where a scenario needs them, and nowhere else, since each hop has a cost. */
+final class Wiring implements AutoCloseable {
+  private static final long SEED = 1;
+
+  private final Network network;
+  private final Set<String> sitesWithIsolations;
+  private final boolean proxied;
+
+  Wiring(Scenario scenario, LocalCluster cluster) {
+    sitesWithIsolations =
+        scenario
+            .ops(Op.Harm.class)
+            .filter(harm -> harm.kind() == Op.Harm.Kind.ISOLATE)
+            .map(Op.Harm::site)
+            .collect(toSet());
+    proxied = !sitesWithIsolations.isEmpty() || scenario.ops(Op.Between.class).findAny().isPresent();
+    Set<SitePair> messageLevel =
+        scenario
+            .ops(Op.Between.class)
+            .filter(Wiring::needsMessages)
+            .flatMap(op -> op.ways().stream())
+            .map(way -> new SitePair(way.from(), way.to()))
+            .collect(toSet());
+    network =
+        new Network(
+            cluster.federation(),
+            cluster.plan().siteNames().stream().collect(toMap(it -> it, cluster.layout()::site)),
+            messageLevel,
+            SEED);
+  }
+
+  private static boolean needsMessages(Op.Between op) {
+    return switch (op) {
+      case Op.Link link -> settings(link).needsMessages();
+      case Op.Cut cut -> cut.oneWay();
+    };
+  }
+
+  private static LinkSettings settings(Op.Link link) {
+    return new LinkSettings(
+        link.rttMs(), link.jitterMs(), link.loss(), link.duplicate(), link.mbitPerSecond());
+  }
+
+  Route route(Node node) {
+    String site = node.site();
+    return proxied
+        ? new Route(network.gate(site, node.name()), sitesWithIsolations.contains(site))
+        : Route.DIRECT;
+  }
+
+  /** No link lies between a client and its site, but an isolated replica must lose it too. */
+  Route clientRoute(String site) {
+    return sitesWithIsolations.contains(site)
+        ? new Route(network.gate(site, "client"), /* proxyOwnSite= */ true)
+        : Route.DIRECT;
+  }
+
+  void set(Op.Link link) {
+    link.ways().forEach(way -> network.setLink(way.from(), way.to(), settings(link)));
+  }
+
+  /** The cut is in force on return, and has healed when the result completes. */
+  CompletableFuture<Outage.Builder> cut(Op.Cut cut) {
+    var outage = Outage.newBuilder().setBeginUs(Clock.nowUs());
+    List<Fault> faults =
+        cut.ways().stream()
+            .flatMap(way -> cut.oneWay() ? Stream.of(way) : Stream.of(way, way.reversed()))
+            .map(way -> network.cut(way.from(), way.to()))
+            .toList();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          outage.setEndUs(Clock.nowUs());
+          faults.forEach(Fault::heal);
+          return outage;
+        },
+        CompletableFuture.delayedExecutor(cut.forMs(), MILLISECONDS, Thread::startVirtualThread));
+  }
+
+  Fault isolate(Node node) {
+    return network.isolate(node.site(), node.name());
+  }
+
+  @Override
+  public void close() {
+    network.close();
+  }
+}
