@@ -56,6 +56,7 @@ final class Findings {
   final Queue<Handoff> handoffs = new ConcurrentLinkedQueue<>();
   final Samples blackouts = new Samples();
   final Samples settlementsAfterHeal = new Samples();
+  final Samples refusals = new Samples();
   final Samples sendLags = new Samples();
 
   private final List<Report.Violation> violations = new ArrayList<>();

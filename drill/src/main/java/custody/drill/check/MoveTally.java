@@ -37,6 +37,7 @@ record MoveTally(Timeline timeline, Findings findings) {
       findings.failed.merge("no_answer", 1L, Long::sum);
     } else if (ending.getReply().hasRefusal()) {
       findings.failed.merge(name(ending.getReply().getRefusal().getCode()), 1L, Long::sum);
+      findings.refusals.add(ending.getHeardUs() - ending.getDueUs());
     } else {
       switch (MoveAttempts.outcome(ending)) {
         case DONE -> {

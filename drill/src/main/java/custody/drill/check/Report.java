@@ -29,6 +29,7 @@ public record Report(
     Cost cost,
     double donePerSecond,
     List<LeaderPause> leaderPauses,
+    Spread refusalMs,
     Spread sendLagMs,
     Checked checked,
     double setUpSeconds,

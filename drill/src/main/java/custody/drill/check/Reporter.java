@@ -38,6 +38,7 @@ record Reporter(Timeline timeline, Findings findings) {
         speeds.cost(),
         speeds.donePerSecond(),
         speeds.leaderPauses(),
+        findings.refusals.spread(),
         findings.sendLags.spread(),
         new Report.Checked(findings.jobs.sum(), findings.records.sum(), findings.probes.sum()),
         seconds(begun.getSetUpBeganUs(), begun.getTimeUs()),

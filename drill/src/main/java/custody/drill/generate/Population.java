@@ -1,0 +1,108 @@
+package custody.drill.generate;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** Jobs of mixed sizes spread evenly over some zones, and skewed traffic among those zones. */
+final class Population {
+  private static final double JOB_SKEW = 0.99;
+  private static final double ZONE_SKEW = 0.8;
+
+  /**
+   * A job that was drawn more recently is drawn again. Otherwise the hottest jobs would still be in
+   * their last move, and the rate of real moves would fall short of the one asked for.
+   */
+  private static final double REST_MS = 1000;
+
+  private static final int MAX_DRAWS = 1000;
+
+  private record Size(String name, int bytes, double share) {}
+
+  private static final List<Size> SIZES =
+      List.of(new Size("64k", 65_536, 0.001), new Size("4k", 4096, 0.019), new Size("256", 256, 0.98));
+
+  private record Group(String prefix, int count, DiscreteSampler ranks) {}
+
+  private record Whereabouts(String zone, double sinceMs) {}
+
+  private final Script script;
+  private final RandomGenerator random;
+  private final List<String> zones;
+  private final DiscreteSampler zoneRanks;
+  private final List<List<Group>> groupsByZone = new ArrayList<>();
+  private final Map<String, Whereabouts> moved = new HashMap<>();
+
+  /** Writes the lines that create the jobs. */
+  Population(Script script, RandomGenerator random, List<String> zones, int jobs) {
+    this.script = script;
+    this.random = random;
+    this.zones = zones;
+    this.zoneRanks = zipf(zones.size(), ZONE_SKEW);
+    for (String zone : zones) {
+      groupsByZone.add(SIZES.stream().map(size -> create(zone, size, jobs / zones.size())).toList());
+    }
+  }
+
+  private Group create(String zone, Size size, int jobsInZone) {
+    String prefix = zone + "-" + size.name() + "-";
+    int count = (int) Math.max(1, Math.round(jobsInZone * size.share()));
+    script.setUp(
+        "create", "zone", zone, "prefix", prefix, "count", count, "state_bytes", size.bytes());
+    return new Group(prefix, count, zipf(count, JOB_SKEW));
+  }
+
+  private DiscreteSampler zipf(int count, double skew) {
+    return RejectionInversionZipfSampler.of(random::nextLong, count, skew);
+  }
+
+  /** Moves Zipf-drawn jobs to Zipf-drawn zones. */
+  void churn(double fromMs, double untilMs, int perMinute) {
+    Arrivals.between(fromMs, untilMs, perMinute, random).forEach(this::moveOne);
+  }
+
+  private void moveOne(double atMs) {
+    for (int draws = 1; ; draws++) {
+      int home = zoneRanks.sample() - 1;
+      Group group = groupsByZone.get(home).get(drawSize());
+      String job = group.prefix() + (group.ranks().sample() - 1);
+      Whereabouts last = moved.getOrDefault(job, new Whereabouts(zones.get(home), -REST_MS));
+      String to = zones.get(zoneRanks.sample() - 1);
+      if (!to.equals(last.zone()) && (atMs - last.sinceMs() >= REST_MS || draws > MAX_DRAWS)) {
+        moved.put(job, new Whereabouts(to, atMs));
+        script.move(atMs, job, to);
+        return;
+      }
+    }
+  }
+
+  private int drawSize() {
+    int size = 0;
+    for (double left = random.nextDouble(); size < SIZES.size() - 1; size++) {
+      left -= SIZES.get(size).share();
+      if (left < 0) {
+        break;
+      }
+    }
+    return size;
+  }
+
+  /** Moves the first zone's jobs away, each once, for as long as they last. */
+  void leaveFirstZone(double fromMs, double untilMs, int perMinute, List<String> destinations) {
+    var jobs = new ArrayList<String>();
+    for (Group group : groupsByZone.getFirst()) {
+      IntStream.range(0, group.count()).forEach(index -> jobs.add(group.prefix() + index));
+    }
+    Collections.shuffle(jobs, random);
+    DiscreteSampler ranks = zipf(destinations.size(), ZONE_SKEW);
+    Arrivals.between(fromMs, untilMs, perMinute, random)
+        .limit(jobs.size())
+        .forEach(atMs -> script.move(atMs, jobs.removeLast(), destinations.get(ranks.sample() - 1)));
+  }
+}

@@ -1,0 +1,50 @@
+package custody.drill.generate;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The scenarios that are too big to write by hand. docs/drills.md describes each. */
+public enum Recipe {
+  PEAK(Loads::peak, new Knobs(5, 3, 100_000, 30_000, 60, 340)),
+  EXODUS(Loads::exodus, new Knobs(5, 3, 100_000, 30_000, 60, 340)),
+  FULL_SIZE(Loads::peak, new Knobs(40, 3, 2_000_000, 30_000, 300, 340)),
+  DRAIN(Loads::drain, new Knobs(3, 3, 150_000, 0, 0, 0)),
+  DRAIN_STORM(Loads::drainStorm, new Knobs(5, 3, 150_000, 30_000, 10, 340)),
+  CHAIN_GROWTH(Loads::chainGrowth, new Knobs(7, 3, 300, 6000, 30, 340)),
+  SLOWEST(Loads::slowest, new Knobs(5, 3, 100_000, 30_000, 60, 340)),
+  OVERLOAD(Loads::overload, new Knobs(3, 3, 250_000, 3_000_000, 60, 340)),
+  TIMEOUT_RACE(Troubles::timeoutRace, new Knobs(5, 3, 50_000, 600_000, 60, 340)),
+  CUTS(Troubles::cuts, new Knobs(5, 3, 100_000, 30_000, 112, 340)),
+  MINORITY(Troubles::minority, new Knobs(5, 3, 100_000, 30_000, 144, 340)),
+  CHAOS(Troubles::chaos, new Knobs(5, 3, 100_000, 240_000, 360, 340));
+
+  @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.
+  private final Consumer<Draft> write;
+
+  private final Knobs defaults;
+
+  Recipe(Consumer<Draft> write, Knobs defaults) {
+    this.write = write;
+    this.defaults = defaults;
+  }
+
+  public Knobs defaults() {
+    return defaults;
+  }
+
+  /** The same arguments always give the same lines. */
+  public Stream<String> lines(Knobs knobs, Map<String, String> settings, long seed) {
+    Draft draft = Draft.of(knobs, seed);
+    write.accept(draft);
+    settings.forEach(draft.script()::set);
+    return draft.script().lines(knobs, Draft.WARMUP_MS);
+  }
+
+  /** Its name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
