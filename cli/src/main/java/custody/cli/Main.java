@@ -1,5 +1,7 @@
 package custody.cli;
 
+import custody.cli.drill.DrillCommand;
+import custody.cli.drill.ScenarioCommand;
 import custody.cli.evidence.AuditCommand;
 import custody.cli.evidence.LineageCommand;
 import custody.cli.evidence.PaymentsCommand;
@@ -58,6 +60,8 @@ public final class Main {
           AuditCommand.class,
           PaymentsCommand.class,
           // Testing
+          DrillCommand.class,
+          ScenarioCommand.class,
           // Other
           CompletionCommand.class);
 

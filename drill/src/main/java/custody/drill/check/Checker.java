@@ -1,6 +1,7 @@
 package custody.drill.check;
 
 import custody.api.Federation;
+import custody.api.Head;
 import custody.drill.DrillException;
 import custody.drill.Parallel;
 import custody.drill.record.Ended;
@@ -8,6 +9,7 @@ import custody.drill.record.JobFacts;
 import custody.drill.record.RecordFiles;
 import custody.drill.scenario.Op;
 import custody.drill.scenario.ScenarioReader;
+import custody.lineage.Succession;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -72,6 +74,10 @@ public final class Checker {
     }
     findings.jobs.increment();
     findings.accepted.add(facts.getPaymentsCount());
+    Head head = facts.getAtSink().getHead();
+    if (Succession.opensEpoch(head.getType())) {
+      findings.heldByZone.merge(head.getZone(), 1L, Long::sum);
+    }
     Chain chain = Chain.check(facts, findings);
     if (chain != null) {
       var history = new History(facts, creator, chain, new Ledger(facts.getPaymentsList()));

@@ -53,6 +53,7 @@ final class Findings {
   final LongAdder unsettled = new LongAdder();
   final Map<String, Long> refused = new ConcurrentHashMap<>();
   final Map<String, Long> failed = new ConcurrentHashMap<>();
+  final Map<String, Long> heldByZone = new ConcurrentHashMap<>();
   final Queue<Handoff> handoffs = new ConcurrentLinkedQueue<>();
   final Samples blackouts = new Samples();
   final Samples settlementsAfterHeal = new Samples();

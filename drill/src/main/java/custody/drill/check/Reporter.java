@@ -64,6 +64,8 @@ record Reporter(Timeline timeline, Findings findings) {
         if (news == null || !news.ended()) {
           findings.violation(
               Check.DRAIN_ENDS, "", "the drain on line %d was never heard to end", line.number());
+        } else if (drain.labels().isEmpty()) {
+          checkEmptied(drain.zone(), news.drain().getLeft());
         }
         if (news != null) {
           drains.add(
@@ -77,6 +79,20 @@ record Reporter(Timeline timeline, Findings findings) {
       }
     }
     return drains;
+  }
+
+  /** The zone has been closed since, so whatever it holds now, the drain left behind. */
+  private void checkEmptied(String zone, long left) {
+    long held = findings.heldByZone.getOrDefault(zone, 0L);
+    if (held > left) {
+      findings.violation(
+          Check.DRAIN_NAMES_WHAT_IS_LEFT,
+          "",
+          "%s's drain says that it left %d jobs, and the zone holds %d",
+          zone,
+          left,
+          held);
+    }
   }
 
   private Report.Audits checkAudits() {

@@ -12,12 +12,14 @@ final class Arrivals {
   private Arrivals() {}
 
   /** Times in milliseconds, at a mean rate that includes the bursts. */
-  static DoubleStream between(double fromMs, double untilMs, int perMinute, RandomGenerator random) {
+  static DoubleStream between(
+      double fromMs, double untilMs, int perMinute, RandomGenerator random) {
     double calmGapMs = 60_000.0 / perMinute * (1 + (BURST_FACTOR - 1) * BURST_MS / CYCLE_MS);
     return DoubleStream.iterate(
             fromMs,
             atMs -> atMs < untilMs,
-            atMs -> atMs + random.nextExponential() * calmGapMs / (inBurst(atMs) ? BURST_FACTOR : 1))
+            atMs ->
+                atMs + random.nextExponential() * calmGapMs / (inBurst(atMs) ? BURST_FACTOR : 1))
         .skip(1);
   }
 

@@ -2,6 +2,7 @@ package custody.drill.generate;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.errorprone.annotations.Immutable;
 import custody.drill.ClusterPlan;
 import java.util.List;
 
@@ -11,6 +12,7 @@ import java.util.List;
  * @param perMinute the rate of its main traffic; 0 leaves a drain uncapped
  * @param maxRttMs the longest round trip; 0 for no link delay and no proxies
  */
+@Immutable
 public record Knobs(int zones, int replicas, int jobs, int perMinute, int seconds, int maxRttMs) {
   public Knobs {
     checkArgument(zones >= 3 && zones <= ClusterPlan.MAX_ZONES, "Use 3 to 999 zones.");

@@ -63,7 +63,8 @@ final class Loads {
     List<Integer> ages = List.of(0, 1000, 5000);
     int count = draft.knobs().jobs() / ages.size();
     for (int hops : ages) {
-      script.setUp("create", "zone", "z01", "prefix", "hops" + hops + "-", "count", count, "hops", hops);
+      script.setUp(
+          "create", "zone", "z01", "prefix", "hops" + hops + "-", "count", count, "hops", hops);
     }
     List<String> tour = draft.zonesAfter(2);
     double gapMs = draft.knobs().seconds() * 1000.0 / (tour.size() * draft.knobs().jobs());
@@ -85,7 +86,15 @@ final class Loads {
     Script script = draft.script();
     int count = Math.max(1, draft.knobs().seconds() / 2);
     script.setUp(
-        "create", "zone", "z01", "prefix", "4m-", "count", count, "state_bytes", Limits.STATE_BYTES);
+        "create",
+        "zone",
+        "z01",
+        "prefix",
+        "4m-",
+        "count",
+        count,
+        "state_bytes",
+        Limits.STATE_BYTES);
     peak(draft);
     for (int index = 0; index < count; index++) {
       script.move(WARMUP_MS + index * 2000.0, "4m-" + index, "z02");
@@ -101,7 +110,9 @@ final class Loads {
     double gapMs = 60_000.0 / Math.max(1, rate(draft));
     List<String> others = draft.zonesAfter(1);
     for (int index = 0; index < draft.knobs().jobs() && index * gapMs < 5000; index++) {
-      draft.script().move(WARMUP_MS + index * gapMs, "flood-" + index, others.get(index % others.size()));
+      draft
+          .script()
+          .move(WARMUP_MS + index * gapMs, "flood-" + index, others.get(index % others.size()));
     }
     draft.populate(draft.zones(), BACKGROUND_JOBS).churn(0, draft.endMs(), BACKGROUND_PER_MINUTE);
     draft.linkAll();

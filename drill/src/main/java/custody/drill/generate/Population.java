@@ -26,7 +26,8 @@ final class Population {
   private record Size(String name, int bytes, double share) {}
 
   private static final List<Size> SIZES =
-      List.of(new Size("64k", 65_536, 0.001), new Size("4k", 4096, 0.019), new Size("256", 256, 0.98));
+      List.of(
+          new Size("64k", 65_536, 0.001), new Size("4k", 4096, 0.019), new Size("256", 256, 0.98));
 
   private record Group(String prefix, int count, DiscreteSampler ranks) {}
 
@@ -46,7 +47,8 @@ final class Population {
     this.zones = zones;
     this.zoneRanks = zipf(zones.size(), ZONE_SKEW);
     for (String zone : zones) {
-      groupsByZone.add(SIZES.stream().map(size -> create(zone, size, jobs / zones.size())).toList());
+      groupsByZone.add(
+          SIZES.stream().map(size -> create(zone, size, jobs / zones.size())).toList());
     }
   }
 
@@ -103,6 +105,7 @@ final class Population {
     DiscreteSampler ranks = zipf(destinations.size(), ZONE_SKEW);
     Arrivals.between(fromMs, untilMs, perMinute, random)
         .limit(jobs.size())
-        .forEach(atMs -> script.move(atMs, jobs.removeLast(), destinations.get(ranks.sample() - 1)));
+        .forEach(
+            atMs -> script.move(atMs, jobs.removeLast(), destinations.get(ranks.sample() - 1)));
   }
 }

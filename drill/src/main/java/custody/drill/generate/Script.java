@@ -48,7 +48,14 @@ final class Script {
 
   Stream<String> lines(Knobs knobs, int warmupMs) {
     Object[] cluster = {
-      "zones", knobs.zones(), "replicas", knobs.replicas(), "warmup_ms", warmupMs, "settings", settings
+      "zones",
+      knobs.zones(),
+      "replicas",
+      knobs.replicas(),
+      "warmup_ms",
+      warmupMs,
+      "settings",
+      settings
     };
     return Stream.of(
             Stream.of(line(new JsonObject(), "cluster", cluster)),

@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 
 /** The recipes about faults. */
 final class Troubles {
+  private static final List<Harm.Kind> HARMS = List.of(Harm.Kind.values());
   private static final List<String> Z01 = List.of("z01");
   private static final List<String> Z02 = List.of("z02");
   private static final List<String> Z03 = List.of("z03");
@@ -53,16 +54,17 @@ final class Troubles {
   static void cuts(Draft draft) {
     Loads.peak(draft);
     Script script = draft.script();
-    long turnMs = draft.knobs().seconds() * 1000L / 7;
-    long forMs = turnMs / 2;
+    double turnMs = draft.knobs().seconds() * 1000.0 / 7;
+    long forMs = Math.round(turnMs / 2);
     script.cut(WARMUP_MS, Z01, Z02, forMs, /* oneWay= */ true);
     script.cut(WARMUP_MS + turnMs, Z02, Z01, forMs, /* oneWay= */ true);
-    for (long atMs = 0; atMs < turnMs - 3000; atMs += 2500) {
+    for (int atMs = 0; atMs < turnMs - 3000; atMs += 2500) {
       script.cut(WARMUP_MS + 2 * turnMs + atMs, Z01, Z02, 2000, /* oneWay= */ false);
     }
     script.cut(WARMUP_MS + 3 * turnMs, Z01, List.of(SINK), forMs, /* oneWay= */ false);
     script.cut(WARMUP_MS + 4 * turnMs, List.of(SINK), Z02, forMs, /* oneWay= */ true);
-    script.cut(WARMUP_MS + 5 * turnMs, List.of("z01", "z02"), List.of(SINK), forMs, /* oneWay= */ false);
+    script.cut(
+        WARMUP_MS + 5 * turnMs, List.of("z01", "z02"), List.of(SINK), forMs, /* oneWay= */ false);
     script.cut(WARMUP_MS + 6 * turnMs, draft.zones(), List.of(SINK), forMs, /* oneWay= */ false);
   }
 
@@ -75,12 +77,15 @@ final class Troubles {
     Knobs knobs = draft.knobs();
     int drained = knobs.jobs() / knobs.zones();
     draft.create("z01", "drained-", drained);
-    draft.populate(draft.zonesAfter(1), knobs.jobs() - drained).churn(0, draft.endMs(), knobs.perMinute());
+    draft
+        .populate(draft.zonesAfter(1), knobs.jobs() - drained)
+        .churn(0, draft.endMs(), knobs.perMinute());
     draft.linkAll();
-    Loads.drainFirstZone(draft, WARMUP_MS - 5000, (int) (drained * 60L / Math.max(1, knobs.seconds())));
-    long turnMs = knobs.seconds() * 1000L / (Harm.Kind.values().length + 1);
+    Loads.drainFirstZone(
+        draft, WARMUP_MS - 5000, (int) (drained * 60L / Math.max(1, knobs.seconds())));
+    long turnMs = knobs.seconds() * 1000L / (HARMS.size() + 1);
     double atMs = WARMUP_MS;
-    for (Harm.Kind kind : Harm.Kind.values()) {
+    for (Harm.Kind kind : HARMS) {
       for (String site : knobs.siteNames()) {
         script.harm(atMs, kind.op(), site, LEADER, turnMs / 4);
         if (knobs.replicas() == 5) {
@@ -91,7 +96,8 @@ final class Troubles {
     }
     List<String> kinds = List.of("kill", "pause", "isolate");
     for (int zone = 0; zone < knobs.zones(); zone++) {
-      script.harm(atMs, kinds.get(zone % kinds.size()), draft.zones().get(zone), WORKER, turnMs / 4);
+      script.harm(
+          atMs, kinds.get(zone % kinds.size()), draft.zones().get(zone), WORKER, turnMs / 4);
     }
   }
 
@@ -109,16 +115,20 @@ final class Troubles {
       Collections.shuffle(sites, random);
       // From 2 to 60 seconds, mostly short.
       long forMs = Math.round(2000 * Math.pow(30, Math.pow(random.nextDouble(), 2)));
-      draft.script().cut(atMs, List.of(sites.get(0)), List.of(sites.get(1)), forMs, random.nextBoolean());
+      draft
+          .script()
+          .cut(atMs, List.of(sites.get(0)), List.of(sites.get(1)), forMs, random.nextBoolean());
     }
   }
 
-  /** One fault at a time in a site, and time to catch up, so that only a minority ever lacks data. */
+  /**
+   * One fault at a time in a site, and time to catch up, so that only a minority ever lacks data.
+   */
   private static void harmAtRandom(Draft draft, String site) {
     RandomGenerator random = draft.random();
     double atMs = random.nextInt(5000, 45_000);
     while (atMs < draft.endMs()) {
-      Harm.Kind kind = Harm.Kind.values()[random.nextInt(Harm.Kind.values().length)];
+      Harm.Kind kind = HARMS.get(random.nextInt(HARMS.size()));
       int choices = kind.losesData() || site.equals(SINK) ? 2 : 3;
       String who = List.of(LEADER, FOLLOWER, WORKER).get(random.nextInt(choices));
       int forMs = random.nextInt(500, 8000);

@@ -6,12 +6,12 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Unix microseconds that never jump, even if the machine's clock is set during a drill. */
 final class Clock {
-  private static final long ORIGIN_US;
+  private static final long ORIGIN_US = originUs();
 
-  static {
+  private static long originUs() {
     Instant now = Instant.now();
     long nanos = System.nanoTime();
-    ORIGIN_US = ChronoUnit.MICROS.between(Instant.EPOCH, now) - nanos / 1000;
+    return ChronoUnit.MICROS.between(Instant.EPOCH, now) - nanos / 1000;
   }
 
   private Clock() {}

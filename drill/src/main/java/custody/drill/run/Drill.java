@@ -20,30 +20,28 @@ import java.util.function.Consumer;
 public final class Drill {
   private final String text;
   private final Scenario scenario;
-  private final RecordFiles files;
   private final Consumer<String> narrator;
 
   /**
    * Reads the scenario, and starts nothing.
    *
-   * @param out a new or empty directory
    * @param narrator told each stage of the drill as it begins
    * @throws IllegalArgumentException naming the scenario's first bad line
    */
-  public Drill(String scenarioText, Path out, Consumer<String> narrator) {
+  public Drill(String scenarioText, Consumer<String> narrator) {
     this.text = scenarioText;
     this.scenario = ScenarioReader.parse(scenarioText);
-    this.files = new RecordFiles(out);
     this.narrator = narrator;
   }
 
-  /** Starts a fresh cluster for it, and stops all that it started. */
-  public void runOnFreshCluster(Launcher launcher) {
-    Directories.createEmpty(files.directory());
+  /** Starts a fresh cluster, and stops all that it started. {@code out} is new or empty. */
+  public void runOnFreshCluster(Launcher launcher, Path out) {
+    var files = new RecordFiles(out);
+    Directories.createEmpty(out);
     narrator.accept("Starting the cluster");
     try (var stage = new LocalStage(scenario, files, launcher)) {
       stage.start();
-      play(stage);
+      play(stage, files);
     } catch (DrillException e) {
       // The logs have moved since the message was written.
       String oldLogs = new ClusterLayout(files.cluster()).logs().toString();
@@ -55,16 +53,17 @@ public final class Drill {
   /**
    * Sends the traffic to a cluster that is already running, and leaves the jobs there.
    *
-   * @param home holds SITE/operator for each site, and may hold ZONE/worker
+   * @param home holds federation.json and SITE/operator for each site, and may hold ZONE/worker
    */
-  public void runOnCluster(Path federationFile, Path home) {
-    var stage = new RunningStage(FederationFile.read(federationFile), new ClusterLayout(home));
+  public void runOnCluster(Path home, Path out) {
+    var layout = new ClusterLayout(home);
+    var stage = new RunningStage(FederationFile.read(layout.federationFile()), layout);
     stage.checkCanPlay(scenario);
-    Directories.createEmpty(files.directory());
-    play(stage);
+    Directories.createEmpty(out);
+    play(stage, new RecordFiles(out));
   }
 
-  private void play(Stage stage) {
+  private void play(Stage stage, RecordFiles files) {
     try (OutputStream copy = MessageFile.gzip(files.scenario())) {
       copy.write(text.getBytes(UTF_8));
       FederationFile.write(files.federation(), stage.federation());

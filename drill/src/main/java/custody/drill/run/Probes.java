@@ -39,9 +39,11 @@ final class Probes implements AutoCloseable {
   Probes(Calls calls, Map<String, CustodyClient> workers) {
     this.calls = calls;
     this.workers = workers;
-    workers.values().forEach(worker -> {
-      var _ = worker.connect(Caller.SINK);
-    });
+    workers
+        .values()
+        .forEach(worker -> {
+          var _ = worker.connect(Caller.SINK);
+        });
   }
 
   /** Probes after this move, unless another was chosen too recently. */

@@ -63,9 +63,9 @@ final class Recorder implements AutoCloseable {
 
   private Call end(Call.Builder call, @Nullable Reply reply, @Nullable Throwable error) {
     call.setHeardUs(Clock.nowUs());
-    if (error == null) {
+    if (reply != null) {
       call.setReply(reply);
-    } else {
+    } else if (error != null) {
       Throwable cause = Throwables.getRootCause(error);
       call.setError(String.valueOf(cause.getMessage()));
       if (cause instanceof CustodyException e && e.code() == Status.Code.CANCELLED) {

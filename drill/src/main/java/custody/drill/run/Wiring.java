@@ -34,7 +34,8 @@ final class Wiring implements AutoCloseable {
             .filter(harm -> harm.kind() == Op.Harm.Kind.ISOLATE)
             .map(Op.Harm::site)
             .collect(toSet());
-    proxied = !sitesWithIsolations.isEmpty() || scenario.ops(Op.Between.class).findAny().isPresent();
+    proxied =
+        !sitesWithIsolations.isEmpty() || scenario.ops(Op.Between.class).findAny().isPresent();
     Set<SitePair> messageLevel =
         scenario
             .ops(Op.Between.class)

@@ -52,7 +52,8 @@ public sealed interface Op {
       implements Between {}
 
   /** Drops traffic for a while. */
-  record Cut(List<String> a, List<String> b, long forMs, boolean oneWay) implements Between, Fault {}
+  record Cut(List<String> a, List<String> b, long forMs, boolean oneWay)
+      implements Between, Fault {}
 
   /** Creates paying jobs. */
   record Create(

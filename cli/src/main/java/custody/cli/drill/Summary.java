@@ -1,0 +1,98 @@
+package custody.cli.drill;
+
+import static custody.cli.Text.count;
+import static custody.cli.Text.number;
+import static java.util.stream.Collectors.joining;
+
+import com.google.errorprone.annotations.FormatMethod;
+import custody.cli.Text;
+import custody.cli.output.Table;
+import custody.drill.check.Report;
+import custody.drill.check.Spread;
+import custody.drill.record.RecordFiles;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+
+/** The gist of a drill's report, for people. */
+final class Summary {
+  private static final int MAX_VIOLATIONS_SHOWN = 10;
+
+  private Summary() {}
+
+  static void print(Report report, Path record) {
+    figures(report).print();
+    System.out.println();
+    for (String problem : report.problems()) {
+      ("Problem: " + problem).lines().map(Text::printable).forEach(System.out::println);
+    }
+    report.violations().stream()
+        .limit(MAX_VIOLATIONS_SHOWN)
+        .map(it ->
+            format("Promise %d, %s: %s %s", it.promise(), it.check(), it.job(), it.evidence()))
+        .forEach(line -> System.out.println(Text.printable(line)));
+    System.out.printf(
+        "%s in %s and %s. The report is %s.%n",
+        report.promisesHeld() ? "The promises held" : count(report.violationCount(), "violation"),
+        count(report.checked().jobs(), "job"),
+        count(report.checked().records(), "record"),
+        new RecordFiles(record).report());
+  }
+
+  private static Table figures(Report report) {
+    var table = new Table();
+    table.add("Moves", moves(report.moves()));
+    table.addIfSet("Handoff", spread(report.handoffMs()));
+    table.addIfSet("Overhead", spread(report.overheadMs()));
+    table.addIfSet("Blackout", spread(report.blackoutMs()));
+    for (Report.Drain drain : report.drains()) {
+      table.add(
+          "Drain of " + drain.zone(),
+          format(
+              "%,d moved, %,d left, in %.1f s; %s",
+              drain.moved(), drain.left(), drain.seconds(), spread(drain.handoffMs())));
+    }
+    table.add("Unsettled", number(report.peakUnsettled()) + " at most");
+    if (report.settleAfterHealMs() > 0) {
+      table.add("After a heal", format("all running in %,.0f ms", report.settleAfterHealMs()));
+    }
+    report.leaderPauses().stream()
+        .mapToDouble(Report.LeaderPause::pauseMs)
+        .max()
+        .ifPresent(ms -> table.add("Leader lost", format("moves paused %,.0f ms at most", ms)));
+    Report.Payments paid = report.payments();
+    table.add(
+        "Payments",
+        format(
+            "%,d accepted, %,d stale rejected, %,d doubled, %,d lost",
+            paid.accepted(), paid.staleRejected(), paid.doubled(), paid.lost()));
+    return table;
+  }
+
+  private static String moves(Report.Moves moves) {
+    return format(
+            "%,d requested: %,d done, %,d returned, %,d unsettled",
+            moves.requested(), moves.done(), moves.returned(), moves.unsettled())
+        + reasons("refused", moves.refused())
+        + reasons("failed", moves.failures());
+  }
+
+  private static String reasons(String verb, Map<String, Long> counts) {
+    return counts.entrySet().stream()
+        .map(it -> format(", %,d %s (%s)", it.getValue(), verb, it.getKey().replace('_', ' ')))
+        .collect(joining());
+  }
+
+  private static String spread(Spread ms) {
+    return ms.count() == 0
+        ? ""
+        : format(
+            "p50 %,.1f, p99 %,.1f, p99.9 %,.1f, max %,.1f ms",
+            ms.p50(), ms.p99(), ms.p999(), ms.max());
+  }
+
+  @FormatMethod
+  private static String format(String format, Object... arguments) {
+    return String.format(Locale.ROOT, format, arguments);
+  }
+}

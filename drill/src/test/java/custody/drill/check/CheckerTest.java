@@ -1,0 +1,227 @@
+package custody.drill.check;
+
+import static custody.api.RecordType.ABORT;
+import static custody.api.RecordType.ADMIT;
+import static custody.api.RecordType.REASSIGN;
+import static custody.api.RecordType.SEAL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import custody.api.Caller;
+import custody.api.DrainInfo;
+import custody.api.MoveReply.Outcome;
+import custody.api.Written;
+import custody.drill.DrillException;
+import custody.drill.record.RecordFiles;
+import custody.lineage.HashedRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A flawless record passes, and every check fails on a record with the flaw that it looks for. */
+class CheckerTest {
+  private static List<Notary> sites = List.of();
+
+  @TempDir Path directory;
+
+  record Flaw(Check check, String name, Consumer<Story> spoil) {
+    @Override
+    public String toString() {
+      return check + ": " + name;
+    }
+  }
+
+  @BeforeAll
+  static void makeKeys(@TempDir Path keys) throws IOException {
+    sites =
+        List.of(
+            Notary.create(keys, "z01", 7000),
+            Notary.create(keys, "z02", 7100),
+            Notary.create(keys, Caller.SINK, 7200));
+  }
+
+  static Stream<Flaw> flaws() {
+    return Stream.of(paymentFlaws(), replyFlaws(), chainFlaws(), settlementFlaws())
+        .flatMap(List::stream);
+  }
+
+  private static List<Flaw> paymentFlaws() {
+    return List.of(
+        new Flaw(
+            Check.STEPS_PAID_ONCE, "a step paid twice", s -> s.pay(3, "z01", 61_000).setStep(3)),
+        new Flaw(Check.NO_STEP_LOST, "a gap in the ledger", s -> s.ledger.remove(1)),
+        new Flaw(
+            Check.EFFECTS_FOLLOW_STATE,
+            "a payment from another state",
+            s -> s.ledger.get(1).getEffectsBuilder(0).setAmount(-1)),
+        new Flaw(
+            Check.PAID_BY_HOLDER,
+            "the sender pays in the new epoch",
+            s -> s.ledger.get(1).setZone("z01")),
+        new Flaw(
+            Check.ONE_WORKER_PER_EPOCH,
+            "a second worker",
+            s -> s.pay(3, "z01", 61_000).setWorker("other")),
+        new Flaw(Check.EPOCHS_PAY_IN_ORDER, "a zombie pays", s -> s.pay(1, "z01", 61_000)),
+        new Flaw(
+            Check.NO_PAYMENT_AFTER_DONE,
+            "\"done\" too early, by the clock",
+            s -> s.ledger.getFirst().setTimeMs(Story.ms(2051))),
+        new Flaw(
+            Check.NO_PAYMENT_AFTER_DONE,
+            "\"done\" too early, by the sink's count alone",
+            s -> {
+              s.ended.setSharedClock(false);
+              s.count.getReplyBuilder().getGetSinkBuilder().setPayments(0);
+            }),
+        new Flaw(
+            Check.STALE_WRITE_REJECTED,
+            "the old epoch is still open",
+            s ->
+                s.probe
+                    .getReplyBuilder()
+                    .getWriteBuilder()
+                    .getResultsBuilder(0)
+                    .setResult(Written.Result.OUT_OF_ORDER)));
+  }
+
+  private static List<Flaw> replyFlaws() {
+    return List.of(
+        new Flaw(Check.CREATED_JOB_EXISTS, "a forgotten job", s -> s.chain.clear()),
+        new Flaw(Check.REPLY_MATCHES_CHAIN, "a forgotten move", s -> s.chain.subList(1, 5).clear()),
+        new Flaw(
+            Check.REPLY_MATCHES_CHAIN,
+            "\"returned\", yet admitted",
+            s -> s.move.getReplyBuilder().getMoveBuilder().setOutcome(Outcome.RETURNED)),
+        new Flaw(
+            Check.REPLY_MATCHES_CHAIN,
+            "\"gave up\", yet sealed",
+            s -> s.move.getReplyBuilder().getMoveBuilder().setOutcome(Outcome.GAVE_UP)),
+        new Flaw(
+            Check.REPLY_MATCHES_CHAIN, "a forgotten drain", s -> s.chain.subList(3, 5).clear()),
+        new Flaw(
+            Check.REQUEST_SEALS_ONCE,
+            "a retry moves again",
+            s -> s.chain.get(3).setRequestId("move")),
+        new Flaw(
+            Check.SEAL_CARRIES_STATE,
+            "an old state under a new step",
+            s -> s.chain.get(3).setStateHash(s.chain.get(1).getStateHash())));
+  }
+
+  private static List<Flaw> chainFlaws() {
+    return List.of(
+        new Flaw(Check.EVIDENCE_COMPLETE, "a silent zone", s -> s.ended.addMissing("z02")),
+        new Flaw(Check.RECORDS_CERTIFIED, "too few signers", s -> s.signatures = 1),
+        new Flaw(
+            Check.NO_FORK,
+            "both admitted and aborted",
+            s ->
+                s.spoilRecords =
+                    records ->
+                        records.add(
+                            HashedRecord.of(
+                                records.get(2).record().toBuilder()
+                                    .setType(ABORT)
+                                    .setEpoch(1)
+                                    .build()))),
+        new Flaw(
+            Check.CHAIN_UNBROKEN, "a missing record", s -> s.spoilRecords = it -> it.remove(2)),
+        new Flaw(
+            Check.CHAIN_UNBROKEN,
+            "a reclaim on a timeout alone",
+            s -> s.chain.get(2).setType(REASSIGN).setZone("z01")),
+        new Flaw(
+            Check.SINK_HEAD_ON_CHAIN,
+            "the sink took another branch",
+            s ->
+                s.spoilSink =
+                    job -> job.getHeadBuilder().setHash(ByteString.copyFromUtf8("other"))),
+        new Flaw(Check.AUDIT_VERIFIES, "a failed audit", s -> s.audit.setFailure("BROKEN")));
+  }
+
+  private static List<Flaw> settlementFlaws() {
+    return List.of(
+        new Flaw(
+            Check.TRANSFER_SETTLES, "no verdict", s -> s.record(SEAL, 3, "z01", "z02", 65_000)),
+        new Flaw(
+            Check.TRANSFER_SETTLES, "no answer", s -> s.move.clearHeardUs().setError("closed")),
+        new Flaw(
+            Check.SETTLES_WITHIN_30_S,
+            "31 s from the heal to the first payment",
+            s -> s.ledger.get(1).setTimeMs(Story.ms(33_000))),
+        new Flaw(Check.HELD_JOB_PAYS, "admitted and never run", s -> s.ledger.removeLast()),
+        new Flaw(
+            Check.DRAIN_ENDS, "an endless drain", s -> s.drain().setState(DrainInfo.State.RUNNING)),
+        new Flaw(
+            Check.DRAIN_NAMES_WHAT_IS_LEFT,
+            "a job in the drained zone",
+            s -> {
+              s.record(SEAL, 3, "z01", "z02", 65_000);
+              s.record(ADMIT, 4, "z02", "z01", 65_020);
+              s.pay(4, "z02", 65_060);
+            }));
+  }
+
+  @Test
+  void aFlawlessRecordPassesAndIsMeasured() throws IOException {
+    Report report = check(new Story());
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.promisesHeld()).isTrue();
+    assertThat(report.moves().done()).isEqualTo(1);
+    assertThat(report.handoffMs().max()).isEqualTo(1050);
+    assertThat(report.overheadMs().max()).isEqualTo(1010);
+    assertThat(report.blackoutMs()).isEqualTo(new Spread(2, 59, 1099, 1099, 1099));
+    assertThat(report.settleAfterHealMs()).isEqualTo(100);
+    assertThat(report.drains())
+        .containsExactly(new Report.Drain("z02", 1, 0, 0.05, new Spread(1, 50, 50, 50, 50)));
+    assertThat(report.payments()).isEqualTo(new Report.Payments(3, 0, 0, 0));
+    assertThat(report.checked()).isEqualTo(new Report.Checked(1, 5, 1));
+    assertThat(new RecordFiles(directory).report()).content().contains("\"peak_unsettled\"");
+  }
+
+  @ParameterizedTest
+  @MethodSource("flaws")
+  void aFlawIsCaught(Flaw flaw) throws IOException {
+    var story = new Story();
+    flaw.spoil().accept(story);
+
+    Report report = check(story);
+
+    assertThat(report.promisesHeld()).isFalse();
+    assertThat(report.violations()).extracting(Report.Violation::check).contains(flaw.check());
+  }
+
+  @Test
+  void everyCheckHasAFlaw() {
+    assertThat(flaws().map(Flaw::check)).contains(Check.values());
+  }
+
+  @Test
+  void aRecordThatIsCutShortIsRefused() throws IOException {
+    new Story().write(directory, sites);
+    Path ledger = new RecordFiles(directory).ledger();
+    byte[] bytes = Files.readAllBytes(ledger);
+    Files.write(ledger, Arrays.copyOf(bytes, bytes.length / 2));
+
+    assertThatThrownBy(() -> Checker.check(directory))
+        .isInstanceOf(DrillException.class)
+        .hasMessageContaining("ledger.pb.gz");
+  }
+
+  private Report check(Story story) throws IOException {
+    story.write(directory, sites);
+    return Checker.check(directory);
+  }
+}

@@ -1,0 +1,194 @@
+package custody.drill.check;
+
+import static custody.api.RecordType.ADMIT;
+import static custody.api.RecordType.CREATE;
+import static custody.api.RecordType.SEAL;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import custody.api.Caller;
+import custody.api.CustodyRecord;
+import custody.api.DrainInfo;
+import custody.api.Head;
+import custody.api.HeadsReply;
+import custody.api.ListPaymentsReply;
+import custody.api.MoveReply;
+import custody.api.Payment;
+import custody.api.RecordType;
+import custody.api.SinkJob;
+import custody.api.Written;
+import custody.client.worker.Step;
+import custody.drill.job.SettlementJob;
+import custody.drill.record.Audit;
+import custody.drill.record.Begun;
+import custody.drill.record.Call;
+import custody.drill.record.Ended;
+import custody.drill.record.Event;
+import custody.drill.record.MessageFile;
+import custody.drill.record.Outage;
+import custody.drill.record.RecordFiles;
+import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
+import custody.lineage.Succession;
+import custody.transport.FederationFile;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The raw record of a flawless drill, for tests to spoil. One job moves from z01 to z02 through a
+ * cut, and is drained back. It pays once in each of its three epochs.
+ */
+final class Story {
+  static final String JOB = "j0";
+
+  private static final long BEGUN_MS = 1_000_000;
+  private static final String SCENARIO =
+      """
+      {"op":"cluster","zones":2}
+      {"op":"create","zone":"z01","prefix":"j","count":1}
+      {"op":"link","a":["z01"],"b":["z02"],"rtt_ms":40}
+      {"at_ms":0,"op":"cut","a":["z01"],"b":["z02"],"for_ms":2000}
+      {"at_ms":1000,"op":"move","job":"j0","to":"z02"}
+      {"at_ms":60000,"op":"drain","zone":"z02"}
+      {"at_ms":70000,"op":"audit","job":"j0"}
+      """;
+
+  /** Positions and hashes are filled in when the record is written. */
+  final List<CustodyRecord.Builder> chain = new ArrayList<>();
+
+  final List<Payment.Builder> ledger = new ArrayList<>();
+  final Call.Builder create = call(2, "z01", -900, -800);
+  final Call.Builder move = call(5, "z01", 1000, 2050);
+  final Call.Builder probe = call(0, Caller.SINK, 2051, 2052);
+  final Call.Builder count = call(0, Caller.SINK, 2060, 2061);
+  final Call.Builder watch = call(6, "z02", 60_000, 60_050);
+  final Audit.Builder audit = Audit.newBuilder().setLine(7).setJob(JOB);
+  final Ended.Builder ended = Ended.newBuilder().setSharedClock(true);
+  Consumer<List<HashedRecord>> spoilRecords = _ -> {};
+  Consumer<SinkJob.Builder> spoilSink = _ -> {};
+  int signatures = 2;
+
+  private ByteString state = SettlementJob.initialState(JOB, 256, 60_000);
+
+  Story() {
+    record(CREATE, 1, "z01", "", -850);
+    pay(1, "z01", -700);
+    record(SEAL, 1, "z01", "z02", 1001).setRequestId("move");
+    record(ADMIT, 2, "z02", "z01", 2020);
+    pay(2, "z02", 2100);
+    record(SEAL, 2, "z02", "z01", 60_001);
+    record(ADMIT, 3, "z01", "z02", 60_020);
+    pay(3, "z01", 60_060);
+
+    create.getRequestBuilder().getCreateJobBuilder().setJob(JOB);
+    create.getReplyBuilder().getCreateJobBuilder().setCreated(true);
+    move.getRequestBuilder()
+        .getMoveBuilder()
+        .setJob(JOB)
+        .setTo("z02")
+        .setEpoch(1)
+        .setRequestId("move");
+    move.getReplyBuilder()
+        .getMoveBuilder()
+        .setOutcome(MoveReply.Outcome.DONE)
+        .setZone("z02")
+        .setEpoch(2);
+    probe.getRequestBuilder().getWriteBuilder().addWritesBuilder().setJob(JOB).setEpoch(1);
+    probe.getReplyBuilder().getWriteBuilder().addResultsBuilder().setResult(Written.Result.STALE);
+    count.getReplyBuilder().getGetSinkBuilder().setPayments(1);
+    drain().setState(DrainInfo.State.FINISHED).setMoved(1);
+    var drained = watch.getReplyBuilder().getWatchDrainBuilder().addDoneBuilder();
+    drained.setJob(JOB).setTo("z01").setEpoch(3).setSlotMs(ms(60_000)).setDoneMs(ms(60_049));
+  }
+
+  /** The Unix time of a moment in the drill. */
+  static long ms(long atMs) {
+    return BEGUN_MS + atMs;
+  }
+
+  DrainInfo.Builder drain() {
+    return watch.getReplyBuilder().getWatchDrainBuilder().getDrainBuilder();
+  }
+
+  CustodyRecord.Builder record(RecordType type, long epoch, String zone, String peer, long atMs) {
+    var record = CustodyRecord.newBuilder().setFormat(1).setJob(JOB).setType(type).setEpoch(epoch);
+    record.setZone(zone).setPeer(peer).setTimeMs(ms(atMs));
+    if (type == CREATE || type == SEAL) {
+      record.setKind(SettlementJob.KIND).setStateHash(Hashes.sha256(state)).setStep(ledger.size());
+    }
+    chain.add(record);
+    return record;
+  }
+
+  Payment.Builder pay(long epoch, String zone, long atMs) {
+    int number = ledger.size() + 1;
+    Step.Continue step = new SettlementJob().step(state, number);
+    state = step.state();
+    var payment = Payment.newBuilder().setJob(JOB).setStep(number).setSequence(number);
+    payment.setEpoch(epoch).setZone(zone).setWorker("w").setTimeMs(ms(atMs));
+    ledger.add(payment.addAllEffects(step.effects()));
+    return payment;
+  }
+
+  private static Call.Builder call(int line, String site, long dueMs, long heardMs) {
+    var call = Call.newBuilder().setLine(line).setSite(site).setHeardUs(ms(heardMs) * 1000);
+    return call.setDueUs(ms(dueMs) * 1000).setSentUs(ms(dueMs) * 1000 + 100);
+  }
+
+  void write(Path directory, List<Notary> sites) throws IOException {
+    var files = new RecordFiles(directory);
+    try (OutputStream scenario = MessageFile.gzip(files.scenario())) {
+      scenario.write(SCENARIO.getBytes(UTF_8));
+    }
+    FederationFile.write(
+        files.federation(), FederationFile.of(sites.stream().map(Notary::site).toList()));
+    save(files.events(), events().map(Event.Builder::build).toList());
+    var payments = ListPaymentsReply.newBuilder();
+    ledger.forEach(payments::addPayments);
+    save(files.ledger(), List.of(payments.build()));
+    writeChain(files, sites);
+  }
+
+  private Stream<Event.Builder> events() {
+    var cut = Outage.newBuilder().setLine(4).setBeginUs(ms(0) * 1000).setEndUs(ms(2000) * 1000);
+    return Stream.concat(
+        Stream.of(
+            Event.newBuilder().setFormat(RecordFiles.FORMAT),
+            Event.newBuilder().setBegun(Begun.newBuilder().setTimeUs(ms(0) * 1000)),
+            Event.newBuilder().setOutage(cut),
+            Event.newBuilder().setAudit(audit),
+            Event.newBuilder().setEnded(ended)),
+        Stream.of(create, move, probe, count, watch).map(call -> Event.newBuilder().setCall(call)));
+  }
+
+  private void writeChain(RecordFiles files, List<Notary> sites) {
+    var records = new ArrayList<HashedRecord>();
+    var atSink = SinkJob.newBuilder().setJob(JOB).setLastStep(ledger.size());
+    for (CustodyRecord.Builder draft : chain) {
+      Head head = atSink.getHead();
+      records.add(
+          HashedRecord.of(draft.setPosition(records.size()).setPrevious(head.getHash()).build()));
+      atSink.setHead(Succession.headAfter(head, records.getLast()));
+    }
+    spoilRecords.accept(records);
+    spoilSink.accept(atSink);
+    save(files.heads(), List.of(HeadsReply.newBuilder().addJobs(atSink).build()));
+    for (Notary notary : sites) {
+      String zone = notary.site().getName();
+      var own = records.stream().filter(it -> it.record().getZone().equals(zone)).toList();
+      save(files.records(zone), List.of(notary.certify(own, signatures)));
+    }
+  }
+
+  private static <M extends MessageLite> void save(Path path, List<M> messages) {
+    try (MessageFile<M> file = MessageFile.create(path)) {
+      messages.forEach(file::append);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package custody.drill.generate;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import custody.drill.scenario.Op;
+import custody.drill.scenario.Scenario;
+import custody.drill.scenario.ScenarioReader;
+import java.util.Collections;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RecipeTest {
+  private static final Knobs SMALL = new Knobs(5, 5, 3000, 3000, 60, 340);
+
+  @ParameterizedTest
+  @EnumSource
+  void aSeedGivesOneValidScenario(Recipe recipe) {
+    String text = text(recipe, SMALL, 1);
+
+    assertThat(ScenarioReader.parse(text).timed()).isNotEmpty();
+    assertThat(text.equals(text(recipe, SMALL, 1))).as("the same seed repeats").isTrue();
+    assertThat(text.equals(text(recipe, SMALL, 2))).as("another seed repeats").isFalse();
+  }
+
+  @Test
+  void peakHasItsStatedSizeRateSkewAndRoundTrips() {
+    Scenario peak = ScenarioReader.parse(text(Recipe.PEAK, Recipe.PEAK.defaults(), 1));
+
+    assertThat(peak.jobs().count()).isEqualTo(100_000);
+    assertThat(peak.timed().stream().filter(it -> it.atMs() >= Draft.WARMUP_MS).count())
+        .isCloseTo(30_000, withinPercentage(2));
+    assertThat(peak.ops(Op.Link.class).map(Op.Link::rttMs)).contains(10.0, 340.0);
+    Map<String, Long> movesByJob =
+        peak.ops(Op.Move.class).collect(groupingBy(Op.Move::job, counting()));
+    assertThat(Collections.max(movesByJob.values())).isGreaterThan(50);
+  }
+
+  private static String text(Recipe recipe, Knobs knobs, long seed) {
+    return recipe.lines(knobs, Map.of(), seed).collect(joining("\n"));
+  }
+}

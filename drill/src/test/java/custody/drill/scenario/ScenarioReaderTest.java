@@ -1,0 +1,120 @@
+package custody.drill.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScenarioReaderTest {
+  private static final String SET_UP =
+      """
+      {"op":"cluster","zones":3}
+      {"op":"create","zone":"z01","prefix":"eu-","count":20,"labels":{"residency":"eu"}}
+      """;
+  private static final String SCENARIO =
+      SET_UP
+          + """
+          {"at_ms":0,"op":"move","job":"eu-17","to":"z02"}
+
+          {"at_ms":500,"op":"drain","zone":"z01","per_minute":30000}
+          {"at_ms":900,"op":"cut","a":["z01"],"b":["z03","sink"],"for_ms":8000}
+          {"at_ms":900,"op":"wipe","zone":"sink","who":2,"for_ms":1}
+          """;
+
+  @Test
+  void readsOpsWithTheirDefaults() {
+    Scenario scenario = ScenarioReader.parse(SCENARIO);
+
+    assertThat(scenario.cluster()).isEqualTo(new Op.Cluster(3, 3, 0, Map.of()));
+    assertThat(scenario.op(2))
+        .isEqualTo(new Op.Create("z01", "eu-", 20, 256, 60_000, Map.of("residency", "eu"), 0));
+    assertThat(scenario.timed())
+        .containsExactly(
+            new Line(3, 0, new Op.Move("eu-17", "z02", 1)),
+            new Line(5, 500, new Op.Drain("z01", List.of(), Map.of(), 30_000)),
+            new Line(6, 900, new Op.Cut(List.of("z01"), List.of("z03", "sink"), 8000, false)),
+            new Line(7, 900, new Op.Harm(Op.Harm.Kind.WIPE, "sink", "2", 1)));
+  }
+
+  @Test
+  void aGzippedFileFromWindowsReadsLikeACleanOne() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(bytes)) {
+      gzip.write(("\uFEFF" + SCENARIO.replace("\n", "\r\n")).getBytes(UTF_8));
+    }
+
+    String text = ScenarioReader.text(new ByteArrayInputStream(bytes.toByteArray()));
+
+    assertThat(ScenarioReader.parse(text).timed())
+        .isEqualTo(ScenarioReader.parse(SCENARIO).timed());
+  }
+
+  @Test
+  void anotherEncodingIsNamed() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ScenarioReader.text(new ByteArrayInputStream(SCENARIO.getBytes(UTF_16))))
+        .withMessageContaining("not UTF-8");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          move eu-1 z02                                               | not a JSON object
+          {"op":"fly"}                                                | no op "fly"
+          {"op":"move","job":"eu-20","to":"z02"}                      | no earlier line creates "eu-20"
+          {"op":"move","job":"eu-01","to":"z02"}                      | no earlier line creates "eu-01"
+          {"op":"move","job":"eu-1","to":"z04"}                       | no zone "z04"
+          {"op":"move","job":"eu-1","to":"sink"}                      | the sink holds no jobs
+          {"op":"move","job":"eu-1"}                                  | "to" is missing
+          {"op":"move","job":"eu-1","to":"z02","copy":2}              | no field "copy"
+          {"op":"create","zone":"z01","prefix":"eu-1","count":1}      | also creates "eu-10"
+          {"op":"create","zone":"z01","prefix":"a","count":1,"hops":3} | Make it even
+          {"op":"link","a":["z01"],"b":["z02"],"loss":2}              | a number from 0 to 1
+          {"op":"drain","zone":"z01","to":["z01"]}                    | cannot drain into itself
+          {"op":"wipe","zone":"z01","who":"worker","for_ms":1}        | a worker has no disk
+          {"op":"kill","zone":"z01","who":4,"for_ms":1}               | a number from 1 to 3
+          """)
+  void aBadLineIsNamedWithItsCause(String line, String cause) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ScenarioReader.parse(SET_UP + line))
+        .withMessageStartingWith("Scenario line 3: ")
+        .withMessageContaining(cause);
+  }
+
+  @Test
+  void timedLinesMustBeSorted() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() ->
+            ScenarioReader.parse(SCENARIO + "{\"at_ms\":1,\"op\":\"audit\",\"job\":\"eu-1\"}"))
+        .withMessageContaining("Sort the lines");
+  }
+
+  @Property(seed = "1", tries = 5000)
+  void damageIsReadOrRefusedByLine(
+      @ForAll @IntRange(max = 300) int at,
+      @ForAll @IntRange(max = 8) int removed,
+      @ForAll @StringLength(max = 3) String inserted) {
+    String damaged = SCENARIO.substring(0, at) + inserted + SCENARIO.substring(at + removed);
+    try {
+      assertThat(ScenarioReader.parse(damaged).zones()).contains("z01");
+    } catch (IllegalArgumentException refused) {
+      assertThat(refused).hasMessageStartingWith("Scenario line ");
+    }
+  }
+}
