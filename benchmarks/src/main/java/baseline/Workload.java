@@ -9,7 +9,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntSupplier;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +18,6 @@ final class Workload {
   private static final long SECOND = 1_000_000_000L;
   private static final int DRAIN_WINDOW = 32_768;
 
-  /** Extra jobs that warm up a drain, so that the drained ones are untouched. */
-  private static final int SPARE_JOBS = 5_000;
-
   private record Cpu(double servers, double driver) {}
 
   private final Options options;
@@ -30,12 +26,13 @@ final class Workload {
   private final SplittableRandom random;
   private final AtomicInteger open = new AtomicInteger();
   private final AtomicLong admitted = new AtomicLong();
+  private long skipped;
   private volatile @Nullable Throwable failure;
 
   Workload(Options options, List<Zone> zones) {
     this.options = options;
     this.zones = zones;
-    custody = new Custody(zones, options, options.jobs + (options.drain ? SPARE_JOBS : 0));
+    custody = new Custody(zones, options, options.jobs + (options.drain ? Traffic.SPARE_JOBS : 0));
     random = new SplittableRandom(options.seed);
   }
 
@@ -51,16 +48,15 @@ final class Workload {
 
   private void steady(Map<String, Object> report) throws InterruptedException, TimeoutException {
     custody.createJobs(id -> id % options.zones);
-    var zipf = new Zipf(options.jobs, options.zipf);
-    IntSupplier pick = () -> zipf.next(random);
-    long warmupStart = System.nanoTime();
-    offer(warmupStart, options.warmup, options.rate, pick, new ConcurrentHistogram(3));
+    var traffic = new Traffic(options.zones, options.jobs, options.zipf, options.seed);
+    long start = System.nanoTime();
+    traffic.warmUp(options.warmup, options.rate, mover(start, 0, new ConcurrentHistogram(3)));
 
     var micros = new ConcurrentHistogram(3);
     long admittedBefore = admitted.get();
     Cpu before = cpu();
-    long skipped =
-        offer(warmupStart + options.warmup * SECOND, options.seconds, options.rate, pick, micros);
+    skipped = 0;
+    traffic.offer(options.seconds, options.rate, mover(start, 0, micros));
     long admittedInWindow = admitted.get() - admittedBefore;
     Cpu after = cpu();
     awaitIdle();
@@ -79,8 +75,11 @@ final class Workload {
 
   private void drain(Map<String, Object> report) throws InterruptedException, TimeoutException {
     custody.createJobs(_ -> 0);
-    IntSupplier spare = () -> options.jobs + random.nextInt(SPARE_JOBS);
-    offer(System.nanoTime(), options.warmup, 2_000, spare, new ConcurrentHistogram(3));
+    new Traffic(options.zones, Traffic.SPARE_JOBS, 0, options.seed)
+        .warmUp(
+            options.warmup,
+            Traffic.SPARE_MOVES_PER_SECOND,
+            mover(System.nanoTime(), options.jobs, new ConcurrentHistogram(3)));
     awaitIdle();
 
     var window = new Semaphore(DRAIN_WINDOW);
@@ -91,6 +90,7 @@ final class Workload {
       if (!window.tryAcquire(60, TimeUnit.SECONDS)) throw new TimeoutException("the drain stalled");
       move(
           id,
+          random.nextInt(1, options.zones),
           () -> lastAdmission.accumulateAndGet(System.nanoTime() - start, Math::max),
           window::release);
     }
@@ -103,30 +103,31 @@ final class Workload {
     reportCpu(report, before, cpu(), options.jobs);
   }
 
-  /** Offers Poisson arrivals, timing each from when it was due. Returns how many were skipped. */
-  private long offer(long start, int seconds, int rate, IntSupplier pick, Histogram micros) {
-    long skipped = 0;
-    for (double at = 0; at < seconds; at += random.nextExponential() / rate) {
-      long due = start + (long) (at * SECOND);
+  /** Makes each move when it is due, and times it from then. */
+  private Traffic.Mover mover(long start, int firstJob, Histogram micros) {
+    return (atSeconds, job, hops) -> {
+      long due = start + (long) (atSeconds * SECOND);
       for (long wait; (wait = due - System.nanoTime()) > 0; ) LockSupport.parkNanos(wait);
-      int id = pick.getAsInt();
-      if (custody.isMoving(id)) {
+      if (custody.isMoving(firstJob + job)) {
         skipped++;
       } else {
-        move(id, () -> micros.recordValue((System.nanoTime() - due) / 1_000), () -> {});
+        move(
+            firstJob + job,
+            hops,
+            () -> micros.recordValue((System.nanoTime() - due) / 1_000),
+            () -> {});
       }
-    }
-    return skipped;
+    };
   }
 
-  private void move(int id, Runnable onAdmitted, Runnable onEnded) {
+  private void move(int id, int hops, Runnable onAdmitted, Runnable onEnded) {
     throwIfFailed();
     open.incrementAndGet();
     var _ =
         custody
             .move(
                 id,
-                random.nextInt(1, options.zones),
+                hops,
                 () -> {
                   admitted.incrementAndGet();
                   onAdmitted.run();

@@ -15,7 +15,7 @@ final class Options {
 
   static final String USAGE =
       """
-      usage: run [options]
+      usage: baseline-etcd [options]
         --mode plain|signed|batched  (plain)
         --zones N          3-member etcd clusters (3)
         --jobs N           (150000)

@@ -1,10 +1,9 @@
 package baseline;
 
+import com.google.gson.Gson;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.StringJoiner;
 import java.util.stream.IntStream;
 
 /** Starts the zones, runs one experiment and prints one line of JSON. */
@@ -45,22 +44,7 @@ public final class Main {
       report.put("error", e.toString());
     }
     report.put("ok", ok);
-    System.out.println(json(report));
+    System.out.println(new Gson().toJson(report));
     System.exit(ok ? 0 : 1);
-  }
-
-  private static String json(Map<String, Object> fields) {
-    var out = new StringJoiner(",", "{", "}");
-    fields.forEach((name, value) ->
-        out.add(
-            '"'
-                + name
-                + "\":"
-                + switch (value) {
-                  case String text -> '"' + text.replaceAll("[\"\\\\\\p{Cntrl}]", " ") + '"';
-                  case Double number -> String.format(Locale.ROOT, "%.3f", number);
-                  default -> value.toString();
-                }));
-    return out.toString();
   }
 }
