@@ -20,4 +20,7 @@ public interface Leader {
 
   /** Sends and proposes whatever is waiting. Call it after each batch of the other calls. */
   void flush();
+
+  /** Called once it is deposed, for a leader that holds more than memory. */
+  default void close() {}
 }

@@ -35,6 +35,11 @@ public final class Refused extends RuntimeException {
     return new Refused(Refusal.Code.RESOURCE_EXHAUSTED, "too many " + what + "; try again shortly");
   }
 
+  /** Like {@link #overloaded}, it tells the caller to try again. */
+  public static Refused unavailable(String message) {
+    return new Refused(Refusal.Code.RESOURCE_EXHAUSTED, message);
+  }
+
   public String reason() {
     return Objects.requireNonNull(getMessage());
   }

@@ -29,6 +29,10 @@ final class Signals {
     send("CONT", process);
   }
 
+  static void quit(ProcessHandle process) {
+    send("QUIT", process);
+  }
+
   private static void send(String signal, ProcessHandle process) {
     try {
       new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())

@@ -1,7 +1,7 @@
 package custody.client.worker;
 
 import com.google.protobuf.ByteString;
-import custody.api.Effect;
+import custody.api.Effects;
 import custody.api.Limits;
 import java.util.Objects;
 
@@ -70,22 +70,15 @@ public final class Task {
     if (step == null) {
       throw new BadStep("returned null: return a Step.Continue or a Step.Finish");
     }
-    int effectBytes = 0;
-    for (Effect effect : step.effects()) {
-      effectBytes = Math.addExact(effectBytes, effect.getSerializedSize());
+    String objection = Effects.objection(step.effects());
+    if (objection != null) {
+      throw new BadStep(objection);
     }
-    checkLimit(step.effects().size(), Limits.EFFECTS_PER_STEP, "effects");
-    checkLimit(effectBytes, Limits.EFFECT_BYTES_PER_STEP, "bytes of effects");
-    if (step instanceof Step.Continue next) {
-      checkLimit(next.state().size(), Limits.STATE_BYTES, "bytes of state");
+    if (step instanceof Step.Continue next && next.state().size() > Limits.STATE_BYTES) {
+      throw new BadStep(
+          "made " + next.state().size() + " bytes of state: the limit is " + Limits.STATE_BYTES);
     }
     return step;
-  }
-
-  private static void checkLimit(int count, int limit, String what) throws BadStep {
-    if (count > limit) {
-      throw new BadStep("made " + count + " " + what + ": the limit is " + limit);
-    }
   }
 
   /** Delays may differ, since they change nothing that is paid. */

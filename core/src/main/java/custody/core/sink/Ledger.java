@@ -1,8 +1,6 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
-import custody.api.HeadsReply;
-import custody.api.ListPaymentsReply;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
@@ -37,8 +35,9 @@ public interface Ledger {
 
   void addPayment(Payment payment);
 
-  HeadsReply listJobs(String after, int limit);
+  /** In the order of their ids' UTF-8 bytes. */
+  List<SinkJob> jobsAfter(String id, int limit);
 
-  /** Lists one job's payments, or every job's if {@code job} is empty. */
-  ListPaymentsReply listPayments(String job, ByteString after, int limit);
+  /** In order of job and step. With {@code sameJob}, it stops at the end of that job's. */
+  List<Payment> paymentsAfter(String job, long step, boolean sameJob, int limit);
 }

@@ -1,7 +1,7 @@
 package custody.core.sink;
 
 import custody.api.Caller;
-import custody.api.Effect;
+import custody.api.Effects;
 import custody.api.Limits;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
@@ -10,6 +10,7 @@ import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.core.Access;
 import custody.core.Inputs;
+import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.SinkCall;
 
@@ -34,12 +35,10 @@ public final class SinkRequests {
     Inputs.name("the worker's id", request.getWorker());
     Inputs.atMost("the request", request.getWritesCount(), Limits.WRITES_PER_REQUEST, "writes");
     for (Write write : request.getWritesList()) {
-      int bytes = 0;
-      for (Effect effect : write.getEffectsList()) {
-        bytes += effect.getSerializedSize();
+      String objection = Effects.objection(write.getEffectsList());
+      if (objection != null) {
+        throw Refused.invalid("a step " + objection);
       }
-      Inputs.atMost("a step", write.getEffectsCount(), Limits.EFFECTS_PER_STEP, "effects");
-      Inputs.atMost("a step", bytes, Limits.EFFECT_BYTES_PER_STEP, "bytes of effects");
     }
   }
 

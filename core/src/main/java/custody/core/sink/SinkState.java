@@ -7,9 +7,6 @@ import custody.api.Advanced;
 import custody.api.Bundle;
 import custody.api.Federation;
 import custody.api.Head;
-import custody.api.HeadsReply;
-import custody.api.ListHeadsRequest;
-import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
@@ -24,7 +21,6 @@ import custody.api.WriteReply;
 import custody.api.WriteRequest;
 import custody.api.Written;
 import custody.core.Committed;
-import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.Trust;
 import custody.core.log.Command;
@@ -59,6 +55,9 @@ public final class SinkState {
   public List<Reply.Builder> apply(Committed entry) {
     var replies = new ArrayList<Reply.Builder>(entry.commands().size());
     for (Command command : entry.commands()) {
+      if (command.hasLedgerMark()) {
+        throw StoredLedger.isElsewhere();
+      }
       try {
         replies.add(apply(command.getSinkCall(), entry));
       } catch (Refused refused) {
@@ -88,25 +87,10 @@ public final class SinkState {
   public Reply.Builder read(Request request) {
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {
-      case GET_HEADS -> {
-        var heads = HeadsReply.newBuilder();
-        for (String id : request.getGetHeads().getJobsList()) {
-          heads.addJobs(
-              Objects.requireNonNullElseGet(
-                  ledger.job(id), () -> SinkJob.newBuilder().setJob(id).build()));
-        }
-        yield reply.setGetHeads(heads);
-      }
-      case LIST_HEADS -> {
-        ListHeadsRequest list = request.getListHeads();
-        yield reply.setListHeads(
-            ledger.listJobs(list.getAfter(), Inputs.pageSize(list.getLimit())));
-      }
-      case LIST_PAYMENTS -> {
-        ListPaymentsRequest list = request.getListPayments();
-        yield reply.setListPayments(
-            ledger.listPayments(list.getJob(), list.getAfter(), Inputs.pageSize(list.getLimit())));
-      }
+      case GET_HEADS -> reply.setGetHeads(Listings.heads(ledger, request.getGetHeads()));
+      case LIST_HEADS -> reply.setListHeads(Listings.heads(ledger, request.getListHeads()));
+      case LIST_PAYMENTS ->
+          reply.setListPayments(Listings.payments(ledger, request.getListPayments()));
       case GET_SINK -> reply.setGetSink(totals.clone().setFederation(federation()));
       default -> throw new IllegalArgumentException(request.getCallCase() + " is not a read");
     };

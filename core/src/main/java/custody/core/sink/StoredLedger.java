@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import custody.api.HeadsReply;
-import custody.api.ListPaymentsReply;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.core.Key;
 import custody.core.Store;
+import custody.core.log.LedgerMark;
 import custody.core.rows.TrustRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,17 +20,32 @@ import org.jspecify.annotations.Nullable;
 
 /** The ledger in the sink's own replicated rows. */
 public final class StoredLedger implements Ledger {
+  /** The row that a sink has if its ledger is in a database instead. */
+  public static final ByteString MARK = Key.of('m');
+
   private static final char TRUST = 'f';
   private static final char JOBS = 'j';
   private static final char HASHES = 'h';
   private static final char PAYMENTS = 'p';
   private static final ByteString TOTALS = Key.of('z');
-  private static final int PAGE_BYTES = 4 << 20;
 
   private final Store store;
 
   public StoredLedger(Store store) {
+    if (store.get(MARK, LedgerMark.parser()) != null) {
+      throw isElsewhere();
+    }
     this.store = store;
+  }
+
+  /** Whether these rows hold a ledger. */
+  public static boolean isIn(Store store) {
+    return store.get(TOTALS, SinkInfo.parser()) != null;
+  }
+
+  static IllegalStateException isElsewhere() {
+    return new IllegalStateException(
+        "this sink's ledger is in a database; give every replica the same setting ledger");
   }
 
   @Override
@@ -87,33 +103,20 @@ public final class StoredLedger implements Ledger {
   }
 
   @Override
-  public HeadsReply listJobs(String after, int limit) {
-    var reply = HeadsReply.newBuilder();
-    ByteString last =
-        store.page(
-            Key.of(JOBS),
-            Key.of(JOBS, after),
-            limit,
-            SinkJob.parser(),
-            (_, job) -> reply.addJobs(job));
-    return reply.setNext(last == null ? "" : Key.name(last)).build();
+  public List<SinkJob> jobsAfter(String id, int limit) {
+    return rowsAfter(Key.of(JOBS), Key.of(JOBS, id), limit, SinkJob.parser());
   }
 
   @Override
-  public ListPaymentsReply listPayments(String job, ByteString after, int limit) {
-    var payments = new ArrayList<Payment>();
-    ByteString prefix = job.isEmpty() ? Key.of(PAYMENTS) : Key.of(PAYMENTS, job);
-    ByteString last =
-        store.page(prefix, after, limit, Payment.parser(), (_, payment) -> payments.add(payment));
-    var reply = ListPaymentsReply.newBuilder();
-    int bytes = 0;
-    for (Payment payment : payments) {
-      reply.addPayments(payment);
-      bytes += payment.getSerializedSize();
-      if (bytes > PAGE_BYTES) {
-        return reply.setNext(Key.of(PAYMENTS, payment.getJob(), payment.getStep())).build();
-      }
-    }
-    return reply.setNext(last == null ? ByteString.EMPTY : last).build();
+  public List<Payment> paymentsAfter(String job, long step, boolean sameJob, int limit) {
+    ByteString prefix = sameJob ? Key.of(PAYMENTS, job) : Key.of(PAYMENTS);
+    return rowsAfter(prefix, Key.of(PAYMENTS, job, step), limit, Payment.parser());
+  }
+
+  private <V extends MessageLite> List<V> rowsAfter(
+      ByteString prefix, ByteString after, int limit, Parser<V> parser) {
+    var rows = new ArrayList<V>();
+    store.page(prefix, after, limit, parser, (_, row) -> rows.add(row));
+    return rows;
   }
 }

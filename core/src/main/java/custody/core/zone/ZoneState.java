@@ -130,7 +130,7 @@ public final class ZoneState {
           peers.witness(command.getWitness(), entry.timeMs());
         }
       }
-      case SINK_CALL, COMMAND_NOT_SET ->
+      case SINK_CALL, LEDGER_MARK, COMMAND_NOT_SET ->
           throw new IllegalStateException(
               "the zone's log holds an unknown command; run a newer release");
     }

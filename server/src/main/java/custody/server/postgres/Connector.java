@@ -1,0 +1,54 @@
+package custody.server.postgres;
+
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.Properties;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+
+/** Opens connections to the ledger's database. The URL may hold a password, so none shows it. */
+public final class Connector {
+  private static final String LOOPBACK_HOSTS = "((localhost|127\\.0\\.0\\.1|\\[::1])(,|$))+";
+
+  private final String url;
+  private final Properties defaults = new Properties();
+
+  public Connector(String url) {
+    Properties parsed = Driver.parseURL(url, null);
+    if (parsed == null) {
+      throw new IllegalArgumentException(
+          "the setting ledger must look like jdbc:postgresql://HOST:PORT/DATABASE?user=ROLE");
+    }
+    this.url = url;
+    boolean local =
+        Objects.toString(PGProperty.PG_HOST.getOrDefault(parsed)).matches(LOOPBACK_HOSTS);
+    // The driver's own default takes any certificate, or none.
+    PGProperty.SSL_MODE.set(defaults, local ? "prefer" : "verify-full");
+    PGProperty.TARGET_SERVER_TYPE.set(defaults, "primary");
+    PGProperty.HOST_RECHECK_SECONDS.set(defaults, 0);
+    PGProperty.CONNECT_TIMEOUT.set(defaults, 2);
+    PGProperty.SOCKET_TIMEOUT.set(defaults, 10);
+    // The server's details of an error quote rows, which are not for logs or other zones.
+    PGProperty.LOG_SERVER_ERROR_DETAIL.set(defaults, false);
+  }
+
+  /** Fails on a wrong password, role or database, but not because the server is down. */
+  public void check() {
+    try {
+      connect().close();
+    } catch (DatabaseFailure failure) {
+      if (!failure.isOutage()) {
+        throw new IllegalArgumentException(
+            "cannot use the database that the setting ledger names: " + failure.reason(), failure);
+      }
+    }
+  }
+
+  Sql connect() {
+    try {
+      return new Sql(Objects.requireNonNull(new Driver().connect(url, defaults)));
+    } catch (SQLException e) {
+      throw new DatabaseFailure(e);
+    }
+  }
+}

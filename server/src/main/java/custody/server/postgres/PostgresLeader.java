@@ -1,0 +1,150 @@
+package custody.server.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.Caller;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Site;
+import custody.core.Answer;
+import custody.core.Committed;
+import custody.core.Host;
+import custody.core.Leader;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.core.log.Command;
+import custody.core.log.LedgerMark;
+import custody.core.sink.SinkRequests;
+import custody.server.postgres.Teller.Call;
+import custody.server.postgres.Teller.Receipt;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Hands calls to a {@link Teller}, and holds each reply until the sink's own log has the mark of
+ * its transaction. So no caller has heard of a commit whose loss the next leader would not notice.
+ */
+final class PostgresLeader implements Leader {
+  /** Above the bounds of the rules' own queues, so it is met only while the database stalls. */
+  private static final int MAX_WAITING_BYTES = 80 << 20;
+
+  private static final int BYTES_PER_CALL = 256;
+
+  interface Tellers {
+    Teller hire(LedgerMark floor, Consumer<Receipt> onCommitted);
+  }
+
+  private record Waiting(Call call, Consumer<Reply> reply) {
+    int bytes() {
+      return BYTES_PER_CALL + call.request().getSerializedSize();
+    }
+  }
+
+  private final PostgresSink state;
+  private final Executor loop;
+  private final Proposals<Command> proposals;
+  private final Teller teller;
+  private final Thread thread;
+  private final Map<Long, Waiting> waiting = new HashMap<>();
+  private long waitingBytes;
+  private long calls;
+  private List<Site> sitesProposed = List.of();
+  private boolean closed;
+
+  PostgresLeader(PostgresSink state, Executor loop, Host host, Tellers tellers) {
+    this.state = state;
+    this.loop = loop;
+    proposals = new Proposals<>(host);
+    LedgerMark floor = Objects.requireNonNullElseGet(state.mark(), PostgresLeader::firstMark);
+    teller = tellers.hire(floor, receipt -> onLoop(() -> onCommitted(receipt)));
+    thread = Thread.ofPlatform().name("ledger").daemon().unstarted(this::runTeller);
+    // The sink's name is in its log before it is in the database, which is then never an orphan.
+    proposals.submit(Command.newBuilder().setLedgerMark(floor), _ -> thread.start());
+  }
+
+  private static LedgerMark firstMark() {
+    return LedgerMark.newBuilder().setSink(UUID.randomUUID().toString()).build();
+  }
+
+  @Override
+  public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+    new Answer(request.getId(), reply)
+        .attempt(() -> {
+          SinkRequests.check(caller, request);
+          String outage = teller.outage();
+          if (outage != null) {
+            throw Refused.unavailable(
+                "the sink cannot use its database, and keeps trying: " + outage);
+          }
+          if (waitingBytes > MAX_WAITING_BYTES) {
+            throw Refused.overloaded("calls are waiting for the ledger's database");
+          }
+          var next = new Waiting(new Call(++calls, caller, request), reply);
+          waiting.put(calls, next);
+          waitingBytes += next.bytes();
+          teller.submit(next.call());
+        });
+  }
+
+  private void onCommitted(Receipt receipt) {
+    proposals.submit(
+        Command.newBuilder().setLedgerMark(receipt.mark()),
+        _ -> receipt.replies().forEach(this::answer));
+    // After the mark, so that no database that passes it knows less than the replicas do.
+    if (!receipt.sites().equals(sitesProposed)) {
+      sitesProposed = receipt.sites();
+      sitesProposed.forEach(site -> proposals.submit(Command.newBuilder().setLearnSite(site)));
+    }
+  }
+
+  private void answer(long call, Reply reply) {
+    Waiting answered = requireNonNull(waiting.remove(call));
+    waitingBytes -= answered.bytes();
+    answered.reply().accept(reply);
+  }
+
+  @Override
+  public void apply(Committed entry) {
+    state.apply(entry);
+    proposals.onApplied(entry.commands());
+  }
+
+  @Override
+  public void tick() {}
+
+  @Override
+  public void flush() {
+    proposals.flush();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+
+  private void runTeller() {
+    try {
+      teller.run();
+    } catch (InterruptedException _) {
+      // Deposed.
+    } catch (RuntimeException | Error failure) {
+      onLoop(() -> {
+        throw failure;
+      });
+    }
+  }
+
+  private void onLoop(Runnable task) {
+    loop.execute(() -> {
+      if (!closed) {
+        task.run();
+      }
+    });
+  }
+}

@@ -1,0 +1,123 @@
+package custody.server.postgres;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import custody.api.Caller;
+import custody.api.Federation;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Site;
+import custody.core.Committed;
+import custody.core.Host;
+import custody.core.Leader;
+import custody.core.MemoryStore;
+import custody.core.Store;
+import custody.core.log.Entry;
+import custody.core.sink.SinkLeader;
+import custody.core.sink.SinkState;
+import custody.core.sink.StoredLedger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** A sink whose log commits at once, and whose leaders the test elects. */
+final class TestSink implements AutoCloseable {
+  final Notary z1 = new Notary("z01");
+  final Notary z2 = new Notary("z02");
+  final Store rows = new MemoryStore();
+  private final Federation federation =
+      Federation.newBuilder()
+          .addZones(z1.site())
+          .addZones(z2.site())
+          .setSink(Site.newBuilder().setName(Caller.SINK).setVersion(1))
+          .build();
+  private final ExecutorService loop = Executors.newSingleThreadExecutor();
+  private final List<Term> terms = new ArrayList<>();
+
+  /** Elects a leader, whose ledger is at this URL or else embedded. The last one is not told. */
+  Term elect(@Nullable String url) {
+    var term = CompletableFuture.supplyAsync(() -> new Term(url, terms.size() + 1), loop).join();
+    terms.add(term);
+    term.run(() -> {});
+    return term;
+  }
+
+  @Override
+  public void close() {
+    terms.forEach(Term::depose);
+    loop.close();
+  }
+
+  final class Term implements Host {
+    /** What would have stopped the replica. */
+    final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+    private final Leader leader;
+    private volatile boolean cutOff;
+
+    private Term(@Nullable String url, long number) {
+      leader =
+          url == null
+              ? new SinkLeader(new SinkState(new StoredLedger(rows)), federation, this)
+              : new PostgresSink(new Connector(url), rows)
+                  .lead(federation, this, number, this::run);
+    }
+
+    CompletableFuture<Reply> call(Caller caller, Request.Builder request) {
+      var reply = new CompletableFuture<Reply>();
+      Request built = request.build();
+      run(() -> leader.onRequest(caller, built, reply::complete));
+      var _ = failure.thenAccept(reply::completeExceptionally);
+      return reply.orTimeout(120, SECONDS);
+    }
+
+    /** From now on its entries never commit, though it still thinks that it leads. */
+    void cutOff() {
+      cutOff = true;
+    }
+
+    void depose() {
+      cutOff();
+      run(leader::close);
+    }
+
+    private void run(Runnable task) {
+      if (loop.isShutdown()) {
+        return;
+      }
+      loop.execute(() -> {
+        try {
+          task.run();
+          leader.flush();
+        } catch (RuntimeException e) {
+          failure.complete(e);
+        }
+      });
+    }
+
+    @Override
+    public long monotonicMs() {
+      return 0;
+    }
+
+    @Override
+    public long wallMs() {
+      return Calls.TIME_MS;
+    }
+
+    @Override
+    public void propose(Entry entry) {
+      afterBarrier(() -> leader.apply(Committed.parse(entry.toByteString())));
+    }
+
+    @Override
+    public void afterBarrier(Runnable action) {
+      if (!cutOff) {
+        run(action);
+      }
+    }
+  }
+}
