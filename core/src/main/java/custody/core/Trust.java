@@ -23,6 +23,7 @@ public final class Trust {
   private final Map<String, Site> sites = new TreeMap<>();
   private final Map<String, Roster> rosters = new HashMap<>();
   private final Consumer<TrustRow> save;
+  private int revision;
 
   public Trust(List<TrustRow> rows, Consumer<TrustRow> save) {
     this.save = save;
@@ -38,6 +39,11 @@ public final class Trust {
 
   public Collection<Site> sites() {
     return sites.values();
+  }
+
+  /** Changes whenever this object learns something. */
+  public int revision() {
+    return revision;
   }
 
   public @Nullable Site site(String name) {
@@ -125,6 +131,7 @@ public final class Trust {
   }
 
   private void save(Site site) {
+    revision++;
     Roster roster = rosters.get(site.getName());
     save.accept(
         TrustRow.newBuilder().setSite(site).setRoster(roster == null ? "" : roster.note()).build());

@@ -1,0 +1,125 @@
+package custody.server;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream that a caller has opened to the leader. Its messages are handled on the loop, and a
+ * caller that sends faster than that is held back by flow control.
+ */
+final class Inbound<I extends MessageLite, O extends MessageLite> extends ServerCall.Listener<I>
+    implements Consumer<O> {
+  private static final int MESSAGES_AHEAD = 32;
+  private static final int MAX_UNREAD_BYTES = 96 << 20;
+
+  /** What one kind of stream does. Called on the loop. */
+  interface Handler<I> {
+    void onMessage(I message);
+
+    default void onClosed() {}
+  }
+
+  private final Seat seat;
+  private final ServerCall<I, O> call;
+  private final O heartbeat;
+  private final Consumer<Throwable> fail = this::close;
+  private @Nullable Reign reign;
+  private @Nullable Handler<I> handler;
+  private long handled;
+  private long unreadBytes;
+
+  Inbound(
+      Seat seat,
+      ServerCall<I, O> call,
+      O heartbeat,
+      BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
+    this.seat = seat;
+    this.call = call;
+    this.heartbeat = heartbeat;
+    seat.loop().execute(() -> accept(newHandler));
+  }
+
+  private void accept(BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
+    reign = seat.reign();
+    if (reign == null) {
+      end(call, seat.notLeader());
+      return;
+    }
+    reign.track(fail);
+    handler = newHandler.apply(reign, this);
+    call.sendHeaders(new Metadata());
+    call.request(MESSAGES_AHEAD);
+    accept(heartbeat);
+  }
+
+  static void end(ServerCall<?, ?> call, Throwable failure) {
+    call.close(
+        Status.fromThrowable(failure),
+        Objects.requireNonNullElseGet(Status.trailersFromThrowable(failure), Metadata::new));
+  }
+
+  @Override
+  public void accept(O message) {
+    if (handler == null) {
+      return;
+    }
+    unreadBytes = message.getSerializedSize() + (call.isReady() ? 0 : unreadBytes);
+    if (unreadBytes <= MAX_UNREAD_BYTES) {
+      call.sendMessage(message);
+    } else {
+      // Later, since the leader that is sending must not be called back.
+      seat.loop()
+          .execute(() ->
+              close(
+                  Status.RESOURCE_EXHAUSTED
+                      .withDescription("the caller is not reading its replies")
+                      .asException()));
+    }
+  }
+
+  @Override
+  public void onMessage(I message) {
+    boolean isHeartbeat = message.equals(message.getDefaultInstanceForType());
+    seat.loop()
+        .execute(() -> {
+          if (handler == null) {
+            return;
+          }
+          if (++handled % (MESSAGES_AHEAD / 2) == 0) {
+            call.request(MESSAGES_AHEAD / 2);
+          }
+          if (isHeartbeat) {
+            accept(heartbeat);
+          } else {
+            handler.onMessage(message);
+          }
+        });
+  }
+
+  @Override
+  public void onCancel() {
+    seat.loop().execute(this::detach);
+  }
+
+  private void close(Throwable failure) {
+    if (handler != null) {
+      detach();
+      end(call, failure);
+    }
+  }
+
+  private void detach() {
+    Handler<I> last = handler;
+    handler = null;
+    if (last != null && reign != null && !reign.isOver()) {
+      reign.forget(fail);
+      last.onClosed();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package custody.server;
+
+import com.google.protobuf.ByteString;
+import custody.core.Committed;
+import custody.core.Host;
+import custody.core.Leader;
+import custody.core.Store;
+import custody.core.Trust;
+import java.util.concurrent.Executor;
+
+/** What a site replicates: a zone or the sink. Every method is called on the loop. */
+public interface Machine {
+  /** Drops everything in memory, and reads the state anew. */
+  void load(Store store);
+
+  Trust trust();
+
+  /** Applies an entry while another replica leads. */
+  void follow(Committed entry);
+
+  /**
+   * Takes office.
+   *
+   * @param loop runs a task and then a flush, unless the term has ended
+   */
+  Leader lead(long term, Host host, Executor loop);
+
+  default void onDeposed() {}
+
+  /** Called after each entry, whoever leads. */
+  default void onApplied() {}
+
+  /** Takes a message from another replica of the site. */
+  default void onMessage(int from, ByteString message) {}
+}

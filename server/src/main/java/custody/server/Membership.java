@@ -1,0 +1,93 @@
+package custody.server;
+
+import custody.api.Caller;
+import custody.api.Member;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Site;
+import custody.core.Access;
+import custody.core.Answer;
+import custody.core.Leader;
+import custody.core.Refused;
+import custody.replication.Replica;
+import custody.transport.FederationFile;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the Raft group match the site's logged description, for one term. Used on the loop. */
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final int TICKS_BETWEEN_CHECKS = 20;
+  private static final int MAX_WAITING = 100;
+
+  private final String site;
+  private final Replica replica;
+  private final Machine machine;
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
+  private int ticks;
+
+  Membership(String site, Replica replica, Machine machine) {
+    this.site = site;
+    this.replica = replica;
+    this.machine = machine;
+  }
+
+  static Map<Integer, String> of(Site site) {
+    return site.getReplicasList().stream()
+        .collect(Collectors.toMap(Member::getNumber, Member::getAddress));
+  }
+
+  /** The site's own description is acknowledged only once its replicas are the ones listed. */
+  void setSite(Leader leader, Caller caller, Request request, Consumer<Reply> reply) {
+    Site described = request.getSetSite().getSite();
+    new Answer(request.getId(), reply)
+        .attempt(() -> {
+          Access.check(site, caller, request.getCallCase());
+          try {
+            FederationFile.check(described);
+          } catch (IllegalArgumentException e) {
+            throw Refused.invalid(String.valueOf(e.getMessage()));
+          }
+          leader.onRequest(
+              caller,
+              request,
+              result -> {
+                if (result.hasRefusal() || !described.getName().equals(site)) {
+                  reply.accept(result);
+                } else {
+                  waiting.add(() -> reply.accept(result));
+                  if (waiting.size() > MAX_WAITING) {
+                    waiting.removeFirst();
+                  }
+                }
+              });
+        });
+  }
+
+  void tick() {
+    Site own = machine.trust().site(site);
+    if (++ticks % TICKS_BETWEEN_CHECKS != 0 || own == null || !change.isDone()) {
+      return;
+    }
+    if (of(own).equals(replica.members())) {
+      waiting.forEach(Runnable::run);
+      waiting.clear();
+    } else {
+      change =
+          replica
+              .changeMembers(of(own))
+              .whenComplete((_, failure) -> {
+                if (failure != null) {
+                  LOG.warn("The replicas cannot be changed yet: {}", failure.getMessage());
+                }
+              });
+    }
+  }
+}

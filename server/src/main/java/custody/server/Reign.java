@@ -1,0 +1,109 @@
+package custody.server;
+
+import custody.api.Caller;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Host;
+import custody.core.Leader;
+import custody.core.log.Entry;
+import custody.replication.Replica;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One term in which this replica leads, with the calls that it is serving. Used on the loop. */
+final class Reign implements Host, Loop.Chores {
+  private final long term;
+  private final Replica replica;
+  private final Membership membership;
+  private final Leader leader;
+  private final Set<Consumer<Throwable>> calls = new HashSet<>();
+  private final List<Runnable> afterFlush = new ArrayList<>();
+  private boolean over;
+
+  Reign(long term, Replica replica, Machine machine, Membership membership, Loop loop) {
+    this.term = term;
+    this.replica = replica;
+    this.membership = membership;
+    this.leader =
+        machine.lead(
+            term,
+            this,
+            task ->
+                loop.execute(() -> {
+                  if (!over) {
+                    task.run();
+                  }
+                }));
+  }
+
+  Leader leader() {
+    return leader;
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+    if (request.hasSetSite()) {
+      membership.setSite(leader, caller, request, reply);
+    } else {
+      leader.onRequest(caller, request, reply);
+    }
+  }
+
+  /** Has the call failed if the term ends before it does. */
+  void track(Consumer<Throwable> fail) {
+    calls.add(fail);
+  }
+
+  void forget(Consumer<Throwable> fail) {
+    calls.remove(fail);
+  }
+
+  void afterFlush(Runnable action) {
+    afterFlush.add(action);
+  }
+
+  void end(Throwable notLeader) {
+    over = true;
+    leader.close();
+    List.copyOf(calls).forEach(fail -> fail.accept(notLeader));
+  }
+
+  @Override
+  public void tick() {
+    leader.tick();
+    membership.tick();
+  }
+
+  @Override
+  public void flush() {
+    leader.flush();
+    afterFlush.forEach(Runnable::run);
+    afterFlush.clear();
+  }
+
+  @Override
+  public long monotonicMs() {
+    return Math.floorDiv(System.nanoTime(), 1_000_000);
+  }
+
+  @Override
+  public long wallMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void propose(Entry entry) {
+    replica.propose(term, entry.toByteString());
+  }
+
+  @Override
+  public void afterBarrier(Runnable action) {
+    replica.afterBarrier(term, action);
+  }
+}

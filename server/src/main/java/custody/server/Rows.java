@@ -1,0 +1,33 @@
+package custody.server;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import custody.core.Store;
+import custody.replication.Database;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The replica's database, as the core sees it. */
+record Rows(Database database) implements Store {
+  @Override
+  public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
+    return database.get(key, parser);
+  }
+
+  @Override
+  public void put(ByteString key, MessageLite value) {
+    database.put(key, value);
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    database.delete(key);
+  }
+
+  @Override
+  public <V extends MessageLite> void scan(
+      ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+    database.scan(prefix, from, parser, visitor);
+  }
+}

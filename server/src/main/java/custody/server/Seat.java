@@ -1,0 +1,155 @@
+package custody.server;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import custody.api.Caller;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Committed;
+import custody.replication.Database;
+import custody.replication.Replica;
+import custody.replication.ReplicaConfig;
+import custody.replication.Replicas;
+import custody.replication.StateMachine;
+import custody.transport.Directory;
+import custody.transport.Listener;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This replica's place in its site. It applies the log, and serves calls while it leads. */
+final class Seat implements StateMachine<Committed>, Siblings {
+  private static final Logger LOG = LoggerFactory.getLogger(Seat.class);
+
+  private final String site;
+  private final int number;
+  private final Directory directory;
+  private final Loop loop;
+  private final Machine machine;
+  private final Replica replica;
+  private @Nullable Reign reign;
+  private int sitesRevision;
+
+  Seat(
+      String site,
+      ReplicaConfig config,
+      Directory directory,
+      Loop loop,
+      Function<Siblings, Machine> newMachine) {
+    this.site = site;
+    this.number = config.number();
+    this.directory = directory;
+    this.loop = loop;
+    this.machine = newMachine.apply(this);
+    this.replica = Replicas.open(config, this);
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  /** Null unless this replica leads. Only on the loop. */
+  @Nullable Reign reign() {
+    return reign;
+  }
+
+  Throwable notLeader() {
+    Replica.Status status = replica.status();
+    return Listener.notLeader(status.leading() ? "" : status.leader());
+  }
+
+  /** Makes one call, from any thread. */
+  CompletableFuture<Reply> call(Caller caller, Request request) {
+    var result = new CompletableFuture<Reply>();
+    loop.execute(() -> {
+      Reign current = reign;
+      if (current == null) {
+        result.completeExceptionally(notLeader());
+        return;
+      }
+      Consumer<Throwable> fail = result::completeExceptionally;
+      current.track(fail);
+      var _ = result.whenCompleteAsync((_, _) -> current.forget(fail), loop);
+      current.onRequest(caller, request, result::complete);
+    });
+    return result;
+  }
+
+  @Override
+  public Committed decode(ByteString entry) {
+    return Committed.parse(entry);
+  }
+
+  @Override
+  public void load(Database database) {
+    machine.load(new Rows(database));
+    publishSites();
+  }
+
+  @Override
+  public void apply(Committed entry) {
+    if (reign == null) {
+      machine.follow(entry);
+    } else {
+      reign.leader().apply(entry);
+    }
+    machine.onApplied();
+    if (sitesRevision != machine.trust().revision()) {
+      publishSites();
+    }
+  }
+
+  /** Addresses and TLS trust follow the log. */
+  private void publishSites() {
+    sitesRevision = machine.trust().revision();
+    machine.trust().sites().forEach(directory::learn);
+  }
+
+  @Override
+  public void onLeading(long term) {
+    LOG.info("Leading {} in term {}", site, term);
+    reign = new Reign(term, replica, machine, new Membership(site, replica, machine), loop);
+    loop.setChores(reign);
+  }
+
+  @Override
+  public void onDeposed() {
+    if (reign != null) {
+      LOG.info("No longer leading {}", site);
+      loop.setChores(null);
+      machine.onDeposed();
+      reign.end(notLeader());
+      reign = null;
+    }
+  }
+
+  @Override
+  public void onMessage(int from, ByteString message) {
+    machine.onMessage(from, message);
+  }
+
+  @Override
+  public void tell(int member, MessageLite message) {
+    if (member == number) {
+      loop.execute(() -> onMessage(number, message.toByteString()));
+    } else {
+      replica.tell(member, message.toByteString());
+    }
+  }
+
+  @Override
+  public void tellAll(MessageLite message) {
+    replica.members().keySet().forEach(member -> tell(member, message));
+  }
+}

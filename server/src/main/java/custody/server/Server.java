@@ -1,0 +1,171 @@
+package custody.server;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.Caller;
+import custody.api.Federation;
+import custody.api.Member;
+import custody.api.Site;
+import custody.core.Setting;
+import custody.replication.ReplicaConfig;
+import custody.server.http.HttpFront;
+import custody.transport.Credentials;
+import custody.transport.Dialer;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import custody.transport.Listener;
+import custody.transport.SiteKeys;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running replica, of a zone or of the sink. */
+public final class Server implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  /** What {@link #close} must undo, the newest first. */
+  private final Deque<Runnable> undo = new ArrayDeque<>();
+
+  private Server() {}
+
+  /**
+   * Starts the replica that the directory's certificate names.
+   *
+   * @throws IllegalArgumentException if its files or settings are wrong
+   * @throws UncheckedIOException if its port or its data is in use
+   */
+  public static Server start(ServerConfig config) {
+    var server = new Server();
+    try {
+      server.open(config);
+      return server;
+    } catch (RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  /** Blocks until the replica's disk or state has failed, and returns why. It must then exit. */
+  public Throwable awaitFailure() {
+    return failure.join();
+  }
+
+  /** Hands over leadership, if this replica has it, and stops. */
+  @Override
+  public synchronized void close() {
+    while (!undo.isEmpty()) {
+      undo.pop().run();
+    }
+  }
+
+  static String replicaName(int number) {
+    return "replica-" + number;
+  }
+
+  private void open(ServerConfig config) {
+    Map<Setting, Integer> settings = Setting.parse(config.settings());
+    Federation federation = FederationFile.read(config.federationFile());
+    Credentials credentials = Credentials.load(config.directory());
+    var directory = new Directory(federation);
+    Caller self = credentials.caller();
+    Member member = find(self, credentials, directory, config.federationFile());
+    String site = self.site();
+
+    var dialer = new Dialer(credentials, directory, config.route());
+    undo.push(dialer::close);
+    var loop = new Loop(failure::complete);
+    undo.push(loop::close);
+    var notary = new Notary(config.directory(), Setting.SIGNATURES_PER_SECOND.in(settings));
+    undo.push(notary::close);
+    var replication =
+        new ReplicaConfig(
+            member.getNumber(),
+            Membership.of(requireNonNull(directory.site(site))),
+            config.directory().resolve("data"),
+            address -> dialer.dial(site, address),
+            loop,
+            Duration.ofMillis(Setting.ELECTION_TIMEOUT_MS.in(settings)),
+            (long) Setting.CACHE_MIB.in(settings) << 20,
+            failure::complete);
+    var seat =
+        new Seat(
+            site,
+            replication,
+            directory,
+            loop,
+            siblings ->
+                site.equals(Caller.SINK)
+                    ? new SinkMachine(federation)
+                    : new ZoneMachine(
+                        site,
+                        federation,
+                        foundingRoster(config.directory()),
+                        settings,
+                        dialer,
+                        notary,
+                        siblings));
+    var front = new Front(site, member.getNumber(), config.directory(), seat, notary);
+    try {
+      undo.push(
+          Listener.start(
+                  member.getAddress(),
+                  credentials,
+                  directory,
+                  new Services(site, seat, front::withKeys).all())
+              ::close);
+      undo.push(HttpFront.start(member.getAddress(), credentials, directory, front)::close);
+    } finally {
+      // First to close, since it needs the listener to hand over.
+      undo.push(seat.replica()::close);
+    }
+    seat.replica().start();
+    LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, member.getAddress());
+  }
+
+  private static Member find(
+      Caller self, Credentials credentials, Directory directory, Path federationFile) {
+    Site site = directory.site(self.site());
+    List<Member> replicas = site == null ? List.of() : site.getReplicasList();
+    Member member =
+        replicas.stream()
+            .filter(replica ->
+                self.role() == Caller.Role.PEER
+                    && self.name().equals(replicaName(replica.getNumber())))
+            .findFirst()
+            .orElseThrow(() ->
+                new IllegalArgumentException(
+                    "%s does not list %s as a replica; give a replica's directory and the newest federation file"
+                        .formatted(federationFile, self)));
+    try {
+      directory.trust().check(credentials);
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(
+          "%s does not trust this replica's certificate: %s"
+              .formatted(federationFile, e.getMessage()),
+          e);
+    }
+    return member;
+  }
+
+  /** A replica that joins later has none, and needs none. */
+  private static String foundingRoster(Path directory) {
+    Path file = directory.resolve(SiteKeys.ROSTER);
+    try {
+      return Files.exists(file) ? Files.readString(file) : "";
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + file, e);
+    }
+  }
+}

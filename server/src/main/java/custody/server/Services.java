@@ -1,0 +1,168 @@
+package custody.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.MessageLite;
+import custody.api.Caller;
+import custody.api.Caller.Role;
+import custody.api.GetReplicaRequest;
+import custody.api.PeerAnswer;
+import custody.api.PeersGrpc;
+import custody.api.ReplicaGrpc;
+import custody.api.ReplicaInfo;
+import custody.api.Replies;
+import custody.api.SessionGrpc;
+import custody.api.SinkGrpc;
+import custody.api.VouchRequest;
+import custody.api.WorkerOrders;
+import custody.api.WorkerReport;
+import custody.api.WorkersGrpc;
+import custody.api.ZoneGrpc;
+import custody.core.Access;
+import custody.core.leader.ZoneLeader;
+import custody.transport.Listener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * The gRPC services of a replica, and who may open each stream. {@link Access} judges each call.
+ */
+record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
+  private interface Opener<I, O> {
+    Inbound.Handler<I> open(Caller caller, Reign reign, Consumer<O> stream);
+  }
+
+  List<ServerServiceDefinition> all() {
+    var services = new ArrayList<ServerServiceDefinition>();
+    services.add(only(caller -> isOwn(caller, Role.PEER), seat.replica().service()));
+    services.add(replica());
+    services.add(
+        stream(SessionGrpc.getOpenMethod(), Replies.getDefaultInstance(), SessionCalls::new));
+    if (seat.machine() instanceof ZoneMachine zone) {
+      services.add(UnaryCalls.of(ZoneGrpc.getServiceDescriptor(), seat));
+      services.add(only(caller -> isOwn(caller, Role.WORKER), workers(zone)));
+      services.add(only(this::isOtherZone, peers(zone)));
+    } else {
+      services.add(UnaryCalls.of(SinkGrpc.getServiceDescriptor(), seat));
+    }
+    return services;
+  }
+
+  private ServerServiceDefinition workers(ZoneMachine zone) {
+    return stream(
+        WorkersGrpc.getAttachMethod(),
+        WorkerOrders.getDefaultInstance(),
+        (_, _, orders) -> {
+          ZoneLeader leader = zone.wiring().leader();
+          return new Inbound.Handler<WorkerReport>() {
+            @Override
+            public void onMessage(WorkerReport report) {
+              leader.onWorkerReport(orders, report);
+            }
+
+            @Override
+            public void onClosed() {
+              leader.onWorkerDetached(orders);
+            }
+          };
+        });
+  }
+
+  private ServerServiceDefinition peers(ZoneMachine zone) {
+    return stream(
+        PeersGrpc.getLinkMethod(),
+        PeerAnswer.getDefaultInstance(),
+        (caller, _, answers) -> {
+          ZoneLeader leader = zone.wiring().leader();
+          zone.wiring().onCalledBy(caller);
+          return call -> leader.onPeerCall(caller.site(), call, answers);
+        });
+  }
+
+  private ServerServiceDefinition replica() {
+    return new ReplicaGrpc.ReplicaImplBase() {
+      @Override
+      public void getReplica(GetReplicaRequest request, StreamObserver<ReplicaInfo> reply) {
+        Role role = Listener.caller().role();
+        answer(role == Role.OPERATOR || role == Role.AUDITOR, reply, () -> {});
+      }
+
+      @Override
+      public void vouch(VouchRequest request, StreamObserver<ReplicaInfo> reply) {
+        answer(isOwn(Listener.caller(), Role.OPERATOR), reply, seat.replica()::vouch);
+      }
+    }.bindService();
+  }
+
+  private void answer(boolean allowed, StreamObserver<ReplicaInfo> reply, Runnable action) {
+    if (allowed) {
+      action.run();
+      // Off the network thread, since it reads the signing keys.
+      Thread.startVirtualThread(() -> {
+        reply.onNext(info.get());
+        reply.onCompleted();
+      });
+    } else {
+      reply.onError(denied());
+    }
+  }
+
+  private <I extends MessageLite, O extends MessageLite> ServerServiceDefinition stream(
+      MethodDescriptor<I, O> method, O heartbeat, Opener<I, O> opener) {
+    return ServerServiceDefinition.builder(requireNonNull(method.getServiceName()))
+        .addMethod(
+            method,
+            (call, _) -> {
+              Caller caller = Listener.caller();
+              return new Inbound<>(
+                  seat, call, heartbeat, (reign, stream) -> opener.open(caller, reign, stream));
+            })
+        .build();
+  }
+
+  private ServerServiceDefinition only(Predicate<Caller> allowed, ServerServiceDefinition service) {
+    return ServerInterceptors.intercept(
+        service,
+        new ServerInterceptor() {
+          @Override
+          public <I, O> ServerCall.Listener<I> interceptCall(
+              ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
+            if (allowed.test(Listener.caller())) {
+              return next.startCall(call, headers);
+            }
+            Inbound.end(call, denied());
+            return new ServerCall.Listener<>() {};
+          }
+        });
+  }
+
+  private boolean isOwn(Caller caller, Role role) {
+    return caller.site().equals(site) && caller.role() == role;
+  }
+
+  private boolean isOtherZone(Caller caller) {
+    return caller.role() == Role.PEER
+        && !caller.site().equals(site)
+        && !caller.site().equals(Caller.SINK);
+  }
+
+  private Throwable denied() {
+    return Status.PERMISSION_DENIED
+        .withDescription(
+            "%s may not make this call on %s; use a certificate with the role for it"
+                .formatted(Listener.caller(), site))
+        .asException();
+  }
+}

@@ -1,0 +1,49 @@
+package custody.server;
+
+import custody.api.Caller;
+import custody.api.Replies;
+import custody.api.Reply;
+import custody.api.Requests;
+import java.util.function.Consumer;
+
+/** Serves one Session stream. The replies of one turn of the loop leave in one message. */
+final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
+  private static final int MESSAGE_BYTES = 256 << 10;
+
+  private final Caller caller;
+  private final Reign reign;
+  private final Consumer<Replies> stream;
+  private final Replies.Builder waiting = Replies.newBuilder();
+  private int waitingBytes;
+
+  SessionCalls(Caller caller, Reign reign, Consumer<Replies> stream) {
+    this.caller = caller;
+    this.reign = reign;
+    this.stream = stream;
+  }
+
+  @Override
+  public void onMessage(Requests requests) {
+    requests.getRequestsList().forEach(request -> reign.onRequest(caller, request, this));
+  }
+
+  @Override
+  public void accept(Reply reply) {
+    if (waiting.getRepliesCount() == 0) {
+      reign.afterFlush(this::send);
+    }
+    waiting.addReplies(reply);
+    waitingBytes += reply.getSerializedSize();
+    if (waitingBytes >= MESSAGE_BYTES) {
+      send();
+    }
+  }
+
+  private void send() {
+    if (waiting.getRepliesCount() > 0) {
+      stream.accept(waiting.build());
+      waiting.clear();
+      waitingBytes = 0;
+    }
+  }
+}

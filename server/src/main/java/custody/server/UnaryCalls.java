@@ -1,0 +1,65 @@
+package custody.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.transport.Listener;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves each method of the Zone or Sink service as the {@link Request} that has its type. */
+final class UnaryCalls {
+  private UnaryCalls() {}
+
+  static ServerServiceDefinition of(ServiceDescriptor service, Seat seat) {
+    var definition = ServerServiceDefinition.builder(service);
+    service.getMethods().forEach(method -> bind(definition, method, seat));
+    return definition.build();
+  }
+
+  @SuppressWarnings("unchecked") // A reply's field has the type that the method returns.
+  private static <I, O> void bind(
+      ServerServiceDefinition.Builder definition, MethodDescriptor<I, O> method, Seat seat) {
+    var input =
+        ((ProtoMethodDescriptorSupplier) requireNonNull(method.getSchemaDescriptor()))
+            .getMethodDescriptor()
+            .getInputType();
+    FieldDescriptor call =
+        Request.getDescriptor().getOneofs().getFirst().getFields().stream()
+            .filter(field -> field.getMessageType().equals(input))
+            .findFirst()
+            .orElseThrow();
+    FieldDescriptor result = Reply.getDescriptor().findFieldByNumber(call.getNumber());
+    definition.addMethod(
+        method,
+        ServerCalls.asyncUnaryCall((request, observer) -> {
+          CompletableFuture<Reply> answer =
+              seat.call(Listener.caller(), Request.newBuilder().setField(call, request).build());
+          ((ServerCallStreamObserver<O>) observer).setOnCancelHandler(() -> answer.cancel(false));
+          var _ =
+              answer.whenComplete((reply, failure) -> {
+                if (failure != null) {
+                  observer.onError(failure);
+                } else if (reply.hasRefusal()) {
+                  Refusal refusal = reply.getRefusal();
+                  observer.onError(
+                      Status.fromCodeValue(refusal.getCodeValue())
+                          .withDescription(refusal.getMessage())
+                          .asException());
+                } else {
+                  observer.onNext((O) reply.getField(result));
+                  observer.onCompleted();
+                }
+              });
+        }));
+  }
+}

@@ -1,0 +1,114 @@
+package custody.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import custody.api.Federation;
+import custody.core.Committed;
+import custody.core.Host;
+import custody.core.Leader;
+import custody.core.Setting;
+import custody.core.Store;
+import custody.core.Trust;
+import custody.core.leader.ZoneLeader;
+import custody.core.log.Signing;
+import custody.core.zone.Changes;
+import custody.core.zone.ZoneState;
+import custody.transport.Dialer;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A zone: its state, its signing key and, while it leads, its streams to other sites. */
+final class ZoneMachine implements Machine {
+  private final String name;
+  private final Federation federation;
+  private final String foundingRoster;
+  private final Map<Setting, Integer> settings;
+  private final Dialer dialer;
+  private final Notary notary;
+  private final Siblings siblings;
+  private @Nullable ZoneState state;
+  private @Nullable ZoneWiring wiring;
+
+  ZoneMachine(
+      String name,
+      Federation federation,
+      String foundingRoster,
+      Map<Setting, Integer> settings,
+      Dialer dialer,
+      Notary notary,
+      Siblings siblings) {
+    this.name = name;
+    this.federation = federation;
+    this.foundingRoster = foundingRoster;
+    this.settings = settings;
+    this.dialer = dialer;
+    this.notary = notary;
+    this.siblings = siblings;
+  }
+
+  /** Only while this replica leads. */
+  ZoneWiring wiring() {
+    return requireNonNull(wiring);
+  }
+
+  @Override
+  public void load(Store store) {
+    state = new ZoneState(name, store);
+  }
+
+  @Override
+  public Trust trust() {
+    return requireNonNull(state).trust();
+  }
+
+  @Override
+  public void follow(Committed entry) {
+    requireNonNull(state).apply(entry, Changes.IGNORED);
+  }
+
+  @Override
+  public Leader lead(long term, Host host, Executor loop) {
+    ZoneState led = requireNonNull(state);
+    wiring =
+        new ZoneWiring(
+            host,
+            loop,
+            dialer,
+            siblings,
+            own -> new ZoneLeader(term, led, federation, foundingRoster, settings, own));
+    return wiring.leader();
+  }
+
+  @Override
+  public void onDeposed() {
+    wiring().close();
+    wiring = null;
+  }
+
+  @Override
+  public void onApplied() {
+    notary.signIfDue(requireNonNull(state));
+  }
+
+  @Override
+  public void onMessage(int from, ByteString message) {
+    Signing signing;
+    try {
+      signing = Signing.parseFrom(message);
+    } catch (InvalidProtocolBufferException _) {
+      return;
+    }
+    if (!signing.hasCosignature()) {
+      notary.ask(
+          signing.getSize(),
+          cosignature ->
+              siblings.tell(from, signing.toBuilder().setCosignature(cosignature).build()));
+      onApplied();
+    } else if (wiring != null) {
+      wiring.leader().onCosignature(signing.getSize(), signing.getCosignature());
+    }
+  }
+}
