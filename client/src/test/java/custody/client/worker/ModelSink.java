@@ -17,6 +17,11 @@ import java.util.Map;
 final class ModelSink {
   private final Map<String, Long> openEpochs = new HashMap<>();
   private final Map<String, List<Write>> ledgers = new HashMap<>();
+  private long payments;
+
+  synchronized long payments() {
+    return payments;
+  }
 
   synchronized void open(String job, long epoch) {
     openEpochs.put(job, epoch);
@@ -54,6 +59,7 @@ final class ModelSink {
     }
     if (write.getStep() == ledger.size() + 1L) {
       ledger.add(write);
+      payments++;
       return Result.PAID;
     }
     Write paid = write.getStep() > ledger.size() ? null : ledger.get((int) write.getStep() - 1);
