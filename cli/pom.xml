@@ -60,9 +60,24 @@
       <version>4.4.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>4.53.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/console/web</directory>
+        <targetPath>custody/cli/console</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <!-- target/lib holds plain jars, since the JDK's AOT cache covers no other kind. -->
       <plugin>

@@ -22,6 +22,8 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     void onEnded(Attempt<O, I> attempt, Status status, @Nullable String leader);
   }
 
+  private static final int CREDIT_MESSAGES = 1024;
+
   final String address;
   final long dialledNanos = System.nanoTime();
 
@@ -60,7 +62,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
       call = channel.newCall(method, CallOptions.DEFAULT.withExecutor(thread));
       askedNanos = System.nanoTime();
       call.start(new Callbacks(), new Metadata());
-      call.request(Integer.MAX_VALUE);
+      call.request(2 * CREDIT_MESSAGES);
     } finally {
       Context.ROOT.detach(previous);
     }
@@ -106,8 +108,14 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   }
 
   private final class Callbacks extends ClientCall.Listener<I> {
+    private long received;
+
     @Override
     public void onMessage(I message) {
+      // gRPC counts requests down: even Integer.MAX_VALUE is not "for ever".
+      if (++received % CREDIT_MESSAGES == 0 && call != null) {
+        call.request(CREDIT_MESSAGES);
+      }
       if (!closed) {
         events.onHeard(Attempt.this, message);
       }

@@ -12,7 +12,7 @@ import java.io.StringReader;
 import java.util.HashSet;
 
 /**
- * Reads protobuf's JSON form, strictly. Left to itself, protobuf's parser takes the last of two
+ * Protobuf's JSON form, read strictly. Left to itself, protobuf's parser takes the last of two
  * fields with one name, ignores what follows the first value, and builds a tree of any size.
  */
 public final class ProtoJson {
@@ -36,6 +36,19 @@ public final class ProtoJson {
       JsonFormat.parser().merge(json.startsWith(BYTE_ORDER_MARK) ? json.substring(1) : json, into);
     } catch (InvalidProtocolBufferException e) {
       throw invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** On one line, with the .proto files' own names, and with zero and empty fields too. */
+  public static String print(Message message) {
+    try {
+      return JsonFormat.printer()
+          .alwaysPrintFieldsWithNoPresence()
+          .preservingProtoFieldNames()
+          .omittingInsignificantWhitespace()
+          .print(message);
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError("only an Any can fail to print, and the API has none", e);
     }
   }
 

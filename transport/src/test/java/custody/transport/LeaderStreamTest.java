@@ -58,6 +58,17 @@ class LeaderStreamTest {
   }
 
   @Test
+  void keepsAskingForMessages() throws Exception {
+    var stream = connect(Route.DIRECT, TRUSTING);
+    for (int id = 1; id <= 5000; id++) {
+      assertThat(stream.send(request(id, 1))).isTrue();
+    }
+    for (int id = 1; id <= 5000; id++) {
+      assertThat(next(events)).isEqualTo("reply " + id);
+    }
+  }
+
+  @Test
   void waitsOutAnElectionOnTheFollowersConnections() throws Exception {
     var stream = connect(Route.DIRECT, TRUSTING);
     zone.leader = "";

@@ -6,19 +6,11 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
 import com.google.gson.JsonSerializer;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.util.JsonFormat;
-import java.io.UncheckedIOException;
+import custody.transport.ProtoJson;
 
 /** Writes records, maps and lists as JSON, and the API's messages as HTTP/JSON does. */
 public final class Json {
-  private static final JsonFormat.Printer PRINTER =
-      JsonFormat.printer()
-          .alwaysPrintFieldsWithNoPresence()
-          .preservingProtoFieldNames()
-          .omittingInsignificantWhitespace();
-
   private static final Gson GSON =
       new GsonBuilder()
           .disableHtmlEscaping()
@@ -31,14 +23,14 @@ public final class Json {
 
   /** Prints one value on one line. */
   public static void print(Object value) {
-    System.out.println(GSON.toJson(value));
+    System.out.println(text(value));
+  }
+
+  public static String text(Object value) {
+    return GSON.toJson(value);
   }
 
   private static JsonElement tree(Message message) {
-    try {
-      return JsonParser.parseString(PRINTER.print(message));
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
+    return JsonParser.parseString(ProtoJson.print(message));
   }
 }

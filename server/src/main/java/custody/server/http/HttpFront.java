@@ -91,7 +91,11 @@ public final class HttpFront implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
-      answer((HttpsExchange) exchange).send(exchange);
+      var response = answer((HttpsExchange) exchange);
+      // Skips any unread body now. After the answer, that could swallow the start of the next
+      // request into a TLS buffer, which the JDK's server never looks at again.
+      exchange.getRequestBody().close();
+      response.send(exchange);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

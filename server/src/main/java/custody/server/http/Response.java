@@ -3,10 +3,9 @@ package custody.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonObject;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.util.JsonFormat;
 import com.sun.net.httpserver.HttpExchange;
+import custody.transport.ProtoJson;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.HashMap;
@@ -26,19 +25,7 @@ public record Response(int status, String body, Map<String, String> headers) {
   }
 
   public static Response json(Message message) {
-    return json(print(message));
-  }
-
-  /** Protobuf's JSON form, with the fields that are zero or empty too. */
-  public static String print(Message message) {
-    try {
-      return JsonFormat.printer()
-          .alwaysPrintFieldsWithNoPresence()
-          .omittingInsignificantWhitespace()
-          .print(message);
-    } catch (InvalidProtocolBufferException e) {
-      throw new AssertionError("only an Any can fail to print, and the API has none", e);
-    }
+    return json(ProtoJson.print(message));
   }
 
   public static Response error(Status.Code code, String message) {

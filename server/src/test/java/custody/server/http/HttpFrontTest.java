@@ -45,6 +45,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -149,6 +150,13 @@ class HttpFrontTest implements Backend {
   }
 
   @Test
+  void aConnectionOutlivesRefusalsThatLeaveABodyUnread() throws Exception {
+    for (int i = 0; i < 100; i++) {
+      assertRefused(post("/nowhere", stateOf(200_000)), 404, "no such call");
+    }
+  }
+
+  @Test
   void largeBodiesAreBoundedTogetherAndTheirRoomComesBack() throws Exception {
     answer = new CompletableFuture<>();
     var held = new ArrayList<CompletableFuture<HttpResponse<String>>>();
@@ -191,6 +199,7 @@ class HttpFrontTest implements Backend {
   }
 
   @Test
+  @Tag("promtool")
   void metricsAreWellFormedAndCoverEveryAlert() throws Exception {
     var zone =
         ZoneInfo.newBuilder()
@@ -218,6 +227,7 @@ class HttpFrontTest implements Backend {
   }
 
   @Test
+  @Tag("promtool")
   void alertsFireWhenTheyShould() throws Exception {
     promtool("", "check", "rules", ALERTS.toString());
     promtool("", "test", "rules", "src/test/resources/alerts-test.yml");
