@@ -13,10 +13,12 @@ import java.security.KeyPair;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Against a real SoftHSM token. */
+@Tag("softhsm")
 class TokenKeysTest {
   private static final String MODULE = "/usr/lib/softhsm/libsofthsm2.so";
   private static final KeyPair PAIR = Ed25519.generate();
