@@ -1,5 +1,6 @@
 package custody.cli;
 
+import custody.cli.console.ConsoleCommand;
 import custody.cli.drill.DrillCommand;
 import custody.cli.drill.ScenarioCommand;
 import custody.cli.evidence.AuditCommand;
@@ -54,6 +55,7 @@ public final class Main {
           FederationCommand.class,
           ReplicaCommand.class,
           KeysCommand.class,
+          ConsoleCommand.class,
           // Evidence
           LineageCommand.class,
           VerifyCommand.class,

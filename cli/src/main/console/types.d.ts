@@ -1,0 +1,107 @@
+// What ConsoleServer sends. The API's 64-bit numbers arrive as strings.
+
+type Count = string;
+
+interface Reading {
+  name: string;
+  time_ms: number;
+  replicas: Replica[];
+  zone?: ZoneInfo;
+  sink?: { jobs: Count; payments: Count; stale_rejected: Count; forks_refused: Count };
+  transfers: Transfer[];
+  problem: string;
+}
+
+interface Replica {
+  number: number;
+  address: string;
+  info?: { role: string; waiting_for: string; term: Count; applied_index: Count };
+  problem: string;
+}
+
+interface ZoneInfo {
+  held: Count;
+  running: Count;
+  failed: Count;
+  disputed: Count;
+  unsettled: Count;
+  oldest_unsettled_ms: Count;
+  closed: boolean;
+  sink_reachable: boolean;
+  policy?: { version: Count; enter: string; leave: string; stay: string };
+  workers: { id: string; kinds: string[]; running: Count }[];
+  links: Link[];
+  drains: Drain[];
+  alarms: { zone: string; description: string }[];
+  handoff_p50_ms: number;
+  handoff_p99_ms: number;
+}
+
+interface Link {
+  zone: string;
+  silent: boolean;
+  round_trip_ms: number;
+  unsettled: Count;
+  admitted: Count;
+  returned: Count;
+}
+
+interface Drain {
+  plan: { id: string; reason: string; per_minute: number };
+  state: string;
+  total: Count;
+  moved: Count;
+  left: Count;
+  started_ms: Count;
+}
+
+interface Transfer {
+  job: string;
+  to: string;
+  age_ms: Count;
+  reason: string;
+  waiting_for: string;
+}
+
+interface Lineage {
+  job: string;
+  status: "VERIFIED" | "INCOMPLETE" | "BROKEN" | "UNKNOWN_JOB";
+  problem: string;
+  kind: string;
+  labels: string;
+  records: Entry[];
+}
+
+interface Entry {
+  position: number;
+  type: "CREATE" | "SEAL" | "ADMIT" | "ABORT" | "RETURN" | "REASSIGN" | "RETIRE";
+  zone: string;
+  peer: string;
+  epoch: number;
+  time_ms: number;
+  requested_by: string;
+  reason: string;
+  hash: string;
+  signatures: number;
+}
+
+// What the page works out.
+
+interface Flow {
+  from: string;
+  to: string;
+  perMinute: number;
+  silent: boolean;
+}
+
+interface Moment {
+  sites: Reading[];
+  flows: Flow[];
+  movesPerMinute: number;
+  paymentsPerSecond: number;
+  worstP99Ms: number;
+  unsettled: number;
+}
+
+type Child = Node | string | false | undefined | Child[];
+type Attributes = Record<string, string | number>;

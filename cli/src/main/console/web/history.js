@@ -1,0 +1,59 @@
+// Turns the sites' running totals into rates, and remembers the last two minutes.
+import { sum } from "./parts.js";
+
+const KEPT = 120;
+const RATE_WINDOW = 5;
+
+/** @type {Moment[]} */
+export const moments = [];
+
+/** @type {(sites: Reading[]) => void} */
+export function record(sites) {
+  const flows = sites.flatMap(flowsFrom);
+  moments.push({
+    sites,
+    flows,
+    movesPerMinute: sum(flows.map((flow) => flow.perMinute)),
+    paymentsPerSecond: sum(sites.map(paymentsPerSecond)),
+    // A zone's figure covers its last thousand moves, however long ago those were.
+    worstP99Ms: Math.max(0, ...sites.map((site) => site.zone?.handoff_p99_ms ?? 0)),
+    unsettled: sum(sites.map((site) => site.zone?.unsettled)),
+  });
+  if (moments.length > KEPT) moments.shift();
+}
+
+/** @type {(site: Reading) => Reading | undefined} */
+function earlier(site) {
+  return moments
+    .slice(-RATE_WINDOW)
+    .flatMap((moment) => moment.sites)
+    .find((it) => it.name === site.name && !it.problem && it.time_ms < site.time_ms);
+}
+
+/** @type {(now: Count | undefined, before: Count | undefined, ms: number) => number} */
+const perSecond = (now, before, ms) =>
+  now && before ? (Math.max(0, Number(now) - Number(before)) * 1000) / ms : 0;
+
+/** @type {(site: Reading) => number} */
+function paymentsPerSecond(site) {
+  const then = earlier(site);
+  return then
+    ? perSecond(site.sink?.payments, then.sink?.payments, site.time_ms - then.time_ms)
+    : 0;
+}
+
+/** @type {(site: Reading) => Flow[]} */
+function flowsFrom(site) {
+  const then = earlier(site);
+  const admitted = new Map(then?.zone?.links.map((link) => [link.zone, link.admitted]));
+  return (site.zone?.links ?? [])
+    .map((link) => ({
+      from: site.name,
+      to: link.zone,
+      silent: link.silent,
+      perMinute: then
+        ? 60 * perSecond(link.admitted, admitted.get(link.zone), site.time_ms - then.time_ms)
+        : 0,
+    }))
+    .filter((flow) => flow.perMinute > 0 || flow.silent);
+}

@@ -1,0 +1,151 @@
+// A job's lineage. The verdict covers the whole chain; the timeline shows one page of it.
+import { html, svg } from "./dom.js";
+import { badge, count, duration, panel, route, table } from "./parts.js";
+
+const PAGE = 50;
+const LANE_HEIGHT = 24;
+const CHART_WIDTH = 1300;
+const MARGIN = 90;
+
+const TONES = {
+  CREATE: "good",
+  ADMIT: "good",
+  SEAL: "busy",
+  ABORT: "bad",
+  RETURN: "warn",
+  REASSIGN: "warn",
+  RETIRE: "idle",
+};
+
+/**
+ * The page ends at the record numbered `until`, or else at the newest.
+ * @type {(lineage: Lineage, until: number) => Child}
+ */
+export function lineagePage(lineage, until) {
+  const { job, kind, labels, records } = lineage;
+  const end = Number.isInteger(until)
+    ? Math.min(records.length, Math.max(PAGE, until + 1))
+    : records.length;
+  const start = Math.max(0, end - PAGE);
+  const page = records.slice(start, end);
+  return [
+    html(
+      "h1",
+      {},
+      html("bdi", {}, job),
+      html("small", {}, [kind, labels].filter(Boolean).join(" · ")),
+    ),
+    verdict(lineage),
+    page.length > 0 && [
+      panel("route", "Route", pager(job, start, end, records.length), lanes(page)),
+      panel(
+        "timeline",
+        "Timeline",
+        "newest first; times are UTC, by each zone's clock",
+        timeline(page, records[start - 1]),
+      ),
+    ],
+  ];
+}
+
+/** @type {(lineage: Lineage) => Element} */
+function verdict({ status, problem, records }) {
+  const hops = records.filter((record) => record.type === "ADMIT").length;
+  const whole = `One certified chain leads from the Create to the sink's head. Records: ${count(records.length)}. Hops: ${count(hops)}.`;
+  const [tone, word] = {
+    VERIFIED: ["good", "Verified"],
+    INCOMPLETE: ["warn", "Incomplete"],
+    BROKEN: ["bad", "Broken"],
+    UNKNOWN_JOB: ["idle", "Not found"],
+  }[status];
+  return html(
+    "p",
+    { class: ["verdict", tone].join(" ") },
+    html("strong", {}, word),
+    status === "VERIFIED" ? whole : problem,
+  );
+}
+
+/** @type {(job: string, start: number, end: number, total: number) => Child} */
+function pager(job, start, end, total) {
+  /** @type {(text: string, until: number, useful: boolean) => Element} */
+  const jump = (text, until, useful) =>
+    html("a", useful ? { href: route({ job, until: String(until) }) } : {}, text);
+  return html(
+    "nav",
+    {},
+    `records ${count(start)} to ${count(end - 1)}`,
+    jump("First", 0, start > 0),
+    jump("Earlier", start - 1, start > 0),
+    total > PAGE &&
+      html("input", {
+        type: "range",
+        min: PAGE - 1,
+        max: total - 1,
+        value: end - 1,
+        "aria-label": "Record",
+      }),
+    jump("Later", end - 1 + PAGE, end < total),
+    jump("Newest", total - 1, end < total),
+  );
+}
+
+/** @type {(record: Entry) => string} */
+function event({ type, peer }) {
+  return type.toLowerCase() + (peer ? ` ${type === "SEAL" ? "to" : "from"} ${peer}` : "");
+}
+
+/** @type {(page: Entry[]) => Element} */
+function lanes(page) {
+  const zones = [...new Set(page.map((record) => record.zone))].sort();
+  /** @type {(zone: string) => number} */
+  const y = (zone) => LANE_HEIGHT * (zones.indexOf(zone) + 0.5);
+  /** @type {(i: number) => number} */
+  const x = (i) => MARGIN + ((CHART_WIDTH - MARGIN) * (i + 0.5)) / page.length;
+  return svg(
+    "svg",
+    { viewBox: [0, 0, CHART_WIDTH, LANE_HEIGHT * zones.length].join(" "), class: "lanes" },
+    zones.map((zone) => [
+      svg("text", { x: 0, y: y(zone) }, zone),
+      svg("line", { x1: MARGIN, x2: CHART_WIDTH, y1: y(zone), y2: y(zone) }),
+    ]),
+    svg("polyline", { points: page.map((record, i) => [x(i), y(record.zone)].join()).join(" ") }),
+    page.map((record, i) =>
+      svg(
+        "circle",
+        { cx: x(i), cy: y(record.zone), r: 5, class: TONES[record.type] },
+        svg("title", {}, `${count(record.position)}: ${event(record)}`),
+      ),
+    ),
+  );
+}
+
+/** @type {(page: Entry[], before: Entry | undefined) => Element} */
+function timeline(page, before) {
+  const rows = page.map((record, i) => {
+    const gap = record.time_ms - (page[i - 1] ?? before ?? record).time_ms;
+    return [
+      count(record.position),
+      time(record.time_ms),
+      gap > 0 && `+${duration(gap)}`,
+      record.zone,
+      badge(TONES[record.type], event(record)),
+      count(record.epoch),
+      record.requested_by,
+      html("bdi", {}, record.reason),
+      html("code", {}, record.hash),
+      count(record.signatures),
+    ];
+  });
+  return table(
+    [">#", "Time", ">After", "Zone", "Record", ">Epoch", "Asked by", "Reason", "Hash", ">Signers"],
+    rows.reverse(),
+  );
+}
+
+/** @type {(ms: number) => string} */
+function time(ms) {
+  const date = new Date(ms);
+  // A zone can write any time that it likes, even one that no calendar has.
+  return Number.isNaN(date.getTime()) ? "?" : date.toISOString().replace(/[TZ]/g, " ");
+}

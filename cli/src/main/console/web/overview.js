@@ -1,0 +1,113 @@
+// The first page: the whole federation.
+import { html, svg } from "./dom.js";
+import { MAX_FLOWS, flowMap } from "./flows.js";
+import { HANDOFF_PROMISE_MS, condition, dot, serves } from "./health.js";
+import { badge, count, duration, panel, siteLink, sum, table } from "./parts.js";
+import { drains, transfers } from "./work.js";
+
+/** @type {(now: Moment, past: Moment[]) => Child} */
+export function overview(now, past) {
+  const zones = now.sites.filter((site) => site.name !== "sink");
+  const legend =
+    now.flows.length > MAX_FLOWS
+      ? `the busiest ${count(MAX_FLOWS)} links`
+      : "width is rate; red is a silent link";
+  return [
+    figures(now, past, zones),
+    panel("flows", "Live flows", legend, flowMap(zones, now.flows)),
+    panel("sites", "Zones", `${count(zones.length)} and the sink`, sites(now)),
+    drains(zones),
+    transfers(zones),
+  ];
+}
+
+/** @type {(now: Moment, past: Moment[], zones: Reading[]) => Element} */
+function figures(now, past, zones) {
+  const replicas = now.sites.flatMap((site) => site.replicas);
+  const down = replicas.filter((replica) => !serves(replica)).length;
+  const silent = zones.filter((site) => site.problem).length;
+  const running = `${count(sum(zones.map((site) => site.zone?.running)))} running`;
+  const held = silent ? `without ${count(silent)} unanswering` : running;
+  const slow = now.worstP99Ms > HANDOFF_PROMISE_MS;
+  return html(
+    "section",
+    { class: "figures" },
+    figure("Jobs held", count(sum(zones.map((site) => site.zone?.held))), silent > 0, held),
+    figure(
+      "Moves a minute",
+      count(now.movesPerMinute),
+      false,
+      trend(past.map((it) => it.movesPerMinute)),
+    ),
+    figure(
+      "Worst p99 handoff",
+      latency(now.worstP99Ms),
+      slow,
+      trend(past.map((it) => it.worstP99Ms)),
+    ),
+    figure("Unsettled", count(now.unsettled), false, trend(past.map((it) => it.unsettled))),
+    figure(
+      "Payments a second",
+      count(now.paymentsPerSecond),
+      false,
+      trend(past.map((it) => it.paymentsPerSecond)),
+    ),
+    figure(
+      "Replicas serving",
+      `${count(replicas.length - down)} / ${count(replicas.length)}`,
+      down > 0,
+      down ? `${count(down)} down or waiting` : "all are up",
+    ),
+  );
+}
+
+/** @type {(label: string, value: string, worrying: boolean, detail: Child) => Element} */
+function figure(label, value, worrying, detail) {
+  return html(
+    "div",
+    { class: "figure" },
+    html("h2", {}, label),
+    html("strong", worrying ? { class: "warn" } : {}, value),
+    html("small", {}, detail),
+  );
+}
+
+/** @type {(values: number[]) => Element} */
+function trend(values) {
+  const top = Math.max(1, ...values);
+  const points = values
+    .map((value, i) => [(100 * i) / Math.max(1, values.length - 1), 24 - (22 * value) / top].join())
+    .join(" ");
+  return svg(
+    "svg",
+    { viewBox: "0 0 100 25", preserveAspectRatio: "none", class: "trend" },
+    svg("polygon", { points: `0,25 ${points} 100,25` }),
+    svg("polyline", { points }),
+  );
+}
+
+/** @type {(ms: number | undefined) => string} */
+const latency = (ms) => (ms ? duration(ms) : "–");
+
+/** @type {(now: Moment) => Element} */
+function sites(now) {
+  // With 40 zones the table scrolls, so trouble goes to the top.
+  /** @type {(site: Reading) => number} */
+  const urgency = (site) => ["busy", "warn", "bad"].indexOf(condition(site)[0]);
+  return table(
+    ["Site", "Replicas", ">Jobs", ">Out / min", ">p50", ">p99", "State"],
+    now.sites
+      .toSorted((a, b) => urgency(b) - urgency(a))
+      .map((site) => [
+        siteLink(site.name),
+        site.replicas.map(dot),
+        site.zone ? count(site.zone.held) : "–",
+        site.zone
+          ? count(sum(now.flows.filter((it) => it.from === site.name).map((it) => it.perMinute)))
+          : "–",
+        latency(site.zone?.handoff_p50_ms),
+        latency(site.zone?.handoff_p99_ms),
+        badge(...condition(site)),
+      ]),
+  );
+}

@@ -1,0 +1,72 @@
+// The words, links and boxes that every page uses.
+import { html } from "./dom.js";
+
+const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+
+/** @type {(value: number | Count) => string} */
+export const count = (value) => WHOLE.format(Number(value));
+
+/** @type {(value: number | Count) => string} */
+export function duration(value) {
+  const ms = Number(value);
+  if (ms < 1000) return `${count(ms)} ms`;
+  return ms < 120_000 ? `${(ms / 1000).toFixed(1)} s` : `${count(ms / 60_000)} min`;
+}
+
+/** @type {(values: (number | Count | undefined)[]) => number} */
+export const sum = (values) => values.map((it) => Number(it ?? 0)).reduce((a, b) => a + b, 0);
+
+/** @type {(query: Record<string, string>) => string} */
+export const route = (query) => `#${new URLSearchParams(query).toString()}`;
+
+/** @type {(site: string) => Element} */
+export const siteLink = (site) => html("a", { href: route({ site }) }, site);
+
+/** @type {(tone: string, text: string) => Element} */
+export const badge = (tone, text) => html("span", { class: `badge ${tone}` }, text);
+
+/** @type {(text: string) => Element} */
+export const empty = (text) => html("p", { class: "empty" }, text);
+
+/** @type {(name: string, title: string, note: Child, ...body: Child[]) => Element} */
+export function panel(name, title, note, ...body) {
+  return html(
+    "section",
+    { class: `panel ${name}` },
+    html("h2", {}, title, html("small", {}, note)),
+    html("div", { class: "body" }, body),
+  );
+}
+
+/**
+ * A heading that starts with ">" is for a column of numbers.
+ * @type {(headings: string[], rows: Child[][]) => Element}
+ */
+export function table(headings, rows) {
+  /** @type {(tag: string, cells: Child[]) => Element} */
+  const row = (tag, cells) =>
+    html(
+      "tr",
+      {},
+      cells.map((cell, i) =>
+        html(tag, headings[i]?.startsWith(">") ? { class: "number" } : {}, cell),
+      ),
+    );
+  return html(
+    "table",
+    {},
+    html(
+      "thead",
+      {},
+      row(
+        "th",
+        headings.map((it) => it.replace(">", "")),
+      ),
+    ),
+    html(
+      "tbody",
+      {},
+      rows.map((cells) => row("td", cells)),
+    ),
+  );
+}

@@ -1,0 +1,55 @@
+package custody.cli.console;
+
+import custody.cli.Connection;
+import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.client.CustodyClient;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "console", description = "Watch zones, moves, drains and lineages in a browser.")
+public final class ConsoleCommand implements Callable<Integer> {
+  @Mixin Connection connection = new Connection();
+
+  @Option(
+      names = "--port",
+      description = "The port to listen on, at 127.0.0.1. Default: a free one.")
+  int port;
+
+  @Option(names = "--no-browser", description = "Only print the link.")
+  boolean noBrowser;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try (CustodyClient client = connection.open();
+        var console = new ConsoleServer(client, port)) {
+      System.out.println("The console is at " + console.link());
+      System.out.println("Keep the link to yourself. Ctrl-C stops the console, and voids it.");
+      if (!noBrowser) {
+        openBrowser(console.singleUseLink());
+      }
+      Thread.currentThread().join();
+      return Exit.OK;
+    } catch (IOException e) {
+      throw Failure.badInput(
+          "cannot listen on port %d (%s). Choose another with --port",
+          port, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void openBrowser(String link) {
+    String opener = System.getProperty("os.name").startsWith("Mac") ? "open" : "xdg-open";
+    try {
+      new ProcessBuilder(opener, link)
+          .redirectOutput(Redirect.DISCARD)
+          .redirectError(Redirect.DISCARD)
+          .start();
+    } catch (IOException e) {
+      System.out.println("There is no " + opener + " here, so open the link yourself.");
+    }
+  }
+}
