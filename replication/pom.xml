@@ -36,25 +36,6 @@
       <classifier>linux64</classifier>
     </dependency>
     <dependency>
-      <groupId>com.alipay.sofa</groupId>
-      <artifactId>jraft-core</artifactId>
-      <version>1.4.1</version>
-      <exclusions>
-        <exclusion>
-          <groupId>com.alipay.sofa</groupId>
-          <artifactId>hessian</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>com.alipay.sofa</groupId>
-          <artifactId>bolt</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.rocksdb</groupId>
-          <artifactId>rocksdbjni</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty-shaded</artifactId>
       <scope>test</scope>

@@ -1,6 +1,8 @@
 package custody.replication;
 
 import com.google.protobuf.ByteString;
+import custody.replication.disk.SegmentLog;
+import custody.replication.proto.LogRecord;
 import custody.replication.rows.RowStore;
 import custody.replication.rows.WriteBehind;
 import java.io.IOException;
@@ -11,7 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.function.LongConsumer;
 
 /** Carries Raft's decisions to the state machine on the loop, in the order that they were made. */
 final class Applier<E> {
@@ -19,9 +21,10 @@ final class Applier<E> {
   private static final int INLINE_BYTES = 16 << 10;
 
   /** How far decoding may run ahead of the loop. */
-  private static final int WINDOW_BYTES = 16 << 20;
+  private static final int WINDOW_BYTES = 8 << 20;
 
   private final StateMachine<E> machine;
+  private final SegmentLog log;
   private final RowStore rows;
   private final Threads threads;
   private final Executor loop;
@@ -30,10 +33,12 @@ final class Applier<E> {
   private final AtomicInteger queued = new AtomicInteger();
   private final Semaphore window = new Semaphore(WINDOW_BYTES);
   private WriteBehind database;
+  private long passedIndex;
   private volatile long appliedIndex;
   private volatile long leadingTerm;
 
-  Applier(StateMachine<E> machine, RowStore rows, Threads threads) {
+  Applier(StateMachine<E> machine, SegmentLog log, RowStore rows, Threads threads) {
+    this.log = log;
     this.machine = machine;
     this.rows = rows;
     this.threads = threads;
@@ -57,25 +62,21 @@ final class Applier<E> {
     then(() -> machine.load(database));
   }
 
-  /** Applies a command, unless the rows hold it already. A backlog stays on disk until its turn. */
-  synchronized void apply(long index, int bytes, Supplier<ByteString> command) {
-    if (index <= appliedIndex) {
-      return;
-    }
-    if (bytes <= INLINE_BYTES && queued.get() == 0 && window.tryAcquire(bytes)) {
-      decode(index, bytes, command);
-      return;
-    }
-    enqueue(() -> {
-      if (awaitWindow(bytes)) {
-        decode(index, bytes, command);
+  /** Applies the entries up to the index. A backlog stays on disk until its turn. */
+  synchronized void applyThrough(long index) {
+    long next = Math.max(passedIndex, appliedIndex) + 1;
+    passedIndex = index;
+    for (; next <= index && queued.get() == 0; next++) {
+      LogRecord record = log.peek(next);
+      if (record == null || weight(record) > INLINE_BYTES || !window.tryAcquire(weight(record))) {
+        break;
       }
-    });
-  }
-
-  /** Passes over an entry that is Raft's own. */
-  void skip(long index) {
-    then(() -> run(index, () -> {}));
+      decode(record);
+    }
+    if (next <= index) {
+      long first = next;
+      enqueue(() -> decodeAll(first, index));
+    }
   }
 
   void lead(long term) {
@@ -94,19 +95,25 @@ final class Applier<E> {
     });
   }
 
-  /** Completes with an applied index that is durable, and covers all that was passed in before. */
-  CompletableFuture<Long> flush() {
-    var turn = new CompletableFuture<Boolean>();
-    var flushed = turn.thenCompose(_ -> database.flush(threads.background()));
-    then(() -> turn.complete(true));
-    return flushed;
+  /** Makes the rows durable, and passes on the index of the last entry in them. */
+  void flush(LongConsumer flushed) {
+    then(() -> {
+      Runnable flush = database.flush();
+      long index = appliedIndex;
+      threads
+          .background()
+          .execute(() -> {
+            flush.run();
+            flushed.accept(index);
+          });
+    });
   }
 
   /** Replaces the rows with a copy that holds the entries up to the index, if that is news. */
   CompletableFuture<Boolean> adopt(Path copy, long index) {
     var done = new CompletableFuture<Boolean>();
     then(() -> {
-      boolean news = index > appliedIndex;
+      boolean news = index > appliedIndex && leadingTerm == 0;
       if (news) {
         replaceRows(copy);
       }
@@ -126,7 +133,7 @@ final class Applier<E> {
 
   private void replaceRows(Path copy) {
     try {
-      database.flush(Runnable::run).join();
+      database.flush().run();
       rows.adopt(copy);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot install a copy of the rows", e);
@@ -157,18 +164,34 @@ final class Applier<E> {
     }
   }
 
-  private void decode(long index, int bytes, Supplier<ByteString> command) {
-    E entry = machine.decode(command.get());
+  private void decodeAll(long first, long last) {
+    for (long index = first; index <= last && !threads.isStopped(); index++) {
+      // An entry is missing only if a copy of the rows has taken its place.
+      LogRecord record = log.read(index);
+      if (record != null && awaitWindow(weight(record))) {
+        decode(record);
+      }
+    }
+  }
+
+  private void decode(LogRecord record) {
+    log.release(record.getIndex());
+    Runnable entry = record.hasCommand() ? decode(record.getCommand()) : () -> {};
     loop.execute(() -> {
-      run(index, () -> machine.apply(entry));
-      window.release(bytes);
+      if (record.getIndex() > appliedIndex) {
+        database.apply(record, entry);
+        appliedIndex = record.getIndex();
+      }
+      window.release(weight(record));
     });
   }
 
-  private void run(long index, Runnable entry) {
-    if (index > appliedIndex) {
-      database.apply(index, entry);
-      appliedIndex = index;
-    }
+  private Runnable decode(ByteString command) {
+    E entry = machine.decode(command);
+    return () -> machine.apply(entry);
+  }
+
+  private static int weight(LogRecord record) {
+    return Math.min(record.getSerializedSize(), WINDOW_BYTES);
   }
 }

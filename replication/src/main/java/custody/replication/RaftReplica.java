@@ -2,21 +2,17 @@ package custody.replication;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import custody.replication.disk.Disk;
-import custody.replication.disk.Log;
-import custody.replication.gate.Gate;
-import custody.replication.link.Connection;
+import custody.replication.disk.SegmentLog;
 import custody.replication.link.Mesh;
 import custody.replication.proto.CopyRequest;
 import custody.replication.proto.FilePart;
-import custody.replication.proto.Floor;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Member;
-import custody.replication.proto.Membership;
-import custody.replication.proto.Position;
+import custody.replication.proto.Message;
 import custody.replication.proto.ReplicationGrpc;
-import custody.replication.proto.Standing;
+import custody.replication.proto.Snapshot;
 import custody.replication.raft.Host;
 import custody.replication.raft.Raft;
 import io.grpc.ServerServiceDefinition;
@@ -25,63 +21,67 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Joins a replica's parts: links, gate, Raft, storage and the state machine. */
+/** Gives {@link Raft} its links, its disk, its clock and its state machine. */
 final class RaftReplica<E> implements Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
+
+  /** What other threads may know of Raft. */
+  private record View(@Nullable Member leader, long term, String waitingFor, List<Member> voters) {}
+
   private final Member self;
-  private final Set<Member> configured;
+  private final Duration electionTimeout;
   private final StateMachine<E> machine;
   private final Storage storage;
-  private final Disk disk;
+  private final SegmentLog log;
   private final Threads threads;
+  private final Executor syncer;
   private final Applier<E> applier;
   private final RowCopier copier;
+  private final Compactor compactor;
   private final Mesh mesh;
-  private final Gate gate;
   private final Raft raft;
-  private final Retention retention;
-  private volatile String waitingFor;
-  private long compactedNanos = System.nanoTime();
+  private final CountDownLatch succeeded = new CountDownLatch(1);
+  private volatile View view;
+  private volatile @Nullable Throwable failure;
+  private boolean syncing;
+  private boolean retiring;
 
   RaftReplica(ReplicaConfig config, StateMachine<E> machine, Storage storage, Retention retention) {
     this.machine = machine;
     this.storage = storage;
-    this.retention = retention;
-    disk = storage.disk();
-    configured = toMembers(config.members());
-    self = configured.stream().filter(m -> m.getNumber() == config.number()).findAny().get();
+    log = storage.disk().log();
+    electionTimeout = config.electionTimeout();
+    Set<Member> members = toMembers(config.members());
+    self = members.stream().filter(m -> m.getNumber() == config.number()).findAny().orElseThrow();
     threads =
         new Threads(
             config.number(),
             config.loop(),
-            failure -> {
-              halt(failure);
-              config.onFailure().accept(failure);
+            cause -> {
+              halt(cause);
+              config.onFailure().accept(cause);
             });
-    applier = new Applier<>(machine, storage.rows(), threads);
-    copier = new RowCopier(storage.rows(), applier, threads, config.dialer());
-    var parts = new Parts();
-    mesh = new Mesh(self, config.dialer(), threads::onRaft, parts);
-    gate = new Gate(self, configured, parts);
-    raft =
-        new Raft(
-            self,
-            storage.directory().replica(),
-            disk,
-            mesh,
-            gate,
-            threads,
-            parts,
-            config.electionTimeout());
-    waitingFor = gate.waitingFor();
+    syncer = threads.serial("syncer");
+    applier = new Applier<>(machine, log, storage.rows(), threads);
+    copier = new RowCopier(storage.rows(), applier, threads, config.dialer(), this::onAdopted);
+    mesh = new Mesh(self, config.dialer(), this::step, new Inputs());
+    int electionTicks = (int) electionTimeout.dividedBy(Mesh.TICK);
+    raft = new Raft(self, members, storage.disk(), new Outputs(), electionTicks, new Random());
+    compactor = new Compactor(storage, applier, threads, retention, raft::spareThrough);
+    view = look();
   }
 
   @Override
@@ -102,32 +102,30 @@ final class RaftReplica<E> implements Replica {
   @Override
   public void start() {
     applier.load();
-    threads.onRaft(gate::start);
-    threads.onRaft(this::tick);
+    step(() -> {
+      raft.start(storage.rows().snapshot());
+      mesh.open();
+    });
+    threads.repeat(Mesh.TICK, this::tick);
   }
 
   @Override
   public void propose(long term, ByteString entry) {
-    checkArgument(entry.size() <= Log.MAX_COMMAND_BYTES, "an entry is at most 16 MiB; split it");
-    raft.propose(term, entry);
+    checkArgument(
+        entry.size() <= SegmentLog.MAX_COMMAND_BYTES, "an entry is at most 16 MiB; split it");
+    step(() -> raft.propose(term, entry));
   }
 
   @Override
   public void afterBarrier(long term, Runnable action) {
-    Runnable ifStillLeading =
-        () -> {
-          if (applier.leadingTerm() == term) {
-            action.run();
-          }
-        };
-    raft.confirm(term, () -> applier.then(ifStillLeading));
+    step(() -> raft.afterBarrier(term, () -> applier.then(action)));
   }
 
   @Override
   public void tell(int member, ByteString message) {
-    for (Member to : voters()) {
-      if (to.getNumber() == member && waitingFor.isEmpty()) {
-        mesh.send(to, Frame.newBuilder().setTell(message).build());
+    for (Member to : view.voters) {
+      if (to.getNumber() == member && view.waitingFor.isEmpty()) {
+        mesh.request(to, Frame.newBuilder().setTell(message).build());
       }
     }
   }
@@ -135,37 +133,55 @@ final class RaftReplica<E> implements Replica {
   @Override
   public Map<Integer, String> members() {
     var members = new TreeMap<Integer, String>();
-    voters().forEach(member -> members.put(member.getNumber(), member.getAddress()));
+    view.voters.forEach(member -> members.put(member.getNumber(), member.getAddress()));
     return members;
   }
 
   @Override
   public CompletableFuture<Void> changeMembers(Map<Integer, String> members) {
-    return raft.changeMembers(toMembers(members));
+    if (members.isEmpty() || Set.copyOf(members.values()).size() < members.size()) {
+      return CompletableFuture.failedFuture(
+          new IllegalArgumentException("give one or more members, each with its own address"));
+    }
+    var done = new CompletableFuture<Void>();
+    step(() -> raft.changeMembers(toMembers(members), done));
+    // The caller's continuations must not run in Raft's turn.
+    return done.whenCompleteAsync((_, _) -> {}, threads.background());
   }
 
   @Override
   public void vouch() {
-    threads.onRaft(gate::vouch);
+    step(raft::vouch);
   }
 
   @Override
   public Status status() {
-    Member leader = raft.leader();
+    View now = view;
+    if (threads.isStopped()) {
+      String reason = failure == null ? "it has stopped" : "it failed: " + failure;
+      return new Status(false, "", now.term, applier.appliedIndex(), "a restart, since " + reason);
+    }
     return new Status(
-        applier.leadingTerm() != 0 && self.equals(leader),
-        leader == null ? "" : leader.getAddress(),
-        disk.state().getTerm(),
+        self.equals(now.leader) && applier.leadingTerm() == now.term,
+        now.leader == null ? "" : now.leader.getAddress(),
+        now.term,
         applier.appliedIndex(),
-        waitingFor);
+        now.waitingFor);
   }
 
   @Override
   public void close() {
-    raft.close();
+    if (self.equals(view.leader) && view.voters.size() > 1 && !threads.isStopped()) {
+      step(() -> {
+        retiring = true;
+        raft.retire();
+      });
+      // Its heir may need its vote.
+      var _ = Uninterruptibles.awaitUninterruptibly(succeeded, electionTimeout.multipliedBy(2));
+    }
     threads.stop();
-    mesh.close();
     threads.awaitStopped(Duration.ofSeconds(5));
+    mesh.close();
     try {
       storage.close();
     } catch (IOException e) {
@@ -173,32 +189,63 @@ final class RaftReplica<E> implements Replica {
     }
   }
 
-  private void halt(Throwable failure) {
-    waitingFor = "a restart, since it failed: " + failure;
-    mesh.close();
-    storage.onFailure(failure);
+  private void step(Runnable event) {
+    threads.inTurn(() -> {
+      event.run();
+      afterStep();
+    });
   }
 
   private void tick() {
-    gate.tick(raft.leader() == null);
-    var wanted = new HashSet<>(disk.everyone());
-    wanted.addAll(gate.surveyed());
-    wanted.addAll(raft.recruits());
-    mesh.linkTo(wanted);
+    mesh.linkTo(raft.contacts());
     mesh.tick();
     raft.tick();
-    waitingFor = gate.waitingFor();
-    if (disk.log().newBytes() > retention.logBytes()
-        || System.nanoTime() - compactedNanos > retention.logAge().toNanos()) {
-      compactedNanos = System.nanoTime();
-      raft.compact();
-    }
-    threads.onRaftAfter(Mesh.TICK, this::tick);
+    compactor.tick();
+    afterStep();
   }
 
-  private List<Member> voters() {
-    List<Member> voters = disk.committed().getVotersList();
-    return voters.isEmpty() ? List.copyOf(configured) : voters;
+  private void afterStep() {
+    // One sync at a time: what is appended meanwhile shares the next.
+    if (!syncing && log.synced() < log.last().getIndex()) {
+      syncing = true;
+      syncer.execute(this::sync);
+    }
+    publish();
+  }
+
+  private void sync() {
+    log.sync();
+    step(() -> {
+      syncing = false;
+      raft.onSynced();
+    });
+  }
+
+  private void publish() {
+    View before = view;
+    view = look();
+    Member leader = view.leader;
+    if (leader != null && !leader.equals(before.leader)) {
+      LOG.info("replica {} leads in term {}", leader.getNumber(), view.term);
+      if (retiring) {
+        succeeded.countDown();
+      }
+    }
+  }
+
+  private View look() {
+    return new View(raft.leader(), raft.term(), raft.waitingFor(), raft.voters());
+  }
+
+  private void onAdopted(Snapshot snapshot) {
+    step(() -> raft.restore(snapshot));
+  }
+
+  /** Hanging up tells the others to elect a new leader at once. */
+  private void halt(Throwable cause) {
+    failure = cause;
+    mesh.close();
+    storage.onFailure(cause);
   }
 
   private static Set<Member> toMembers(Map<Integer, String> addresses) {
@@ -208,108 +255,63 @@ final class RaftReplica<E> implements Replica {
     return members;
   }
 
-  private final class Parts implements Mesh.Listener, Gate.Host, Host {
+  private final class Inputs implements Mesh.Listener {
     @Override
-    public void onFrame(Connection from, Frame frame) {
-      switch (frame.getKindCase()) {
-        case SURVEY -> {
-          var standing = disk.standing().toBuilder().setRound(frame.getSurvey());
-          if (Gate.POSITIONS.compare(raft.lastSent(), standing.getLast()) > 0) {
-            standing.setLast(raft.lastSent());
-          }
-          from.send(Frame.newBuilder().setStanding(standing).build());
-        }
-        case STANDING -> gate.onStanding(from.peer(), from.peerStart(), frame.getStanding());
-        case REJOIN ->
-            raft.commitFreshEntry(entry -> {
-              var floor = Floor.newBuilder().setTerm(entry.getTerm()).setPosition(entry);
-              floor.setFounders(disk.state().getFounders());
-              from.send(Frame.newBuilder().setRejoined(floor).build());
-            });
-        case REJOINED -> gate.onRejoined(frame.getRejoined());
-        default -> raft.receive(from, frame);
-      }
-      waitingFor = gate.waitingFor();
+    public void onMessage(Member from, long startId, Message message) {
+      raft.receive(from, startId, message);
     }
 
     @Override
     public void onTold(Member from, ByteString message) {
-      if (waitingFor.isEmpty()) {
+      if (view.waitingFor.isEmpty()) {
         threads.loop().execute(() -> machine.onMessage(from.getNumber(), message));
       }
     }
 
     @Override
-    public void onLinked(Member peer, boolean newStart) {
-      raft.onLinked(peer, newStart);
-      gate.onLinked();
+    public void onHeard(Member peer) {
+      raft.onHeard(peer);
     }
 
     @Override
-    public void onUnlinked(Connection connection) {
-      raft.onUnlinked(connection);
+    public void onStarted(Member peer) {
+      raft.onStarted(peer);
     }
 
     @Override
-    public Standing standing() {
-      return disk.standing();
+    public void onHungUp(Member peer) {
+      raft.onHungUp(peer);
+    }
+  }
+
+  private final class Outputs implements Host {
+    @Override
+    public void request(Member to, Message message) {
+      mesh.request(to, Frame.newBuilder().setRaft(message).build());
     }
 
     @Override
-    public Position last() {
-      return disk.last();
+    public void reply(Member to, Message message) {
+      mesh.reply(to, Frame.newBuilder().setRaft(message).build());
     }
 
     @Override
-    public void send(Member to, Frame request) {
-      mesh.send(to, request);
+    public void onCommitted(long index) {
+      applier.applyThrough(index);
     }
 
     @Override
-    public void onFloor(Floor floor) {
-      if (disk.last().getIndex() == 0) {
-        Membership founders =
-            floor.getFounders().getVotersCount() > 0
-                ? floor.getFounders()
-                : Membership.newBuilder().addAllVoters(configured).build();
-        disk.update(state -> state.setFounders(founders));
-      }
-      raft.join(floor.getTerm());
-      waitingFor = gate.waitingFor();
-    }
-
-    @Override
-    public void apply(long index, int bytes, Supplier<ByteString> command) {
-      applier.apply(index, bytes, command);
-    }
-
-    @Override
-    public void skip(long index) {
-      applier.skip(index);
-    }
-
-    @Override
-    public void lead(long term) {
+    public void onLeading(long term) {
       applier.lead(term);
     }
 
     @Override
-    public void depose() {
+    public void onDeposed() {
       applier.depose();
     }
 
     @Override
-    public CompletableFuture<Long> flush() {
-      return applier.flush();
-    }
-
-    @Override
-    public long appliedIndex() {
-      return applier.appliedIndex();
-    }
-
-    @Override
-    public void fetchRows(Member source) {
+    public void copyRows(Member source) {
       copier.fetch(source);
     }
   }

@@ -24,6 +24,9 @@ public final class Replicas {
         "replica %s is not among the members %s; add its address",
         config.number(),
         config.members());
+    checkArgument(
+        config.electionTimeout().toMillis() >= 300,
+        "the election timeout must be at least 300 ms, which is three heartbeats");
     try {
       Storage storage = Storage.open(config.directory(), config.cacheBytes());
       return new RaftReplica<>(config, machine, storage, retention);

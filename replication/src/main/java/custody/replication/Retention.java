@@ -11,5 +11,5 @@ import java.time.Duration;
  */
 record Retention(long logBytes, Duration logAge, Duration purgeAge) {
   static final Retention DEFAULT =
-      new Retention(64 << 20, Duration.ofMinutes(1), Duration.ofHours(1));
+      new Retention(32 << 20, Duration.ofMinutes(1), Duration.ofDays(1));
 }

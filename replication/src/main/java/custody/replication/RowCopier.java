@@ -11,6 +11,7 @@ import custody.replication.proto.CopyRequest;
 import custody.replication.proto.FilePart;
 import custody.replication.proto.Member;
 import custody.replication.proto.ReplicationGrpc;
+import custody.replication.proto.Snapshot;
 import custody.replication.rows.RowStore;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -26,6 +27,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,11 +43,17 @@ final class RowCopier {
   private final Applier<?> applier;
   private final Threads threads;
   private final Function<String, ManagedChannel> dialer;
+  private final Consumer<Snapshot> onAdopted;
   private final Semaphore copiesOut = new Semaphore(MAX_COPIES_OUT);
   private final AtomicBoolean fetching = new AtomicBoolean();
 
   RowCopier(
-      RowStore rows, Applier<?> applier, Threads threads, Function<String, ManagedChannel> dialer) {
+      RowStore rows,
+      Applier<?> applier,
+      Threads threads,
+      Function<String, ManagedChannel> dialer,
+      Consumer<Snapshot> onAdopted) {
+    this.onAdopted = onAdopted;
     this.rows = rows;
     this.applier = applier;
     this.threads = threads;
@@ -116,9 +124,17 @@ final class RowCopier {
     ManagedChannel channel = dialer.apply(source.getAddress());
     try {
       receive(channel, copy);
-      long index = rows.verify(copy);
+      Snapshot snapshot = rows.verify(copy);
+      long index = snapshot.getPosition().getIndex();
       LOG.info("copied the rows up to entry {} from replica {}", index, source.getNumber());
-      var _ = applier.adopt(copy, index).thenRunAsync(() -> finish(copy), threads.background());
+      Consumer<Boolean> conclude =
+          adopted -> {
+            if (adopted) {
+              onAdopted.accept(snapshot);
+            }
+            finish(copy);
+          };
+      var _ = applier.adopt(copy, index).thenAcceptAsync(conclude, threads.background());
     } catch (StatusException | TimeoutException | InterruptedException | CorruptionException e) {
       LOG.warn("will try again to copy replica {}'s rows: {}", source.getNumber(), e.toString());
       finish(copy);

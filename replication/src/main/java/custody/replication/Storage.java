@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.DataDirectory;
 import custody.replication.disk.Disk;
+import custody.replication.proto.HardState;
 import custody.replication.rows.RowStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,12 +58,13 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
     if (directory.isCondemned()) {
       throw new CorruptionException("the last run found " + directory.replica() + " damaged");
     }
-    var disk = new Disk(directory);
+    HardState state = Disk.load(directory);
+    var rows = new RowStore(directory.replica(), cacheBytes);
     try {
-      long snapshot = disk.state().getSnapshot().getPosition().getIndex();
-      return new Storage(directory, disk, new RowStore(directory.replica(), cacheBytes, snapshot));
+      var disk = new Disk(directory, state, rows.snapshot().getPosition());
+      return new Storage(directory, disk, rows);
     } catch (IOException | RuntimeException e) {
-      disk.close();
+      rows.close();
       throw e;
     }
   }

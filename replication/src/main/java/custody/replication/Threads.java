@@ -3,10 +3,12 @@ package custody.replication;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -18,7 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** A replica's threads. The first task to throw stops them all: no later task runs. */
-public final class Threads {
+final class Threads {
   private static final long IDLE_SECONDS = 10;
 
   private final int number;
@@ -26,16 +28,16 @@ public final class Threads {
   private final Consumer<Throwable> onFailure;
   private final AtomicBoolean stopped = new AtomicBoolean();
   private final List<ThreadPoolExecutor> pools = new CopyOnWriteArrayList<>();
-  private final ScheduledThreadPoolExecutor raft;
+  private final Executor turns = MoreExecutors.newSequentialExecutor(Runnable::run);
+  private final ScheduledThreadPoolExecutor clock;
   private final Executor background;
 
   Threads(int number, Executor loop, Consumer<Throwable> onFailure) {
     this.number = number;
     this.loop = guarded(loop);
     this.onFailure = onFailure;
-    raft = new ScheduledThreadPoolExecutor(1, named("raft"), new DiscardPolicy());
-    raft.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    pools.add(raft);
+    clock = new ScheduledThreadPoolExecutor(1, named("clock"), new DiscardPolicy());
+    pools.add(clock);
     background =
         own(
             new ThreadPoolExecutor(
@@ -43,22 +45,36 @@ public final class Threads {
   }
 
   /** The host's thread, which owns the state machine. */
-  public Executor loop() {
+  Executor loop() {
     return loop;
   }
 
-  /** Runs a task on the thread that owns Raft, the gate and the links. */
-  public void onRaft(Runnable task) {
-    raft.execute(guard(task));
+  /**
+   * Runs a task that touches Raft or the links. Such tasks take turns, on whichever thread finds
+   * none running: waking a thread of their own would cost more than most of them do.
+   */
+  void inTurn(Runnable task) {
+    turns.execute(guard(task));
   }
 
+  /** Runs a task in turn, again and again. A pause of the process is not made up for. */
   @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
-  public void onRaftAfter(Duration delay, Runnable task) {
-    raft.schedule(guard(task), delay.toNanos(), NANOSECONDS);
+  void repeat(Duration period, Runnable task) {
+    var due = new AtomicBoolean();
+    Runnable once =
+        () -> {
+          if (due.compareAndSet(false, true)) {
+            inTurn(() -> {
+              task.run();
+              due.set(false);
+            });
+          }
+        };
+    clock.scheduleWithFixedDelay(once, 0, period.toNanos(), NANOSECONDS);
   }
 
   /** For slow work, of which each caller bounds its own. */
-  public Executor background() {
+  Executor background() {
     return background;
   }
 
@@ -74,11 +90,11 @@ public final class Threads {
     return task -> pool.execute(() -> runReporting(task));
   }
 
-  public boolean isStopped() {
+  boolean isStopped() {
     return stopped.get();
   }
 
-  public void fail(Throwable cause) {
+  void fail(Throwable cause) {
     if (stopped.compareAndSet(false, true)) {
       onFailure.accept(cause);
     }
@@ -91,6 +107,9 @@ public final class Threads {
   }
 
   void awaitStopped(Duration limit) {
+    var lastTurn = new CountDownLatch(1);
+    turns.execute(lastTurn::countDown);
+    var _ = Uninterruptibles.awaitUninterruptibly(lastTurn, limit);
     for (var pool : pools) {
       var _ = Uninterruptibles.awaitTerminationUninterruptibly(pool, limit);
     }

@@ -33,6 +33,10 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("damaged");
   }
 
+  Path state() {
+    return replica().resolve("state");
+  }
+
   /** The empty file by which {@code init} says that having no data is no loss. */
   Path founding() {
     return root.resolve("founding");

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A record is a CRC-32C of all that follows it, the body's length, the number of this file's
  * bytes that had been synced when it was written, and the body.
  */
+@SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
 final class Segment {
   private static final int HEADER_BYTES = 16;
 
@@ -37,10 +39,9 @@ final class Segment {
   private final Path file;
   private final FileChannel channel;
   private final long first;
-  private final List<Long> offsets = new ArrayList<>();
-  private long end;
-  private long synced;
-  private long allocated;
+  private final List<Long> offsets = Collections.synchronizedList(new ArrayList<>());
+  private volatile long end;
+  private volatile long allocated;
 
   Segment(Path directory, long first) throws IOException {
     this.first = first;
@@ -76,25 +77,25 @@ final class Segment {
     return end;
   }
 
-  void append(LogRecord record) throws IOException {
-    int length = record.getSerializedSize();
-    byte[] bytes = new byte[HEADER_BYTES + length];
-    record.writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, length));
-    ByteBuffer.wrap(bytes).putInt(4, length).putLong(8, synced).putInt(0, checksum(bytes));
-    write(bytes, end);
-    offsets.add(end);
-    end += bytes.length;
+  /** One thread at a time may change a segment, while others read it. */
+  void appendAndSync(List<LogRecord> records) throws IOException {
+    long synced = end;
+    for (LogRecord record : records) {
+      int length = record.getSerializedSize();
+      byte[] bytes = new byte[HEADER_BYTES + length];
+      record.writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, length));
+      ByteBuffer.wrap(bytes).putInt(4, length).putLong(8, synced).putInt(0, checksum(bytes));
+      write(bytes, end);
+      offsets.add(end);
+      end = end + bytes.length;
+    }
     if (end > allocated) {
-      write(new byte[STRIDE_BYTES], end);
-      allocated = end + STRIDE_BYTES;
+      // Zeros ahead of big batches would only double the bytes written.
+      int ahead = end - synced < STRIDE_BYTES / 4 ? STRIDE_BYTES : 0;
+      write(new byte[ahead], end);
+      allocated = end + ahead;
     }
-  }
-
-  void sync() throws IOException {
-    if (synced < end) {
-      channel.force(false);
-      synced = end;
-    }
+    channel.force(false);
   }
 
   LogRecord read(long index) throws IOException {
@@ -106,8 +107,8 @@ final class Segment {
   }
 
   void truncateFrom(long index) throws IOException {
-    List<Long> dropped = offsets.subList((int) (index - first), offsets.size());
-    if (!dropped.isEmpty()) {
+    if (index <= last()) {
+      List<Long> dropped = offsets.subList((int) (index - first), offsets.size());
       end = dropped.getFirst();
       dropped.clear();
       cut();
@@ -127,7 +128,6 @@ final class Segment {
     channel.truncate(end);
     channel.force(true);
     allocated = end;
-    synced = end;
   }
 
   /** Whether a later record shows that the bad one here had been whole: damage, not a tear. */
@@ -155,7 +155,7 @@ final class Segment {
 
   /** The length that the header here claims, or 0 if it cannot be true. */
   private int lengthAt(long offset) throws IOException {
-    long room = Math.min(allocated - offset - HEADER_BYTES, Log.MAX_COMMAND_BYTES + 64);
+    long room = Math.min(allocated - offset - HEADER_BYTES, SegmentLog.MAX_COMMAND_BYTES + 64);
     int length = room > 0 ? ByteBuffer.wrap(read(offset, HEADER_BYTES)).getInt(4) : 0;
     return length > 0 && length <= room ? length : 0;
   }

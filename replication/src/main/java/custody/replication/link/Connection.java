@@ -10,7 +10,7 @@ import io.grpc.stub.StreamObserver;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a stream between one start of this replica and one start of another. Thread-safe. */
-public abstract class Connection implements StreamObserver<Frame> {
+abstract class Connection implements StreamObserver<Frame> {
   /** Well under gRPC's default limit, so that the host needs no special settings. */
   private static final int PART_BYTES = 1 << 20;
 
@@ -18,6 +18,8 @@ public abstract class Connection implements StreamObserver<Frame> {
   private static final int MAX_BACKLOG_BYTES = 48 << 20;
   static final Frame PING = Frame.newBuilder().setPing(true).build();
   private static final Frame PONG = Frame.newBuilder().setPong(true).build();
+
+  private static final Frame GOT_PART = Frame.newBuilder().setGotPart(true).build();
 
   private volatile @Nullable CallStreamObserver<Frame> out;
   private volatile Hello peer = Hello.getDefaultInstance();
@@ -28,21 +30,21 @@ public abstract class Connection implements StreamObserver<Frame> {
 
   Connection() {}
 
-  public Member peer() {
+  Member peer() {
     return peer.getFrom();
   }
 
   /** The random id that the other replica drew when it started. */
-  public long peerStart() {
+  long peerStart() {
     return peer.getStartId();
   }
 
-  public boolean isClosed() {
+  boolean isClosed() {
     return closed;
   }
 
   /** Sends a frame, which may be lost. Closes a stream that the other end has stopped reading. */
-  public void send(Frame frame) {
+  void send(Frame frame) {
     if (!trySend(frame)) {
       close();
     }
@@ -137,7 +139,9 @@ public abstract class Connection implements StreamObserver<Frame> {
     if (parts.size() > MAX_FRAME_BYTES) {
       close();
     } else {
-      send(PONG); // The sender's pings are queued behind the other parts.
+      // Heartbeats are queued behind the other parts, so each part is a sign of life to both ends.
+      send(GOT_PART);
+      onFrame(GOT_PART);
     }
   }
 

@@ -4,6 +4,7 @@ import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
 import custody.replication.proto.ReplicationGrpc;
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.CallStreamObserver;
 import org.jspecify.annotations.Nullable;
@@ -12,16 +13,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a stream open to one other replica. Silence is counted in ticks, so a pause of this process
- * is not blamed on the other. Owned by the Raft thread, but for {@link #connection}.
+ * is not blamed on the other. Used in turn, but for {@link #connection}.
  */
 final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
-  private static final int REDIAL_TICKS = 2;
-  private static final int PING_TICKS = 7;
-  private static final int PATIENCE_TICKS = 20;
+  private static final int REDIAL_TICKS = 4;
+  private static final int PING_TICKS = 20;
+  private static final int PATIENCE_TICKS = 50;
 
   /** A cold JVM on a busy machine can take seconds over its first TLS handshake. */
-  private static final int FIRST_PATIENCE_TICKS = 100;
+  private static final int FIRST_PATIENCE_TICKS = 200;
 
   private final Mesh mesh;
   private final Member peer;
@@ -67,7 +68,8 @@ final class Link {
     silentTicks = 0;
     try {
       call = new Call(mesh.dial(peer));
-      call.open();
+      // Otherwise the stream would end with whichever incoming call this thread is serving.
+      Context.ROOT.run(call::open);
     } catch (RuntimeException e) {
       report(String.valueOf(e.getMessage()));
     }
@@ -92,7 +94,9 @@ final class Link {
       greeted = fresh;
       patienceTicks = PATIENCE_TICKS;
       lastProblem = "";
-      mesh.listener().onLinked(peer, restarted);
+      if (restarted) {
+        mesh.listener().onStarted(peer);
+      }
     }
   }
 
@@ -121,10 +125,7 @@ final class Link {
     @Override
     void onClosed(String reason) {
       channel.shutdownNow();
-      mesh.execute(() -> {
-        report(reason);
-        mesh.listener().onUnlinked(this);
-      });
+      mesh.execute(() -> report(reason));
     }
   }
 }

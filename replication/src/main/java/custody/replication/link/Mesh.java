@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
+import custody.replication.proto.Message;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -23,44 +24,48 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Mesh {
   /** How often {@link #tick} must be called. */
-  public static final Duration TICK = Duration.ofMillis(100);
+  public static final Duration TICK = Duration.ofMillis(50);
 
   private static final int VERSION = 1;
 
-  /** All but {@link #onTold} are called on the Raft thread. */
+  /** All but {@link #onTold} are called in turn. */
   public interface Listener {
-    void onFrame(Connection from, Frame frame);
+    void onMessage(Member from, long startId, Message message);
 
     void onTold(Member from, ByteString message);
 
-    /** Requests now reach the peer. No reply from an earlier start of it will be delivered. */
-    void onLinked(Member peer, boolean newStart);
+    /** Part of a long message to or from the peer has arrived. */
+    void onHeard(Member peer);
 
-    /** A stream that this replica dialled has ended, or never began. */
-    void onUnlinked(Connection connection);
+    /** Requests now reach a new start of the peer. No reply from an earlier one will arrive. */
+    void onStarted(Member peer);
+
+    /** The stream on which the peer sent its requests has ended. */
+    void onHungUp(Member peer);
   }
 
   private final Member self;
   private final long startId = new SecureRandom().nextLong();
   private final Function<String, ManagedChannel> dialer;
-  private final Executor raftThread;
+  private final Executor turns;
   private final Listener listener;
   private final Map<Member, Link> links = new ConcurrentHashMap<>();
   private final Map<Member, Connection> callers = new ConcurrentHashMap<>();
-  private volatile boolean closed;
+  private volatile boolean open;
 
   public Mesh(
-      Member self,
-      Function<String, ManagedChannel> dialer,
-      Executor raftThread,
-      Listener listener) {
+      Member self, Function<String, ManagedChannel> dialer, Executor turns, Listener listener) {
     this.self = self;
     this.dialer = dialer;
-    this.raftThread = raftThread;
+    this.turns = turns;
     this.listener = listener;
   }
 
-  /** Keeps links to exactly these members. On the Raft thread. */
+  public void open() {
+    open = true;
+  }
+
+  /** Keeps links to exactly these members. In turn. */
   public void linkTo(Set<Member> members) {
     links.forEach((member, link) -> {
       if (!members.contains(member)) {
@@ -69,7 +74,7 @@ public final class Mesh {
       }
     });
     for (Member member : members) {
-      if (!closed && !member.equals(self) && !links.containsKey(member)) {
+      if (open && !member.equals(self) && !links.containsKey(member)) {
         var link = new Link(this, member);
         links.put(member, link);
         link.dial();
@@ -77,23 +82,20 @@ public final class Mesh {
     }
   }
 
-  /** On the Raft thread. */
+  /** In turn. */
   public void tick() {
     links.values().forEach(Link::tick);
   }
 
-  /** The stream for requests to the member, if one is open. */
-  public @Nullable Connection to(Member member) {
-    Link link = links.get(member);
-    return link == null ? null : link.connection();
+  /** Sends a request, or drops it if no stream is open. On any thread. */
+  public void request(Member to, Frame frame) {
+    Link link = links.get(to);
+    send(link == null ? null : link.connection(), frame);
   }
 
-  /** Sends a request, or drops it if no stream is open. */
-  public void send(Member member, Frame frame) {
-    Connection connection = to(member);
-    if (connection != null) {
-      connection.send(frame);
-    }
+  /** Answers on the stream that the member's latest request came on. In turn. */
+  public void reply(Member to, Frame frame) {
+    send(callers.get(to), frame);
   }
 
   /** Serves a stream that another replica dialled. */
@@ -102,7 +104,7 @@ public final class Mesh {
   }
 
   public void close() {
-    closed = true;
+    open = false;
     links.values().forEach(Link::close);
     links.clear();
     callers.values().forEach(Connection::close);
@@ -122,7 +124,7 @@ public final class Mesh {
   }
 
   void execute(Runnable task) {
-    raftThread.execute(task);
+    turns.execute(task);
   }
 
   void deliver(Connection from, Frame frame) {
@@ -131,10 +133,28 @@ public final class Mesh {
       return;
     }
     execute(() -> {
-      if (!from.isClosed()) {
-        listener.onFrame(from, frame);
+      if (!isCurrent(from)) {
+        return;
+      }
+      if (frame.hasRaft()) {
+        listener.onMessage(from.peer(), from.peerStart(), frame.getRaft());
+      } else if (frame.hasGotPart()) {
+        listener.onHeard(from.peer());
       }
     });
+  }
+
+  /** A caller's last words count even once it has hung up, since they may hand over leadership. */
+  private boolean isCurrent(Connection connection) {
+    return connection instanceof Answer
+        ? connection.equals(callers.get(connection.peer()))
+        : !connection.isClosed();
+  }
+
+  private static void send(@Nullable Connection connection, Frame frame) {
+    if (connection != null) {
+      connection.send(frame);
+    }
   }
 
   private @Nullable String objection(Hello hello) {
@@ -146,7 +166,7 @@ public final class Mesh {
       return "this is replica %d at %s; correct the list of members"
           .formatted(self.getNumber(), self.getAddress());
     }
-    return closed ? "this replica has stopped" : null;
+    return open ? null : "this replica is starting or stopping";
   }
 
   private final class Answer extends Connection {
@@ -165,12 +185,12 @@ public final class Mesh {
         onError(new IllegalArgumentException(objection));
         return;
       }
-      Connection earlier = callers.put(peer(), this);
-      if (earlier != null) {
-        earlier.close();
-      }
       send(hello(peer()));
       execute(() -> {
+        Connection earlier = callers.put(peer(), this);
+        if (earlier != null) {
+          earlier.close();
+        }
         Link link = links.get(peer());
         if (link != null) {
           link.onCalled(peerStart());
@@ -185,7 +205,11 @@ public final class Mesh {
 
     @Override
     void onClosed(String reason) {
-      callers.remove(peer(), this);
+      execute(() -> {
+        if (callers.remove(peer(), this)) {
+          listener.onHungUp(peer());
+        }
+      });
       replies.onError(Status.UNAVAILABLE.withDescription(reason).asRuntimeException());
     }
   }

@@ -1,26 +1,25 @@
 package custody.replication.raft;
 
-import com.google.protobuf.ByteString;
 import custody.replication.proto.Member;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import custody.replication.proto.Message;
 
-/** What Raft needs from the state machine's side. Calls take effect in order, on the loop. */
+/** What Raft asks of its surroundings. None of it may call back into Raft before returning. */
 public interface Host {
-  void apply(long index, int bytes, Supplier<ByteString> command);
+  /** Sends a request, which may be lost. It reaches only the start last passed to onStarted. */
+  void request(Member to, Message message);
 
-  /** Passes over an entry that is Raft's own. */
-  void skip(long index);
+  /** Sends a reply, which may be lost, to the start of that member that was last heard from. */
+  void reply(Member to, Message message);
 
-  void lead(long term);
+  /** The entries up to the index are to be applied. */
+  void onCommitted(long index);
 
-  void depose();
+  /** This replica leads, and {@link #onCommitted} has covered every earlier term. */
+  void onLeading(long term);
 
-  /** Completes with an index up to which the rows are durable, covering every earlier call. */
-  CompletableFuture<Long> flush();
+  /** This replica does not lead, whether or not it was ever told that it did. */
+  void onDeposed();
 
-  long appliedIndex();
-
-  /** Begins to replace the rows with a copy of the source's, unless that is under way. */
-  void fetchRows(Member source);
+  /** Fetches the source's rows for {@link Raft#restore}, unless that is under way. May fail. */
+  void copyRows(Member source);
 }

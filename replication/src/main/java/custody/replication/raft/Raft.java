@@ -1,448 +1,333 @@
 package custody.replication.raft;
 
-import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Iterator;
-import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.closure.ReadIndexClosure;
-import com.alipay.sofa.jraft.conf.Configuration;
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.core.StateMachineAdapter;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.error.RaftException;
-import com.alipay.sofa.jraft.rpc.RpcContext;
-import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
-import com.alipay.sofa.jraft.storage.FileService;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
-import com.google.common.util.concurrent.Uninterruptibles;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
-import com.google.protobuf.UnsafeByteOperations;
-import custody.replication.Threads;
-import custody.replication.disk.Disk;
-import custody.replication.gate.Gate;
-import custody.replication.link.Connection;
-import custody.replication.link.Mesh;
-import custody.replication.proto.Frame;
+import custody.replication.proto.Append;
+import custody.replication.proto.Appended;
+import custody.replication.proto.Canvass;
 import custody.replication.proto.Member;
-import custody.replication.proto.Membership;
-import custody.replication.proto.Position;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.time.Duration;
+import custody.replication.proto.Message;
+import custody.replication.proto.Snapshot;
+import custody.replication.proto.Vote;
+import custody.replication.raft.Role.Leaderless;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a JRaft node once the gate has a floor. Its snapshots are markers; rows travel apart. */
+/**
+ * One start of one replica: its terms, its votes and its changes of role. Not thread-safe.
+ *
+ * <pre>
+ * leaderless, follower   -> trial candidate   no word from a leader, and the gate is open
+ * trial candidate        -> candidate         a quorum would vote for it
+ * follower               -> candidate         its leader hands over
+ * candidate              -> leader            a quorum voted for it
+ * any but leader         -> follower          a leader of its term speaks
+ * any                    -> leaderless        a later term, or a leader that is finished
+ * </pre>
+ */
 public final class Raft {
-  private static final String GROUP = "custody";
-  private static final byte COMMAND = 1;
-  private static final Message BUSY =
-      ErrorResponse.newBuilder().setErrorCode(RaftError.EBUSY.getNumber()).build();
+  /** Trials disturb nobody, so they are repeated within this many ticks. */
+  private static final int RETRY_TICKS = 3;
 
-  static {
-    // One rejection in the default pool stops replication silently.
-    ThreadPoolsFactory.registerThreadPool(
-        GROUP,
-        new ThreadPoolExecutor(
-            8,
-            8,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("jraft-", 0).daemon().factory()));
-  }
-
-  private final Member self;
-  private final Path directory;
-  private final Disk disk;
+  private final Node node;
   private final Gate gate;
-  private final Threads threads;
-  private final Host host;
-  private final Duration electionTimeout;
-  private final Calls calls;
-  private volatile @Nullable NodeImpl node;
-  private volatile boolean open;
-  private volatile long leadingTerm;
-  private volatile Set<Member> recruits = Set.of();
+  private final int electionTicks;
+  private final RandomGenerator random;
+  private Role role = new Leaderless();
+  private int quietTicks;
+  private int patienceTicks;
+  private boolean retired;
 
+  /**
+   * Sends nothing until it is started.
+   *
+   * @param configured the members, until the log says otherwise
+   * @param electionTicks how long a follower waits for its leader, at the least
+   */
   public Raft(
       Member self,
-      Path directory,
-      Disk disk,
-      Mesh mesh,
-      Gate gate,
-      Threads threads,
+      Set<Member> configured,
+      Store store,
       Host host,
-      Duration electionTimeout) {
-    this.self = self;
-    this.directory = directory;
-    this.disk = disk;
-    this.gate = gate;
-    this.threads = threads;
-    this.host = host;
-    this.electionTimeout = electionTimeout;
-    calls = new Calls(mesh, threads, () -> open);
+      int electionTicks,
+      RandomGenerator random) {
+    node = new Node(self, configured, store, host);
+    gate = new Gate(node);
+    this.electionTicks = electionTicks;
+    this.random = random;
   }
 
-  /** Takes the floor's term, spends its vote and starts afresh. */
-  public void join(long floorTerm) {
-    stop();
-    if (disk.state().getTerm() <= floorTerm) {
-      disk.update(state -> state.setTerm(floorTerm).setVotedFor(self));
-    }
-    open = gate.isOpen();
-    int timeoutMs = (int) electionTimeout.toMillis();
-    var options = new RpcFactory.Options(calls);
-    options.setFsm(new Machine());
-    options.setServiceFactory(new Stores(disk, threads));
-    options.setInitialConf(
-        new Configuration(Peers.ids(disk.state().getFounders().getVotersList())));
-    options.setLogUri("log");
-    options.setRaftMetaUri("state");
-    options.setSnapshotUri(directory.resolve("markers").toString());
-    options.setSnapshotIntervalSecs(0);
-    options.setElectionTimeoutMs(timeoutMs);
-    options.setDisableCli(true);
-    options.setSharedElectionTimer(true);
-    options.setSharedVoteTimer(true);
-    options.setSharedStepDownTimer(true);
-    options.setSharedSnapshotTimer(true);
-    options.setTimerPoolSize(1);
-    options.setRpcProcessorThreadPoolSize(3);
-    options.getRaftOptions().setMaxElectionDelayMs(timeoutMs / 2);
-    options.getRaftOptions().setElectionHeartbeatFactor(5);
-    options.getRaftOptions().setSyncMeta(true);
-    options.getRaftOptions().setMaxReplicatorInflightMsgs(2);
-    options.getRaftOptions().setOpenStatistics(false);
-    NodeManager.getInstance().addAddress(Peers.id(self).getEndpoint());
-    var fresh = new NodeImpl(GROUP, Peers.id(self));
-    if (!fresh.init(options)) {
-      throw new IllegalStateException("Raft did not start; see the log above");
-    }
-    node = fresh;
+  /** Begins with rows that hold the snapshot. Call before anything else that changes state. */
+  public void start(Snapshot snapshot) {
+    restore(snapshot);
+    retrySoon();
+    gate.start();
+  }
+
+  public long term() {
+    return node.term();
   }
 
   public @Nullable Member leader() {
-    NodeImpl current = node;
-    PeerId leader = current == null || threads.isStopped() ? null : current.getLeaderId();
-    return leader == null || leader.isEmpty() ? null : Peers.member(leader.getEndpoint());
-  }
-
-  /** A leader sends entries before its own disk has them, and a survey's answer must cover them. */
-  public Position lastSent() {
-    return calls.lastSent();
-  }
-
-  public Set<Member> recruits() {
-    return recruits;
-  }
-
-  public void tick() {
-    open = gate.isOpen();
-    calls.expire();
-  }
-
-  public void propose(long term, ByteString entry) {
-    byte[] data = new byte[entry.size() + 1];
-    data[0] = COMMAND;
-    entry.copyTo(data, 1);
-    submit(term, data, _ -> {});
-  }
-
-  /** R11, way 2. */
-  public void commitFreshEntry(Consumer<Position> committed) {
-    submit(leadingTerm, new byte[1], committed);
-  }
-
-  public void confirm(long term, Runnable confirmed) {
-    NodeImpl current = node;
-    if (current != null && term == leadingTerm) {
-      current.readIndex(
-          new byte[0],
-          new ReadIndexClosure(-1) {
-            @Override
-            public void run(Status status, long index, byte[] context) {
-              if (status.isOk()) {
-                confirmed.run();
-              } else {
-                threads.onRaftAfter(Mesh.TICK, () -> confirm(term, confirmed));
-              }
-            }
-          });
-    }
-  }
-
-  public CompletableFuture<Void> changeMembers(Set<Member> members) {
-    NodeImpl current = node;
-    if (current == null) {
-      return CompletableFuture.failedFuture(new IllegalStateException("not the leader"));
-    }
-    var done = new CompletableFuture<Void>();
-    recruits = members;
-    Closure finish =
-        status -> {
-          recruits = Set.of();
-          if (status.isOk()) {
-            done.complete(null);
-          } else {
-            done.completeExceptionally(new IllegalStateException(status.getErrorMsg()));
-          }
-        };
-    threads.onRaftAfter(
-        Duration.ofSeconds(1),
-        () -> current.changePeers(new Configuration(Peers.ids(members)), finish));
-    return done;
-  }
-
-  public void compact() {
-    NodeImpl current = node;
-    if (current != null) {
-      try {
-        disk.log().roll();
-      } catch (IOException e) {
-        threads.fail(e);
-      }
-      current.snapshot(_ -> {});
-    }
-  }
-
-  /** JRaft cannot withdraw an acknowledgement, so a leader that still counts one starts afresh. */
-  public void onLinked(Member peer, boolean newStart) {
-    NodeImpl current = node;
-    if (newStart
-        && current != null
-        && calls.forget(peer) > current.getLastCommittedIndex()
-        && current.isLeader()) {
-      join(-1);
-    }
-  }
-
-  public void onUnlinked(Connection connection) {
-    calls.expire();
-  }
-
-  public void receive(Connection from, Frame frame) {
-    long id = frame.getRaft().getId();
-    if (id < 0) {
-      calls.onReply(frame.getRaft());
-      return;
-    }
-    var done = new RpcRequestClosure(new Reply(from, id));
-    NodeImpl current = node;
-    Message reply =
-        current == null ? BUSY : handle(current, from.peer(), Calls.decode(frame.getRaft()), done);
-    if (reply != null) {
-      done.sendResponse(reply);
-    }
-  }
-
-  /** Hands over leadership and stops. */
-  public void close() {
-    NodeImpl current = node;
-    if (current != null && current.isLeader() && !threads.isStopped()) {
-      current.transferLeadershipTo(PeerId.ANY_PEER);
-      for (int i = 0; i < 50 && (leader() == null || self.equals(leader())); i++) {
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
-      }
-    }
-    stop();
-  }
-
-  private @Nullable Message handle(
-      NodeImpl current, Member from, Message request, RpcRequestClosure done) {
-    return switch (request) {
-      case AppendEntriesRequest append -> current.handleAppendEntriesRequest(append, done);
-      case RequestVoteRequest vote -> {
-        if (!gate.mayVoteFor(position(vote.getLastLogTerm(), vote.getLastLogIndex()))) {
-          yield BUSY;
-        }
-        yield vote.getPreVote()
-            ? current.handlePreVoteRequest(vote)
-            : current.handleRequestVoteRequest(vote);
-      }
-      case TimeoutNowRequest now -> open ? current.handleTimeoutNowRequest(now, done) : BUSY;
-      case InstallSnapshotRequest install -> {
-        if (host.appliedIndex() < install.getMeta().getLastIncludedIndex()) {
-          host.fetchRows(from);
-          yield BUSY;
-        }
-        threads
-            .background()
-            .execute(() -> {
-              Message refusal = current.handleInstallSnapshot(install, done);
-              if (refusal != null) {
-                done.sendResponse(refusal);
-              }
-            });
-        yield null;
-      }
-      case GetFileRequest file -> FileService.getInstance().handleGetFile(file, done);
-      default -> BUSY;
+    return switch (role) {
+      case Leader _ -> node.self;
+      case Follower follower -> follower.leader();
+      case Candidate _, Leaderless _ -> null;
     };
   }
 
-  private void submit(long term, byte[] data, Consumer<Position> committed) {
-    NodeImpl current = node;
-    if (current != null && term != 0 && term == leadingTerm) {
-      current.apply(new Task(ByteBuffer.wrap(data), new Outcome(committed), term));
+  /** The voters of the newest membership known to be committed. */
+  public List<Member> voters() {
+    return node.settled().getVotersList();
+  }
+
+  /** All to whom it may send requests. */
+  public Set<Member> contacts() {
+    Set<Member> contacts = node.everyone();
+    contacts.addAll(gate.surveyed());
+    ifLeading(leader -> contacts.addAll(leader.followers()));
+    return contacts;
+  }
+
+  /** What keeps it from voting, signing and serving, in words for an operator; or empty. */
+  public String waitingFor() {
+    if (!gate.isOpen()) {
+      return gate.waitingFor();
+    }
+    return isMember() ? "" : "the leader to add it to the group, of which it is not a member";
+  }
+
+  /** The log may be discarded up to here without making a working follower copy the rows. */
+  public long spareThrough() {
+    return role instanceof Leader leader ? leader.storedByAll() : Long.MAX_VALUE;
+  }
+
+  public void tick() {
+    gate.tick(leader() == null);
+    if (role instanceof Leader) {
+      ifLeading(Leader::tick);
+    } else if (++quietTicks >= patienceTicks) {
+      campaign(true);
     }
   }
 
-  private void stop() {
-    NodeImpl current = node;
-    node = null;
-    if (current != null) {
-      current.shutdown();
-      try {
-        current.join();
-      } catch (InterruptedException e) {
-        threads.fail(e);
+  /** Appends the command, if this replica still leads in that term. */
+  public void propose(long term, ByteString command) {
+    if (term == node.term()) {
+      ifLeading(leader -> leader.propose(command));
+    }
+  }
+
+  /** Runs the action once a quorum has confirmed, after this call, that it leads in that term. */
+  public void afterBarrier(long term, Runnable passed) {
+    if (term == node.term()) {
+      ifLeading(leader -> leader.afterBarrier(passed));
+    }
+  }
+
+  public void changeMembers(Set<Member> target, CompletableFuture<Void> done) {
+    if (role instanceof Leader) {
+      ifLeading(leader -> leader.changeMembers(target, done));
+    } else {
+      done.completeExceptionally(new IllegalStateException("this replica does not lead"));
+    }
+  }
+
+  /** R11, way 3. */
+  public void vouch() {
+    gate.vouch();
+  }
+
+  /** Hands over if it leads, and never campaigns again. */
+  public void retire() {
+    retired = true;
+    if (role instanceof Candidate) {
+      become(new Leaderless());
+    }
+    ifLeading(Leader::leave);
+  }
+
+  /** The rows on disk now hold the snapshot. */
+  public void restore(Snapshot snapshot) {
+    observe(snapshot.getPosition().getTerm());
+    node.restore(snapshot);
+    onSynced();
+  }
+
+  /** The log has synced more entries. */
+  public void onSynced() {
+    gate.onSynced();
+    if (role instanceof Follower follower) {
+      follower.acknowledge();
+    }
+    ifLeading(Leader::onSynced);
+  }
+
+  /** Requests now reach a new start of the member, and no earlier start's reply will arrive. */
+  public void onStarted(Member member) {
+    gate.ask();
+    ifLeading(leader -> leader.onStarted(member));
+  }
+
+  /** A long message to or from the member is getting through, with heartbeats queued behind it. */
+  public void onHeard(Member member) {
+    if (isFollowing(member)) {
+      quietTicks = 0;
+    }
+    ifLeading(leader -> leader.onHeard(member));
+  }
+
+  /** The member's connection has closed. If it led, it has probably died. */
+  public void onHungUp(Member member) {
+    if (isFollowing(member)) {
+      become(new Leaderless());
+      retrySoon();
+    }
+  }
+
+  /** Takes a message from the start of a member that drew that id. */
+  public void receive(Member from, long startId, Message message) {
+    if (message.hasSurvey()) {
+      var standing = node.standing().toBuilder().setRound(message.getSurvey());
+      node.host.reply(from, node.message().setStanding(standing).build());
+    } else if (message.hasStanding()) {
+      // A new floor may change the term, which must not happen under a follower.
+      if (leader() == null) {
+        gate.onStanding(from, startId, message.getStanding());
       }
-      leadingTerm = 0;
-      host.depose();
+    } else if (passesGate(from, message)) {
+      observe(message.getTerm());
+      if (message.getTerm() == node.term()) {
+        receiveInTerm(from, message);
+      } else if (message.hasAppend() || message.hasCanvass()) {
+        node.host.reply(from, node.message().setOutdated(true).build());
+      }
     }
   }
 
-  private static Position position(long term, long index) {
-    return Position.newBuilder().setTerm(term).setIndex(index).build();
+  /** Without a floor a replica only tells a leader that it waits for one. */
+  private boolean passesGate(Member from, Message message) {
+    if (message.getAppend().hasFresh()) {
+      gate.onFreshEntry(message.getAppend().getFresh());
+    }
+    if (!gate.hasFloor() && message.hasAppend()) {
+      var waiting = Message.newBuilder().setAppended(Appended.newBuilder().setWaiting(true));
+      node.host.reply(from, waiting.setTerm(message.getTerm()).build());
+    }
+    return gate.hasFloor();
   }
 
-  private record Outcome(Consumer<Position> committed) implements Closure {
-    @Override
-    public void run(Status status) {}
-  }
-
-  @SuppressWarnings("NullAway")
-  private record Reply(Connection to, long id) implements RpcContext {
-    @Override
-    public void sendResponse(Object response) {
-      to.send(Calls.encode(-id, (Message) response));
-    }
-
-    @Override
-    public com.alipay.sofa.jraft.rpc.Connection getConnection() {
-      return null;
-    }
-
-    @Override
-    public String getRemoteAddress() {
-      return to.peer().getAddress();
-    }
-  }
-
-  private final class Machine extends StateMachineAdapter {
-    @Override
-    public void onApply(Iterator entries) {
-      try {
-        for (; entries.hasNext(); entries.next()) {
-          ByteString data = UnsafeByteOperations.unsafeWrap(entries.getData().slice());
-          if (data.byteAt(0) == COMMAND) {
-            host.apply(entries.getIndex(), data.size() - 1, () -> data.substring(1));
-          } else if (entries.done() instanceof Outcome outcome) {
-            outcome.committed.accept(position(entries.getTerm(), entries.getIndex()));
-          }
+  private void receiveInTerm(Member from, Message message) {
+    switch (message.getKindCase()) {
+      case APPEND -> follow(from, message.getAppend());
+      case APPENDED -> ifLeading(leader -> leader.onAppended(from, message.getAppended()));
+      case CANVASS -> consider(from, message.getCanvass());
+      case VOTE -> {
+        if (role instanceof Candidate candidate) {
+          candidate.onVote(from, message.getVote());
+          proceedIfWon(candidate);
         }
-        announceCommit();
-      } catch (RuntimeException e) {
-        threads.fail(e);
+      }
+      case TAKE_OVER -> campaign(false);
+      case OUTDATED, SURVEY, STANDING, KIND_NOT_SET -> {}
+    }
+  }
+
+  private void follow(Member leader, Append append) {
+    if (!isFollowing(leader)) {
+      checkState(leader() == null, "term %s has two leaders; was an old disk vouched for?", term());
+      become(new Follower(node, leader));
+    }
+    quietTicks = 0;
+    ((Follower) role).onAppend(append);
+  }
+
+  private void consider(Member candidate, Canvass canvass) {
+    int lead = Node.POSITIONS.compare(canvass.getLast(), node.log.last());
+    if (lead < 0 || !gate.mayVoteFor(canvass.getLast())) {
+      return;
+    }
+    if (canvass.getTrial()) {
+      if (role instanceof Leader || (role instanceof Follower && quietTicks <= electionTicks / 2)) {
+        return;
+      }
+      // Of two trials that cross, one gives way, or they would split the vote.
+      if (role instanceof Candidate own
+          && own.isTrial()
+          && (lead > 0 || candidate.getNumber() < node.self.getNumber())) {
+        role = new Leaderless();
+      }
+    } else if (leader() == null && node.isFreeToVoteFor(candidate)) {
+      node.vote(node.term(), candidate);
+      become(new Leaderless());
+    } else {
+      return;
+    }
+    var vote = Vote.newBuilder().setTrial(canvass.getTrial());
+    node.host.reply(candidate, node.message().setVote(vote).build());
+  }
+
+  private void campaign(boolean trial) {
+    boolean allowed = gate.isOpen() && isMember() && !retired;
+    become(allowed ? new Candidate(node, trial) : new Leaderless());
+    if (trial) {
+      retrySoon();
+    }
+    if (role instanceof Candidate candidate) {
+      candidate.canvass();
+      proceedIfWon(candidate);
+    }
+  }
+
+  private void proceedIfWon(Candidate candidate) {
+    if (candidate.hasWon() && candidate.isTrial()) {
+      campaign(false);
+    } else if (candidate.hasWon()) {
+      become(new Leader(node, electionTicks));
+      ifLeading(Leader::begin);
+    }
+  }
+
+  private void observe(long term) {
+    if (term > node.term()) {
+      become(new Leaderless());
+      node.enter(term);
+    }
+  }
+
+  private void become(Role next) {
+    if (role instanceof Leader leader) {
+      leader.end();
+      node.host.onDeposed();
+    }
+    role = next;
+    quietTicks = 0;
+    patienceTicks = electionTicks + random.nextInt(electionTicks / 2 + 1);
+  }
+
+  private void retrySoon() {
+    patienceTicks = 1 + random.nextInt(RETRY_TICKS);
+  }
+
+  private void ifLeading(Consumer<Leader> action) {
+    if (role instanceof Leader leader) {
+      action.accept(leader);
+      if (leader.isFinished()) {
+        become(new Leaderless());
       }
     }
+  }
 
-    /** A read's heartbeats carry the commit index, which followers would otherwise wait for. */
-    private void announceCommit() {
-      NodeImpl current = node;
-      if (current != null && leadingTerm != 0) {
-        current.handleReadIndexRequest(
-            ReadIndexRequest.newBuilder()
-                .setGroupId(GROUP)
-                .setServerId(current.getServerId().toString())
-                .build(),
-            new RpcResponseClosureAdapter<ReadIndexResponse>() {
-              @Override
-              public void run(Status status) {}
-            });
-      }
-    }
+  private boolean isFollowing(Member member) {
+    return role instanceof Follower follower && follower.leader().equals(member);
+  }
 
-    @Override
-    public void onLeaderStart(long term) {
-      leadingTerm = term;
-      host.lead(term);
-    }
-
-    @Override
-    public void onLeaderStop(Status status) {
-      leadingTerm = 0;
-      host.depose();
-    }
-
-    @Override
-    public void onConfigurationCommitted(Configuration conf) {
-      var voters = Peers.members(conf.listPeers());
-      for (Membership later : disk.log().membershipsAfter(disk.committed().getIndex())) {
-        if (later.getOthersCount() == 0
-            && Set.copyOf(voters).equals(Set.copyOf(later.getVotersList()))) {
-          disk.commit(later);
-          return;
-        }
-      }
-    }
-
-    @Override
-    public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-      SnapshotMeta meta = writer.getCurrentMeta();
-      host.skip(meta.getLastIncludedIndex());
-      var _ =
-          host.flush()
-              .thenRun(() -> mark(meta))
-              .whenComplete((_, failure) -> {
-                if (failure != null) {
-                  threads.fail(failure);
-                }
-                done.run(failure == null ? Status.OK() : new Status(RaftError.EIO, "failed"));
-              });
-    }
-
-    @Override
-    public boolean onSnapshotLoad(SnapshotReader reader) {
-      mark(reader.load());
-      return true;
-    }
-
-    @Override
-    public void onError(RaftException e) {
-      threads.fail(e);
-    }
-
-    private void mark(SnapshotMeta meta) {
-      long index = meta.getLastIncludedIndex();
-      var voters = Peers.members(meta.getPeersList().stream().map(PeerId::parsePeer).toList());
-      if (meta.getOldPeersCount() == 0) {
-        disk.commit(Membership.newBuilder().setIndex(index).addAllVoters(voters).build());
-      }
-      disk.update(state ->
-          state.getSnapshotBuilder().setPosition(position(meta.getLastIncludedTerm(), index)));
-    }
+  private boolean isMember() {
+    return voters().contains(node.self) || node.everyone().contains(node.self);
   }
 }

@@ -1,4 +1,7 @@
-/** The Raft library, fitted to this module's log, links and gate. */
+/**
+ * Raft, with trial votes, joint membership changes and R11. Nothing here has a thread, clock,
+ * socket or file, so tests run it from a seed. Start at {@link custody.replication.raft.Raft}.
+ */
 @NullMarked
 package custody.replication.raft;
 

@@ -109,10 +109,15 @@ final class Rocks implements AutoCloseable {
     }
   }
 
-  /** Makes every earlier write durable. */
+  /** Makes every earlier write durable, unless a newer database has taken this one's place. */
   void flush() {
+    open.readLock().lock();
     try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-      run(() -> db.flush(options));
+      if (!closed) {
+        run(() -> db.flush(options));
+      }
+    } finally {
+      open.readLock().unlock();
     }
   }
 

@@ -1,7 +1,7 @@
 package custody.replication.rows;
 
-import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
+import custody.replication.proto.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,8 +24,7 @@ public final class RowStore implements AutoCloseable {
   private volatile Rocks rocks;
   private boolean closed;
 
-  /** Opens the rows, which must hold at least the entries up to the index. */
-  public RowStore(Path directory, long cacheBytes, long leastIndex) throws IOException {
+  public RowStore(Path directory, long cacheBytes) throws IOException {
     live = directory.resolve("rows");
     next = directory.resolve("rows.next");
     scratch = directory.resolve("scratch");
@@ -41,13 +40,15 @@ public final class RowStore implements AutoCloseable {
       if (rocks.fileBytes() <= VERIFY_AT_START_BYTES) {
         rocks.verify();
       }
-      if (WriteBehind.storedIndex(rocks) < leastIndex) {
-        throw new CorruptionException(live + " has lost entries that the log no longer holds");
-      }
     } catch (RuntimeException e) {
       rocks.close();
       throw e;
     }
+  }
+
+  /** How far the stored rows have got. */
+  public Snapshot snapshot() {
+    return WriteBehind.stored(rocks);
   }
 
   /** A view for the loop, good until the next {@link #adopt}. */
@@ -61,17 +62,17 @@ public final class RowStore implements AutoCloseable {
   }
 
   /** Makes a consistent copy from hard links, while writes go on. The caller deletes it. */
-  public Path checkpoint() {
+  public synchronized Path checkpoint() {
     Path target = scratchName();
     rocks.checkpoint(target);
     return target;
   }
 
-  /** Checks every byte of a copy, and returns the index of the last entry in it. */
-  public long verify(Path copy) throws IOException {
+  /** Checks every byte of a copy, and says how far it has got. */
+  public Snapshot verify(Path copy) throws IOException {
     try (var candidate = new Rocks(copy, 1 << 20)) {
       candidate.verify();
-      return WriteBehind.storedIndex(candidate);
+      return WriteBehind.stored(candidate);
     }
   }
 

@@ -3,12 +3,13 @@ package custody.replication.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import custody.replication.Database;
+import custody.replication.proto.LogRecord;
+import custody.replication.proto.Snapshot;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,42 +37,50 @@ public final class WriteBehind implements Database {
   private Overlay fresh = new Overlay();
   private Overlay writing = new Overlay();
   private CompletableFuture<?> written = CompletableFuture.completedFuture(true);
-  private long appliedIndex;
+  private final Snapshot.Builder applied;
   private boolean applying;
 
   WriteBehind(Rocks rocks, Executor writer) {
     this.rocks = rocks;
     this.writer = writer;
-    appliedIndex = storedIndex(rocks);
+    applied = stored(rocks).toBuilder();
   }
 
-  static long storedIndex(Rocks rocks) {
-    byte[] index = rocks.get(APPLIED_KEY);
-    return index == null ? 0 : Longs.fromByteArray(index);
+  static Snapshot stored(Rocks rocks) {
+    byte[] row = rocks.get(APPLIED_KEY);
+    return row == null ? Snapshot.getDefaultInstance() : parse(row, Snapshot.parser());
   }
 
   public long appliedIndex() {
-    return appliedIndex;
+    return applied.getPositionOrBuilder().getIndex();
   }
 
-  /** Runs an entry, whose writes will be stored all together or not at all. */
-  public void apply(long index, Runnable entry) {
+  /** Runs the next entry, whose writes will be stored all together or not at all. */
+  public void apply(LogRecord record, Runnable entry) {
+    checkArgument(record.getIndex() == appliedIndex() + 1, "a gap before %s", record.getIndex());
     checkState(!applying, "an earlier entry failed half way");
     applying = true;
     entry.run();
     applying = false;
-    appliedIndex = index;
-    if (fresh.bytes() >= (written.isDone() ? BATCH_BYTES : LIMIT_BYTES)) {
+    applied.getPositionBuilder().setTerm(record.getTerm()).setIndex(record.getIndex());
+    if (record.hasMembership()) {
+      applied.setMembership(record.getMembership());
+    }
+    if (fresh.bytes() >= (written.isDone() ? BATCH_BYTES : LIMIT_BYTES)
+        || written.isCompletedExceptionally()) {
       handOver();
     }
   }
 
-  /** Completes with the present applied index, once everything up to it is durable. */
-  public CompletableFuture<Long> flush(Executor flusher) {
+  /** Returns the slow part, for any thread, after which all applied so far is durable. */
+  public Runnable flush() {
     checkState(!applying, "an earlier entry failed half way");
     handOver();
-    long index = appliedIndex;
-    return written.thenRunAsync(rocks::flush, flusher).thenApply(_ -> index);
+    CompletableFuture<?> batch = written;
+    return () -> {
+      batch.join();
+      rocks.flush();
+    };
   }
 
   @Override
@@ -147,13 +156,13 @@ public final class WriteBehind implements Database {
   private void handOver() {
     written.join();
     Overlay batch = fresh;
-    byte[] index = Longs.toByteArray(appliedIndex);
+    byte[] snapshot = applied.build().toByteArray();
     writing = batch;
     fresh = new Overlay();
     Runnable write =
         () ->
             rocks.write(sink -> {
-              sink.accept(APPLIED_KEY, index);
+              sink.accept(APPLIED_KEY, snapshot);
               batch.encode(sink);
             });
     written = CompletableFuture.runAsync(write, writer);

@@ -1,7 +1,7 @@
-package custody.replication.gate;
+package custody.replication.raft;
 
-import custody.replication.proto.Floor;
 import custody.replication.proto.Member;
+import custody.replication.proto.Position;
 import custody.replication.proto.Standing;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Way 1 to a floor: every other replica's standing, twice, with no restart between its answers.
@@ -19,7 +18,8 @@ import java.util.stream.Stream;
  */
 final class Survey {
   private static final Comparator<Standing> BY_LOG =
-      Comparator.comparing(Standing::getLast, Gate.POSITIONS);
+      Comparator.comparing(Standing::getLast, Node.POSITIONS)
+          .thenComparingLong(Standing::getSettledIndex);
 
   private record Answer(long start, Standing standing) {}
 
@@ -28,16 +28,17 @@ final class Survey {
   private Standing longest;
   private Set<Member> members;
   private long round;
+  private long highestTerm;
   private Map<Member, Answer> first = Map.of();
   private Map<Member, Answer> answers = new HashMap<>();
 
   /** Rounds are numbered upwards from the one given. */
-  Survey(Member self, Standing own, Set<Member> configured, long round) {
+  Survey(Member self, Standing own, long round) {
     this.self = self;
     this.own = own;
     this.round = round;
     longest = own;
-    members = own.getMembersCount() > 0 ? new LinkedHashSet<>(own.getMembersList()) : configured;
+    members = new LinkedHashSet<>(own.getMembersList());
   }
 
   long round() {
@@ -57,6 +58,7 @@ final class Survey {
     if (standing.getRound() != round || !members.contains(from)) {
       return;
     }
+    highestTerm = Math.max(highestTerm, standing.getTerm());
     if (BY_LOG.compare(standing, longest) > 0) {
       longest = standing;
       var named = new LinkedHashSet<>(standing.getMembersList());
@@ -83,15 +85,12 @@ final class Survey {
     return 2 * (blank + (own.getBlank() && members.contains(self) ? 1 : 0)) > members.size();
   }
 
-  Floor floor() {
-    List<Standing> heard =
-        Stream.concat(first.values().stream(), answers.values().stream())
-            .map(Answer::standing)
-            .toList();
-    var floor = Floor.newBuilder().setFounders(longest.getFounders());
-    heard.stream().mapToLong(Standing::getTerm).max().ifPresent(floor::setTerm);
-    heard.stream().max(BY_LOG).ifPresent(highest -> floor.setPosition(highest.getLast()));
-    return floor.build();
+  long highestTerm() {
+    return highestTerm;
+  }
+
+  Position highestPosition() {
+    return longest.getLast();
   }
 
   private void beginRound(Map<Member, Answer> completedFirst) {

@@ -1,0 +1,306 @@
+package custody.replication.disk;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import custody.replication.proto.LogRecord;
+import custody.replication.proto.Membership;
+import custody.replication.proto.Position;
+import custody.replication.raft.Log;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The log in segment files. Appending touches only memory; {@link #sync} does the writing. */
+public final class SegmentLog implements Log, AutoCloseable {
+  public static final int MAX_COMMAND_BYTES = 16 << 20;
+
+  /** Synced entries stay in memory until they are released, or beyond this. */
+  private static final int RECENT_BYTES = 16 << 20;
+
+  /** Held while files change. This object's lock is taken after it, and never held for a sync. */
+  private final Object writing = new Object();
+
+  private final Path directory;
+  private final List<Segment> segments = new ArrayList<>();
+  private final NavigableMap<Long, LogRecord> recent = new TreeMap<>();
+
+  /** Each term, by the first index that has it. */
+  private final NavigableMap<Long, Long> terms = new TreeMap<>();
+
+  private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+  private volatile Position base;
+  private volatile Position last;
+  private volatile long synced;
+  private long released;
+  private long recentBytes;
+
+  /** Opens the log, and empties it unless it holds the rows' last entry or follows straight on. */
+  SegmentLog(Path directory, Position applied) throws IOException {
+    this.directory = directory;
+    base = applied;
+    last = applied;
+    Durable.createDirectory(directory);
+    try {
+      recover(applied);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public Position base() {
+    return base;
+  }
+
+  @Override
+  public Position last() {
+    return last;
+  }
+
+  @Override
+  public long synced() {
+    return synced;
+  }
+
+  @Override
+  public synchronized long termAt(long index) {
+    if (index <= base.getIndex()) {
+      return index == base.getIndex() ? base.getTerm() : 0;
+    }
+    var term = terms.floorEntry(index);
+    return term == null || index > last.getIndex() ? 0 : term.getValue();
+  }
+
+  @Override
+  public synchronized @Nullable LogRecord read(long index) {
+    LogRecord record = recent.get(index);
+    if (record != null || index <= base.getIndex() || index > last.getIndex()) {
+      return record;
+    }
+    int at = segments.size() - 1;
+    while (segments.get(at).first() > index) {
+      at--;
+    }
+    try {
+      return segments.get(at).read(index);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + directory, e);
+    }
+  }
+
+  /** The entry, if reading it needs no disk. */
+  public synchronized @Nullable LogRecord peek(long index) {
+    return recent.get(index);
+  }
+
+  /** Says that the entries up to the index are unlikely to be read again. */
+  public synchronized void release(long index) {
+    released = index;
+    evict();
+  }
+
+  @Override
+  public synchronized List<Membership> membershipsAfter(long index) {
+    return memberships.higherKey(index) == null
+        ? List.of()
+        : List.copyOf(memberships.tailMap(index, false).values());
+  }
+
+  /** The bytes written since the last {@link #roll}. */
+  public synchronized long newBytes() {
+    return segments.getLast().bytes();
+  }
+
+  public synchronized long bytes() {
+    return segments.stream().mapToLong(Segment::bytes).sum();
+  }
+
+  @Override
+  public synchronized void append(LogRecord record) {
+    checkArgument(record.getIndex() == last.getIndex() + 1, "a gap before %s", record.getIndex());
+    recent.put(record.getIndex(), record);
+    recentBytes += record.getSerializedSize();
+    note(record);
+  }
+
+  /** Writes and syncs what has been appended, while appends and reads go on. */
+  public void sync() {
+    write(() -> {
+      List<LogRecord> batch;
+      Segment segment;
+      synchronized (this) {
+        batch = List.copyOf(recent.tailMap(synced, false).values());
+        segment = segments.getLast();
+      }
+      if (!batch.isEmpty()) {
+        segment.appendAndSync(batch);
+        synchronized (this) {
+          synced = batch.getLast().getIndex();
+          evict();
+        }
+      }
+    });
+  }
+
+  @Override
+  public void truncateFrom(long index) {
+    write(() -> {
+      synchronized (this) {
+        while (segments.size() > 1 && segments.getLast().first() >= index) {
+          segments.removeLast().delete();
+        }
+        segments.getLast().truncateFrom(index);
+        forgetAfter(positionAt(index - 1));
+      }
+    });
+  }
+
+  @Override
+  public void restartAfter(Position newBase) {
+    write(() -> {
+      synchronized (this) {
+        while (!segments.isEmpty()) {
+          segments.removeLast().delete();
+        }
+        forgetAfter(Position.getDefaultInstance());
+        base = newBase;
+        last = newBase;
+        synced = newBase.getIndex();
+        addSegment(synced + 1);
+      }
+    });
+  }
+
+  /** Starts a new segment, so that everything written so far can be discarded later. */
+  public void roll() {
+    write(() -> {
+      if (newBytes() > 0) {
+        addSegment(synced + 1);
+      }
+    });
+  }
+
+  /** Drops the finished segments up to the index. Returns the slow part: deleting their files. */
+  public synchronized Runnable discardThrough(long index) {
+    var dropped = new ArrayList<Segment>();
+    while (segments.size() > 1 && segments.getFirst().last() <= index) {
+      dropped.add(segments.removeFirst());
+      base = positionAt(dropped.getLast().last());
+    }
+    memberships.headMap(base.getIndex(), true).clear();
+    Long oldest = terms.floorKey(base.getIndex());
+    terms.headMap(oldest == null ? 0 : oldest).clear();
+    return () ->
+        attempt(() -> {
+          for (Segment segment : dropped) {
+            segment.delete();
+          }
+        });
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    for (Segment segment : segments) {
+      segment.close();
+    }
+  }
+
+  /** Reads only the segments that the rows still need, so a start never replays history. */
+  private void recover(Position applied) throws IOException {
+    List<Long> firsts = listSegments();
+    while (firsts.size() > 1 && firsts.get(1) <= applied.getIndex() + 1) {
+      new Segment(directory, firsts.removeFirst()).delete();
+    }
+    long next = applied.getIndex() + 1;
+    for (long first : firsts) {
+      if (segments.isEmpty() ? first > next : first != next) {
+        throw new CorruptionException(directory + " lacks entry " + next);
+      }
+      addSegment(first);
+      segments.getLast().recover(this::note);
+      next = segments.getLast().last() + 1;
+    }
+    if (!terms.isEmpty() && terms.firstKey() <= applied.getIndex()) {
+      var oldest = terms.firstEntry();
+      base = Position.newBuilder().setTerm(oldest.getValue()).setIndex(oldest.getKey()).build();
+    }
+    synced = last.getIndex();
+    if (segments.isEmpty() || next <= applied.getIndex() || !holds(applied)) {
+      restartAfter(applied);
+    }
+  }
+
+  private List<Long> listSegments() throws IOException {
+    var firsts = new ArrayList<Long>();
+    try (var files = Files.list(directory)) {
+      for (Path file : files.sorted().toList()) {
+        String name = file.getFileName().toString();
+        if (!name.matches("00[0-9]{18}")) {
+          throw new IOException(file + " is not a log segment; move it away");
+        }
+        firsts.add(Long.parseLong(name));
+      }
+    }
+    return firsts;
+  }
+
+  private void addSegment(long first) throws IOException {
+    var segment = new Segment(directory, first);
+    Durable.sync(directory);
+    synchronized (this) {
+      segments.add(segment);
+    }
+  }
+
+  private void note(LogRecord record) {
+    if (terms.isEmpty() || last.getTerm() != record.getTerm()) {
+      terms.put(record.getIndex(), record.getTerm());
+    }
+    if (record.hasMembership()) {
+      memberships.put(record.getIndex(), record.getMembership());
+    }
+    last = Position.newBuilder().setTerm(record.getTerm()).setIndex(record.getIndex()).build();
+  }
+
+  private void forgetAfter(Position kept) {
+    terms.tailMap(kept.getIndex(), false).clear();
+    memberships.tailMap(kept.getIndex(), false).clear();
+    recent.tailMap(kept.getIndex(), false).clear();
+    recentBytes = recent.values().stream().mapToLong(LogRecord::getSerializedSize).sum();
+    last = kept;
+    synced = Math.min(synced, kept.getIndex());
+  }
+
+  private void evict() {
+    while (!recent.isEmpty()
+        && recent.firstKey() <= synced
+        && (recent.firstKey() <= released || recentBytes > RECENT_BYTES)) {
+      recentBytes -= recent.pollFirstEntry().getValue().getSerializedSize();
+    }
+  }
+
+  private void write(FileChange change) {
+    synchronized (writing) {
+      attempt(change);
+    }
+  }
+
+  private void attempt(FileChange change) {
+    try {
+      change.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  private interface FileChange {
+    void run() throws IOException;
+  }
+}

@@ -1,0 +1,148 @@
+package custody.replication.raft;
+
+import static java.util.stream.Collectors.joining;
+
+import custody.replication.proto.Member;
+import custody.replication.proto.Message;
+import custody.replication.proto.Position;
+import custody.replication.proto.Standing;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R11. An old copy of a disk looks like a good one, so after every start a replica stays out of
+ * Raft until it has a floor: a term and a log position that cover all it may have promised before.
+ */
+final class Gate {
+  /** A new floor spends a vote, so elections get time to finish in between. */
+  private static final int RESURVEY_TICKS = 20;
+
+  private final Node node;
+  private @Nullable Position floor;
+  private @Nullable Survey survey;
+  private long round;
+  private int stuckTicks;
+  private boolean vouched;
+  private boolean open;
+
+  Gate(Node node) {
+    this.node = node;
+  }
+
+  /** Whether this replica may acknowledge entries. */
+  boolean hasFloor() {
+    return floor != null;
+  }
+
+  /** Whether a candidate whose log ends here may have this replica's vote. */
+  boolean mayVoteFor(Position last) {
+    return floor != null && Node.POSITIONS.compare(last, floor) >= 0;
+  }
+
+  /** Whether this replica may campaign, sign and serve. */
+  boolean isOpen() {
+    return open;
+  }
+
+  /** Those whom the gate needs links to. */
+  Set<Member> surveyed() {
+    return survey == null ? Set.of() : survey.members();
+  }
+
+  void start() {
+    survey = new Survey(node.self, node.standing(), ++round);
+    ask();
+  }
+
+  void tick(boolean leaderless) {
+    if (floor != null && (open || !leaderless)) {
+      stuckTicks = 0;
+      survey = null;
+    } else if (survey != null && !survey.missing().isEmpty()) {
+      ask();
+    } else if (++stuckTicks % RESURVEY_TICKS == 0) {
+      // The floor may be an uncommitted entry that every replica has since lost.
+      start();
+    }
+  }
+
+  /** A blank replica with nothing to catch up on may not belong to the group, so it leads none. */
+  void onSynced() {
+    open =
+        open
+            || (mayVoteFor(node.log.positionAt(node.log.synced())) && (vouched || !node.isBlank()));
+  }
+
+  /** Way 1: asks those who have yet to answer, or takes the floor if all have. */
+  void ask() {
+    if (survey == null) {
+      return;
+    }
+    round = survey.round();
+    Message question = node.message().setSurvey(round).build();
+    survey.missing().forEach(member -> node.host.request(member, question));
+    if (survey.missing().isEmpty() && !survey.mostAreBlank()) {
+      take(survey.highestTerm(), survey.highestPosition());
+    }
+  }
+
+  void onStanding(Member from, long startId, Standing standing) {
+    if (survey != null && !open) {
+      survey.onAnswer(from, startId, standing);
+      if (survey.round() != round || survey.missing().isEmpty()) {
+        ask();
+      }
+    }
+  }
+
+  /** Way 2. With no floor this replica acknowledges nothing, so the majority did not count it. */
+  void onFreshEntry(Position committed) {
+    if (floor == null) {
+      take(committed.getTerm(), committed);
+    }
+  }
+
+  /** Way 3. The operator's word stands in for the silent replicas, not for those that answered. */
+  void vouch() {
+    if (!open) {
+      vouched = true;
+      if (floor == null && survey != null) {
+        take(Math.max(node.term(), survey.highestTerm()), survey.highestPosition());
+      } else {
+        take(node.term(), Position.getDefaultInstance());
+      }
+    }
+  }
+
+  /** What the closed gate waits for, in words for an operator. */
+  String waitingFor() {
+    if (floor != null) {
+      return floor.getIndex() == 0
+          ? "a leader to send it the log"
+          : "its log to catch up with entry %d of term %d, which another replica had at its start"
+              .formatted(floor.getIndex(), floor.getTerm());
+    }
+    if (survey == null) {
+      return "its start";
+    }
+    if (survey.missing().isEmpty()) {
+      return "its group's data: most replicas have none, and init did not make their directories;"
+          + " restore the disks, or accept the loss by vouching for each replica";
+    }
+    return survey.missing().stream()
+            .map(member -> "replica " + member.getNumber() + " at " + member.getAddress())
+            .collect(joining(" and ", "an answer from ", ""))
+        + ", or a leader elected without it, or an operator to vouch for its disk";
+  }
+
+  private void take(long term, Position position) {
+    if (node.term() <= term) {
+      // It may have voted in that term before, so the vote goes to the one who cannot use it.
+      node.vote(term, node.self);
+    }
+    floor = position;
+    survey = null;
+    stuckTicks = 0;
+    onSynced();
+  }
+}

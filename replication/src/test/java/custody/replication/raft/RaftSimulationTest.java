@@ -1,0 +1,188 @@
+package custody.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.replication.proto.Member;
+import custody.replication.raft.World.Packet;
+import custody.replication.raft.World.Run;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Random faults, then calm. {@code -Draft.seeds=N} runs more seeds. */
+class RaftSimulationTest {
+  private static final int STEPS = 10_000;
+  private static final int MAX_REPLICAS = 6;
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "5, false", "3, true"})
+  void keepsItsPromisesAndRecovers(int size, boolean changesMembers) {
+    var seen = new HashSet<String>();
+    for (int seed = 0; seed < Integer.getInteger("raft.seeds", 300); seed++) {
+      try {
+        seen.addAll(new Storm(seed, size, changesMembers).run());
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+    assertThat(seen).contains("copy", "fresh entry", "gap", "handover", "read", "wipe", "rollback");
+    assertThat(seen.contains("change")).isEqualTo(changesMembers);
+  }
+
+  private static final class Storm {
+    private final World world;
+    private final Random random;
+    private final boolean changesMembers;
+    private final int replicas;
+    private final int minority;
+    private final int calmness;
+    private final Map<Integer, MemoryStore> backups = new HashMap<>();
+
+    /** Those that have lost data, and have not caught up with a floor since. */
+    private final Set<Integer> lost = new HashSet<>();
+
+    Storm(long seed, int size, boolean changesMembers) {
+      world = new World(seed, size);
+      random = world.random;
+      this.changesMembers = changesMembers;
+      replicas = changesMembers ? MAX_REPLICAS : size;
+      minority = size / 2;
+      calmness = 15 << random.nextInt(5);
+    }
+
+    Set<String> run() {
+      world.write();
+      for (int step = 0; step < STEPS; step++) {
+        int number = 1 + random.nextInt(replicas);
+        Run run = world.find(number);
+        if (run == null) {
+          if (random.nextInt(10) == 0) {
+            world.start(number);
+          }
+        } else if (random.nextInt(calmness) == 0) {
+          disturb(run);
+        } else {
+          work(run);
+        }
+        lost.removeIf(this::hasRecovered);
+      }
+      recover();
+      return world.seen;
+    }
+
+    private boolean hasRecovered(int number) {
+      Run run = world.find(number);
+      return run != null && run.raft.waitingFor().isEmpty();
+    }
+
+    private void work(Run run) {
+      switch (random.nextInt(20)) {
+        case 0, 1 -> run.raft.tick();
+        case 2, 3 -> run.sync();
+        case 4 -> run.propose();
+        case 5 -> run.read(() -> world.seen.add("read"));
+        case 6 -> run.link(any(world.runs()));
+        case 7 -> run.finishCopy();
+        default -> deliver();
+      }
+    }
+
+    /** Mostly in order; sometimes late, twice or never. */
+    private void deliver() {
+      List<Packet> packets = world.packets;
+      if (!packets.isEmpty()) {
+        int at = random.nextInt(4) == 0 ? random.nextInt(packets.size()) : packets.size() / 8;
+        int fate = random.nextInt(30);
+        Packet packet = fate == 0 ? packets.get(at) : packets.remove(at);
+        if (fate != 1) {
+          world.deliver(packet);
+        }
+      }
+    }
+
+    private void disturb(Run run) {
+      int number = run.number;
+      boolean mayLose = lost.contains(number) || lost.size() < minority;
+      switch (random.nextInt(14)) {
+        case 0 -> world.crash(number);
+        case 1 -> {
+          if (mayLose) {
+            lose(number, new MemoryStore(false), "wipe");
+          }
+        }
+        case 2 -> {
+          MemoryStore backup = backups.get(number);
+          if (mayLose && backup != null) {
+            lose(number, backup.durablePart(), "rollback");
+          }
+        }
+        case 3 -> backups.put(number, run.disk.durablePart());
+        case 4 -> world.isolate(number);
+        case 5 -> {
+          long links = random.nextLong();
+          world.cut = p -> (links >> (p.from().number * 7 + p.to().number) & 1) == 1;
+        }
+        case 6, 7 -> world.heal();
+        case 8 -> run.compact();
+        case 9 -> run.raft.onHungUp(any(world.runs()).self);
+        case 10 -> IntStream.range(0, 2 * World.ELECTION_TICKS).forEach(_ -> run.raft.tick());
+        case 11 -> {
+          if (run.leads()) {
+            run.raft.retire();
+            world.settle();
+            world.crash(number);
+          }
+        }
+        case 12 -> world.pass(random.nextInt(4));
+        default -> changeMembers();
+      }
+    }
+
+    private void lose(int number, MemoryStore disk, String how) {
+      world.replaceDisk(number, disk);
+      lost.add(number);
+      world.seen.add(how);
+    }
+
+    /** Keeps one founder, since a replica with an empty disk knows only them. */
+    private void changeMembers() {
+      Set<Member> target = World.members(IntStream.rangeClosed(1, replicas));
+      int size = 3 + random.nextInt(3);
+      while (target.size() > size) {
+        target.remove(any(target.stream().skip(1).toList()));
+      }
+      for (Run run : world.runs()) {
+        if (changesMembers && run.leads()) {
+          var done = new CompletableFuture<Void>();
+          run.raft.changeMembers(target, done);
+          var _ = done.thenRun(() -> world.seen.add("change"));
+        }
+      }
+    }
+
+    private void recover() {
+      world.heal();
+      IntStream.rangeClosed(1, replicas).filter(n -> world.find(n) == null).forEach(world::start);
+      world.pass(4 * World.ELECTION_TICKS);
+      world.write();
+      world.await(
+          "every voter has caught up",
+          () ->
+              world.awaitLeader().raft.voters().stream()
+                  .map(voter -> world.run(voter.getNumber()))
+                  .allMatch(run ->
+                      run.appliedIndex() == world.committed.size() && hasRecovered(run.number)));
+    }
+
+    private <T> T any(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+  }
+}

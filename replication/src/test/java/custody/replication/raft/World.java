@@ -1,0 +1,315 @@
+package custody.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.replication.proto.LogRecord;
+import custody.replication.proto.Member;
+import custody.replication.proto.Message;
+import custody.replication.proto.Snapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Real {@link Raft}s on simulated disks and a simulated network, run from a seed. Each promise is
+ * checked at the moment that it could break.
+ */
+final class World {
+  static final int ELECTION_TICKS = 8;
+
+  record Packet(Run from, Run to, Message message) {}
+
+  final Random random;
+  final List<Packet> packets = new ArrayList<>();
+  final List<LogRecord> committed = new ArrayList<>();
+
+  /** The rare things that have happened, so that a test can show that it reached them. */
+  final Set<String> seen = new HashSet<>();
+
+  Predicate<Packet> cut = _ -> false;
+  private final Map<Integer, MemoryStore> disks = new TreeMap<>();
+  private final Map<Integer, Run> running = new TreeMap<>();
+  private final Map<Long, Run> leaders = new HashMap<>();
+  private final Set<Member> founders;
+  private int proposals;
+  private long starts;
+
+  World(long seed, int size) {
+    random = new Random(seed);
+    founders = members(IntStream.rangeClosed(1, size));
+    IntStream.rangeClosed(1, size).forEach(number -> disks.put(number, new MemoryStore(true)));
+    IntStream.rangeClosed(1, size).forEach(this::start);
+  }
+
+  static Set<Member> members(IntStream numbers) {
+    var members = new LinkedHashSet<Member>();
+    numbers.forEach(n -> members.add(Member.newBuilder().setNumber(n).setAddress("r" + n).build()));
+    return members;
+  }
+
+  Run start(int number) {
+    var run = new Run(number);
+    running.put(number, run);
+    run.raft.start(run.applied);
+    return run;
+  }
+
+  void crash(int number) {
+    disks.put(number, disk(number).durablePart());
+    running.remove(number);
+  }
+
+  MemoryStore disk(int number) {
+    return disks.computeIfAbsent(number, _ -> new MemoryStore(false));
+  }
+
+  void replaceDisk(int number, MemoryStore disk) {
+    crash(number);
+    disks.put(number, disk);
+  }
+
+  void wipe(int number) {
+    replaceDisk(number, new MemoryStore(false));
+  }
+
+  List<Run> runs() {
+    return List.copyOf(running.values());
+  }
+
+  @Nullable Run find(int number) {
+    return running.get(number);
+  }
+
+  Run run(int number) {
+    return requireNonNull(find(number));
+  }
+
+  boolean hasLeader() {
+    return runs().stream().anyMatch(Run::leads);
+  }
+
+  Run awaitLeader() {
+    await("there is one leader", () -> runs().stream().filter(Run::leads).count() == 1);
+    return runs().stream().filter(Run::leads).findAny().orElseThrow();
+  }
+
+  List<Run> followers() {
+    Run leader = awaitLeader();
+    return runs().stream().filter(run -> !run.equals(leader)).toList();
+  }
+
+  void isolate(int number) {
+    cut = packet -> packet.from.number == number || packet.to.number == number;
+  }
+
+  void heal() {
+    cut = _ -> false;
+  }
+
+  /** Proposes until a new entry is committed. */
+  void write() {
+    int before = committed.size();
+    await(
+        "an entry is committed",
+        () -> {
+          runs().forEach(Run::propose);
+          return committed.size() > before;
+        });
+    pass(2);
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    for (int ticks = 0; !condition.getAsBoolean(); ticks++) {
+      assertThat(ticks).as("ticks until " + what).isLessThan(50 * ELECTION_TICKS);
+      pass(1);
+    }
+  }
+
+  /** Lets time pass, with prompt disks and a prompt network. */
+  void pass(int ticks) {
+    for (int i = 0; i < ticks; i++) {
+      for (Run run : runs()) {
+        runs().forEach(run::link);
+        run.raft.tick();
+        run.finishCopy();
+      }
+      settle();
+    }
+  }
+
+  void settle() {
+    do {
+      deliverAll();
+      runs().forEach(Run::sync);
+    } while (!packets.isEmpty());
+  }
+
+  void deliverAll() {
+    while (!packets.isEmpty()) {
+      deliver(packets.removeFirst());
+    }
+  }
+
+  /** Keeps the links' rule: once a replica has met a new start, it hears no earlier one. */
+  void deliver(Packet packet) {
+    Run from = packet.from;
+    Run to = packet.to;
+    Message message = packet.message;
+    boolean reply =
+        message.hasAppended()
+            || message.hasVote()
+            || message.hasStanding()
+            || message.hasOutdated();
+    Run known = (reply ? to.callees : to.callers).get(from.self);
+    if (to.equals(find(to.number))
+        && !cut.test(packet)
+        && (known == null || known.startId <= from.startId)) {
+      if (!reply) {
+        to.callers.put(from.self, from);
+      }
+      to.raft.receive(from.self, from.startId, message);
+    }
+  }
+
+  /** One start of one replica. */
+  final class Run implements Host {
+    final int number;
+    final Member self;
+    final Raft raft;
+    final MemoryStore disk;
+    private final long startId = ++starts;
+    private final Map<Member, Run> callees = new HashMap<>();
+    private final Map<Member, Run> callers = new HashMap<>();
+    private Snapshot applied;
+    private long leadingTerm;
+    private int copySource;
+
+    Run(int number) {
+      this.number = number;
+      self = members(IntStream.of(number)).iterator().next();
+      disk = disk(number);
+      applied = disk.rows;
+      var configured = new LinkedHashSet<>(founders);
+      configured.add(self);
+      raft = new Raft(self, configured, disk, this, ELECTION_TICKS, random);
+    }
+
+    boolean leads() {
+      return leadingTerm != 0;
+    }
+
+    long appliedIndex() {
+      return applied.getPosition().getIndex();
+    }
+
+    void propose() {
+      raft.propose(leadingTerm, ByteString.copyFromUtf8("entry " + ++proposals));
+    }
+
+    void read(Runnable answered) {
+      int known = committed.size();
+      raft.afterBarrier(
+          leadingTerm,
+          () -> {
+            assertThat(appliedIndex()).as("no read is stale").isGreaterThanOrEqualTo(known);
+            answered.run();
+          });
+    }
+
+    void link(Run other) {
+      if (!equals(other) && !other.equals(callees.put(other.self, other))) {
+        raft.onStarted(other.self);
+      }
+    }
+
+    void sync() {
+      disk.sync();
+      raft.onSynced();
+    }
+
+    void compact() {
+      disk.rows = applied;
+      disk.discardThrough(appliedIndex());
+    }
+
+    void finishCopy() {
+      Run source = find(copySource);
+      copySource = 0;
+      if (source != null && source.appliedIndex() > appliedIndex() && !leads()) {
+        seen.add("copy");
+        applied = source.applied;
+        disk.rows = applied;
+        raft.restore(applied);
+      }
+    }
+
+    @Override
+    public void request(Member to, Message message) {
+      if (message.getAppend().hasFresh()) {
+        seen.add("fresh entry");
+      }
+      if (message.hasTakeOver()) {
+        seen.add("handover");
+      }
+      send(callees.get(to), message);
+    }
+
+    @Override
+    public void reply(Member to, Message message) {
+      if (message.getAppended().hasGap()) {
+        seen.add("gap");
+      }
+      send(callers.get(to), message);
+    }
+
+    @Override
+    public void onCommitted(long index) {
+      while (appliedIndex() < index) {
+        LogRecord record = requireNonNull(disk.read(appliedIndex() + 1));
+        if (record.getIndex() > committed.size()) {
+          committed.add(record);
+        }
+        assertThat(record)
+            .as("a committed entry never changes")
+            .isEqualTo(committed.get((int) appliedIndex()));
+        var next = applied.toBuilder().setPosition(disk.positionAt(record.getIndex()));
+        applied =
+            (record.hasMembership() ? next.setMembership(record.getMembership()) : next).build();
+      }
+    }
+
+    @Override
+    public void onLeading(long term) {
+      leadingTerm = term;
+      assertThat(leaders.put(term, this)).as("a term has one leader").isNull();
+    }
+
+    @Override
+    public void onDeposed() {
+      leadingTerm = 0;
+    }
+
+    @Override
+    public void copyRows(Member source) {
+      copySource = source.getNumber();
+    }
+
+    private void send(@Nullable Run to, Message message) {
+      if (to != null) {
+        packets.add(new Packet(this, to, message));
+      }
+    }
+  }
+}
