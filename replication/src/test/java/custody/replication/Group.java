@@ -31,9 +31,15 @@ import java.util.stream.IntStream;
 final class Group implements AutoCloseable {
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(500);
 
+  static final Retention BRIEF = new Retention(1 << 10, Duration.ofMillis(200), Duration.ofDays(1));
+
   record Node(int number, Replica replica, Notebook book, Server server, ExecutorService loop) {
     String waitingFor() {
       return replica.status().waitingFor();
+    }
+
+    void read(Runnable answer) {
+      replica.afterBarrier(book.leadingTerm, answer);
     }
 
     void propose(String entry) {
@@ -206,7 +212,10 @@ final class Group implements AutoCloseable {
         asked.replica.propose(term, ByteString.copyFromUtf8(note + " ".repeat(paddingBytes)));
         await(
             note + " is decided",
-            () -> asked.book.notes.contains(note) || asked.book.leadingTerm != term || term == 0);
+            () ->
+                asked.book.notes.contains(note)
+                    || asked.book.leadingTerm != term
+                    || !asked.replica.status().leading());
         leader = leader();
       }
       committed.add(note);

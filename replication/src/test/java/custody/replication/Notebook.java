@@ -1,5 +1,7 @@
 package custody.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ final class Notebook implements StateMachine<ByteString> {
 
   @Override
   public void apply(ByteString entry) {
-    Database rows = java.util.Objects.requireNonNull(database);
+    Database rows = requireNonNull(database);
     rows.put(key(notes.size()), BytesValue.of(entry));
     String note = note(entry);
     if (note.equals("poison")) {

@@ -1,17 +1,20 @@
 package custody.replication;
 
 import static custody.replication.Group.await;
+import static custody.replication.Group.holds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import custody.replication.Group.Node;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Leading, reading and changing members, on real sockets and disks. */
 class ReplicaTest {
   @Test
   void replicatesTellsAndFailsOver(@TempDir Path root) throws IOException {
@@ -21,11 +24,19 @@ class ReplicaTest {
       group.awaitAgreement();
       Node leader = group.leader();
       Node follower = group.followers().getFirst();
-      follower.replica().tell(leader.number(), ByteString.copyFromUtf8("hi"));
-      await("it is told", () -> leader.book().messages.contains(follower.number() + ":hi"));
+      await(
+          "it is told",
+          () -> {
+            follower.replica().tell(leader.number(), ByteString.copyFromUtf8("hi"));
+            return leader.book().messages.contains(follower.number() + ":hi");
+          });
       var passed = new AtomicBoolean();
-      leader.replica().afterBarrier(leader.book().leadingTerm, () -> passed.set(true));
-      await("the barrier is passed", passed::get);
+      await(
+          "a barrier is passed",
+          () -> {
+            group.leader().read(() -> passed.set(true));
+            return passed.get();
+          });
 
       group.crash(leader.number());
       group.write(5);
@@ -35,20 +46,80 @@ class ReplicaTest {
   }
 
   @Test
-  void aWipedReplicaIsRebuiltFromASnapshot(@TempDir Path root) throws IOException {
-    var brief = new Retention(1 << 10, Duration.ofMillis(200), Duration.ofHours(1));
-    try (var group = new Group(root, 3, brief).startAll()) {
-      group.write(150, 1000);
-      group.stop(3);
-      group.wipe(3);
-      group.write(5);
-      Node rebuilt = group.start(3);
+  void aCutOffLeaderAnswersNoReadAndCommitsNothing(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 3).startAll()) {
+      group.write(3);
+      Node old = group.leader();
+      group.network.isolate(old.number());
+      var answered = new AtomicBoolean();
+      old.read(() -> answered.set(true));
+      old.propose("lost");
+      group.write(3);
+      group.network.heal();
       group.awaitAgreement();
-      assertThat(rebuilt.book().loads).isGreaterThan(1);
+      assertThat(answered).isFalse();
+    }
+  }
 
-      group.nodes().forEach(node -> group.crash(node.number()));
-      group.startAll().write(1);
+  @Test
+  void aRollingRestartLosesNothing(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 3).startAll()) {
+      for (int i = 0; i < 4; i++) {
+        group.write(3);
+        group.awaitAgreement();
+        int leader = group.leader().number();
+        group.stop(leader);
+        group.write(3);
+        group.start(leader);
+      }
       group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void replacesADeadReplicaThenGrowsToFive(@TempDir Path root) throws Exception {
+    try (var group = new Group(root, 3, Group.BRIEF).startAll()) {
+      group.write(30, 1000);
+      group.awaitAgreement();
+      group.crash(3);
+      Node recruit = group.start(4, group.addresses(1, 2, 4));
+      holds("a recruit does not serve", () -> !recruit.waitingFor().isEmpty());
+      group.leader().replica().changeMembers(group.addresses(1, 2, 4)).get(60, TimeUnit.SECONDS);
+      group.write(3);
+
+      var five = group.addresses(1, 2, 4, 5, 6);
+      group.start(5, five);
+      group.start(6, five);
+      group.leader().replica().changeMembers(five).get(60, TimeUnit.SECONDS);
+      group.write(1);
+      group.awaitAgreement();
+
+      // The log outranks the configuration, which still lists 1, 2 and 3 for the founders.
+      group.nodes().forEach(node -> group.crash(node.number()));
+      group.start(1);
+      group.start(2);
+      for (int number = 4; number <= 6; number++) {
+        group.start(number, five);
+      }
+      group.awaitAgreement();
+      group.crash(1);
+      group.crash(2);
+      group.write(3);
+      assertThat(group.leader().replica().members()).isEqualTo(five);
+    }
+  }
+
+  @Test
+  void refusesBadUse(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 1).startAll()) {
+      group.write(1);
+      Replica replica = group.leader().replica();
+      assertThatThrownBy(() -> replica.propose(1, ByteString.copyFrom(new byte[17 << 20])))
+          .hasMessageContaining("at most 16 MiB");
+      assertThat(replica.changeMembers(group.addresses())).isCompletedExceptionally();
+      assertThatThrownBy(() -> group.start(1)).hasMessageContaining("another replica is using");
+      assertThatThrownBy(() -> group.start(2)).hasMessageContaining("not among the members");
+      group.write(1);
     }
   }
 }

@@ -1,0 +1,159 @@
+package custody.replication;
+
+import static custody.replication.Group.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.replication.Group.Node;
+import custody.replication.disk.Durable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compaction, copies of the rows, and disks that fail. */
+class StorageTest {
+  @Test
+  void aReplicaThatLearnedByCopyCanLeadWithAllOfIt(@TempDir Path root) throws Exception {
+    try (var group = new Group(root, 3, Group.BRIEF).startAll()) {
+      group.write(50, 20_000);
+      awaitCompacted(group);
+      group.stop(3);
+      group.wipe(3);
+      group.write(5);
+      Node rebuilt = group.start(3);
+      group.awaitAgreement();
+      assertThat(rebuilt.book().loads).isGreaterThan(1);
+
+      group.leader().replica().changeMembers(group.addresses(3)).get();
+      await("it leads", () -> rebuilt.replica().status().leading());
+      group.write(1);
+      assertThat(rebuilt.book().notes).isEqualTo(group.committed);
+    }
+  }
+
+  @Test
+  void aRestartDoesNotReplayHistory(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 3, Group.BRIEF).startAll()) {
+      group.write(100);
+      group.awaitAgreement();
+      awaitCompacted(group);
+      group.nodes().forEach(node -> group.crash(node.number()));
+      group.startAll().write(1);
+      group.awaitAgreement();
+      assertThat(group.nodes()).allMatch(node -> node.book().applies == 1);
+    }
+  }
+
+  @Test
+  void deletedRowsLeaveTheDisk(@TempDir Path root) throws IOException {
+    var eager = new Retention(1 << 10, Duration.ofMillis(200), Duration.ofMillis(200));
+    try (var group = new Group(root, 1, eager).startAll()) {
+      String secret = "Zq8-xK3_vT7";
+      group.leader().propose(secret);
+      await("it is in the rows", () -> contains(root.resolve("replica-1/replica/rows"), secret));
+      group.leader().propose("erase");
+      await("it is in no file", () -> !contains(root, secret));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state", "log", "rows"})
+  void aCorruptDiskIsRebuilt(String part, @TempDir Path root) throws IOException {
+    var retention = part.equals("rows") ? Group.BRIEF : Retention.DEFAULT;
+    try (var group = new Group(root, 3, retention).startAll()) {
+      for (int i = 0; i < 10; i++) {
+        group.write(1, 100);
+        group.awaitAgreement();
+      }
+      if (part.equals("rows")) {
+        awaitCompacted(group);
+      }
+      group.stop(3);
+      for (Path file : files(group.directory(3).resolve("replica").resolve(part))) {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length > 20 && (!part.equals("rows") || file.toString().endsWith(".sst"))) {
+          bytes[20] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
+      group.start(3);
+      group.write(1);
+      group.awaitAgreement();
+      assertThat(group.directory(3).resolve("damaged")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aReplicaThatCannotWriteStopsAndTheRestGoOn(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 3, Group.BRIEF).startAll()) {
+      group.write(3);
+      group.awaitAgreement();
+      Node failing = group.leader();
+      Path log = group.directory(failing.number()).resolve("replica/log");
+      Durable.rename(log, root.resolve("unplugged"));
+      while (group.failures.isEmpty()) {
+        group.write(1);
+      }
+      assertThat(group.failures.removeFirst()).hasMessageContaining(log.toString());
+      assertThat(failing.waitingFor()).startsWith("a restart, since it failed");
+      group.write(3);
+
+      group.stop(failing.number());
+      Durable.rename(root.resolve("unplugged"), log);
+      group.start(failing.number());
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void anEntryThatFailsHalfWayLeavesNoWrites(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 1, Group.BRIEF).startAll()) {
+      group.write(3);
+      group.leader().propose("poison");
+      await("it fails", () -> !group.failures.isEmpty());
+      group.stop(1);
+      Node again = group.start(1);
+      await("it fails at the same entry", () -> group.failures.size() == 2);
+      assertThat(again.book().notes).isEqualTo(group.committed);
+      group.failures.clear();
+    }
+  }
+
+  private static void awaitCompacted(Group group) {
+    for (Node node : group.nodes()) {
+      Path log = group.directory(node.number()).resolve("replica/log");
+      await("the log is compacted", () -> !contains(log, "note-"));
+    }
+  }
+
+  private static boolean contains(Path directory, String text) {
+    while (true) {
+      try {
+        for (Path file : files(directory)) {
+          if (Files.readString(file, ISO_8859_1).contains(text)) {
+            return true;
+          }
+        }
+        return false;
+      } catch (IOException | UncheckedIOException e) {
+        // A file that vanished may have been rewritten under another name, so look again.
+        assertThat(e instanceof UncheckedIOException ? e.getCause() : e)
+            .isInstanceOf(NoSuchFileException.class);
+      }
+    }
+  }
+
+  private static List<Path> files(Path directory) throws IOException {
+    try (var files = Files.walk(directory)) {
+      return files.filter(Files::isRegularFile).toList();
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package custody.replication.disk;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import custody.replication.proto.LogRecord;
+import custody.replication.proto.Position;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentLogTest {
+  private static final Position START = Position.getDefaultInstance();
+  private static final String FIRST = "%020d".formatted(1);
+
+  @Test
+  void behavesLikeAListThroughRestarts(@TempDir Path directory) throws IOException {
+    var random = new Random(1);
+    var model = new ArrayList<LogRecord>();
+    var log = new SegmentLog(directory, START);
+    Position applied = START;
+    for (int step = 0, term = 1; step < 1500; step++) {
+      int unapplied = model.size() - (int) applied.getIndex();
+      int somewhere = model.size() - random.nextInt(unapplied + 1);
+      switch (random.nextInt(12)) {
+        case 0, 1 -> log.sync();
+        case 2 -> log.roll();
+        case 3 -> {
+          term++;
+          log.truncateFrom(somewhere + 1);
+          model.subList(somewhere, model.size()).clear();
+        }
+        case 4 -> {
+          applied = log.positionAt(somewhere);
+          log.release(somewhere);
+          log.discardThrough(somewhere).run();
+        }
+        case 5 -> {
+          model.subList((int) Math.max(log.synced(), applied.getIndex()), model.size()).clear();
+          log.close();
+          log = new SegmentLog(directory, applied);
+        }
+        default -> {
+          model.add(record(model.size() + 1, term, random.nextInt(300)));
+          log.append(model.getLast());
+        }
+      }
+      assertThat(log.last().getIndex()).isEqualTo(model.size());
+      assertThat(log.base().getIndex()).isLessThanOrEqualTo(applied.getIndex());
+      assertThat(log.holds(applied)).isTrue();
+      for (LogRecord record : model.subList((int) log.base().getIndex(), model.size())) {
+        assertThat(log.read(record.getIndex())).isEqualTo(record);
+        assertThat(log.termAt(record.getIndex())).isEqualTo(record.getTerm());
+      }
+    }
+    log.close();
+  }
+
+  @Test
+  void dropsATailTornAtAnyByte(@TempDir Path directory) throws IOException {
+    long[] ends = writeThree(directory);
+    byte[] whole = Files.readAllBytes(directory.resolve(FIRST));
+    for (long length = ends[1]; length < ends[2]; length++) {
+      Files.write(directory.resolve(FIRST), whole);
+      try (var file = FileChannel.open(directory.resolve(FIRST), WRITE)) {
+        file.truncate(length);
+      }
+      try (var log = new SegmentLog(directory, START)) {
+        assertThat(log.last().getIndex()).isEqualTo(2);
+      }
+    }
+  }
+
+  /** Damage that looks like a torn tail shortens the log, which R11 treats as an old disk. */
+  @Test
+  void neverReturnsADamagedEntry(@TempDir Path directory) throws IOException {
+    long[] ends = writeThree(directory);
+    byte[] whole = Files.readAllBytes(directory.resolve(FIRST));
+    int refused = 0;
+    for (int at = 0; at < ends[2]; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 0x10;
+      Files.write(directory.resolve(FIRST), damaged);
+      try (var log = new SegmentLog(directory, START)) {
+        assertThat(log.last().getIndex()).isEqualTo(at / ends[0]);
+      } catch (CorruptionException _) {
+        refused++;
+      }
+    }
+    assertThat(refused).as("all but the lengths").isEqualTo(ends[1] - 2 * Integer.BYTES);
+  }
+
+  @Test
+  void refusesALogThatBeginsAfterTheRowsEnd(@TempDir Path directory) throws IOException {
+    try (var log =
+        new SegmentLog(directory, Position.newBuilder().setTerm(1).setIndex(5).build())) {
+      log.append(record(6, 1, 10));
+      log.sync();
+    }
+    assertThatThrownBy(() -> new SegmentLog(directory, START))
+        .isInstanceOf(CorruptionException.class)
+        .hasMessageContaining("lacks entry 1");
+  }
+
+  @Test
+  void givesWayToRowsThatContradictIt(@TempDir Path directory) throws IOException {
+    writeThree(directory);
+    Position copied = Position.newBuilder().setTerm(2).setIndex(2).build();
+    try (var log = new SegmentLog(directory, copied)) {
+      assertThat(List.of(log.base(), log.last())).containsOnly(copied);
+    }
+  }
+
+  @Test
+  void aFailedWriteIsNotCountedAsSynced(@TempDir Path directory) throws IOException {
+    var log = new SegmentLog(directory, START);
+    log.append(record(1, 1, 10));
+    log.close();
+    assertThatThrownBy(log::sync).hasMessageContaining("cannot write " + directory);
+    assertThat(log.synced()).isZero();
+  }
+
+  /** Returns where each record ends. */
+  private static long[] writeThree(Path directory) throws IOException {
+    long[] ends = new long[3];
+    try (var log = new SegmentLog(directory, START)) {
+      for (int i = 0; i < ends.length; i++) {
+        log.append(record(i + 1, 1, 10));
+        log.sync();
+        ends[i] = log.bytes();
+      }
+    }
+    return ends;
+  }
+
+  private static LogRecord record(long index, long term, int bytes) {
+    var command = ByteString.copyFromUtf8("x".repeat(bytes));
+    return LogRecord.newBuilder().setIndex(index).setTerm(term).setCommand(command).build();
+  }
+}

@@ -1,0 +1,90 @@
+package custody.replication.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int32Value;
+import custody.replication.proto.LogRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriteBehindTest {
+  private static final byte[] ALPHABET = {1, 0x7f, (byte) 0x80, (byte) 0xff};
+
+  private final Random random = new Random(1);
+
+  @Test
+  void behavesLikeASortedMapAndRestartsAtItsLastFlush(@TempDir Path directory) throws IOException {
+    var model = new TreeMap<ByteString, Int32Value>(ByteString.unsignedLexicographicalComparator());
+    var flushed = new TreeMap<>(model);
+    long flushedIndex = 0;
+    for (int start = 0; start < 5; start++) {
+      try (var store = new RowStore(directory, 1 << 20);
+          var writer = Executors.newSingleThreadExecutor()) {
+        WriteBehind rows = store.view(writer);
+        assertThat(rows.appliedIndex()).isEqualTo(flushedIndex);
+        model.clear();
+        model.putAll(flushed);
+        for (int step = 0; step < 1000; step++) {
+          var record = LogRecord.newBuilder().setIndex(rows.appliedIndex() + 1).build();
+          rows.apply(record, () -> change(rows, model));
+          if (random.nextInt(100) == 0) {
+            rows.flush().run();
+            flushed = new TreeMap<>(model);
+            flushedIndex = rows.appliedIndex();
+          }
+          compare(rows, model);
+        }
+      }
+    }
+  }
+
+  private void change(WriteBehind rows, Map<ByteString, Int32Value> model) {
+    ByteString key = key(1 + random.nextInt(3));
+    if (random.nextInt(3) == 0) {
+      rows.delete(key);
+      model.remove(key);
+    } else {
+      var value = Int32Value.of(random.nextInt(4));
+      rows.put(key, value);
+      model.put(key, value);
+    }
+  }
+
+  private void compare(WriteBehind rows, SortedMap<ByteString, Int32Value> model) {
+    ByteString key = key(1 + random.nextInt(3));
+    assertThat(rows.get(key, Int32Value.parser())).isEqualTo(model.get(key));
+
+    ByteString prefix = key(random.nextInt(3));
+    ByteString from = key(random.nextInt(3));
+    int limit = 1 + random.nextInt(30);
+    var found = new ArrayList<Map.Entry<ByteString, Int32Value>>();
+    rows.scan(
+        prefix,
+        from,
+        Int32Value.parser(),
+        (k, v) -> found.add(Map.entry(k, v)) && found.size() < limit);
+    assertThat(found)
+        .isEqualTo(
+            model.tailMap(from).entrySet().stream()
+                .filter(row -> row.getKey().startsWith(prefix))
+                .limit(limit)
+                .toList());
+  }
+
+  private ByteString key(int length) {
+    byte[] key = new byte[length];
+    for (int i = 0; i < length; i++) {
+      key[i] = ALPHABET[random.nextInt(ALPHABET.length)];
+    }
+    return ByteString.copyFrom(key);
+  }
+}
