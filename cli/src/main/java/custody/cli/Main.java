@@ -12,6 +12,7 @@ import custody.cli.job.MoveCommand;
 import custody.cli.local.DemoCommand;
 import custody.cli.local.DownCommand;
 import custody.cli.local.UpCommand;
+import custody.cli.process.ReplicaProcess;
 import custody.cli.process.WorkerCommand;
 import custody.cli.site.FederationCommand;
 import custody.cli.site.InitCommand;
@@ -43,6 +44,8 @@ public final class Main {
           UpCommand.class,
           DownCommand.class,
           InitCommand.class,
+          ReplicaProcess.OfZone.class,
+          ReplicaProcess.OfSink.class,
           WorkerCommand.class,
           // Operating
           StatusCommand.class,

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * <p>They lie below the ephemeral range, so no outgoing connection takes one. They come from blocks
  * that are claimed by listening on the block's first port, so no other cluster takes one either.
  */
-final class Ports implements AutoCloseable {
+public final class Ports implements AutoCloseable {
   private static final int FIRST_PORT = 16_384;
   private static final int EPHEMERAL_PORTS_START = 32_768;
   private static final int BLOCK_PORTS = 32;
@@ -26,7 +26,7 @@ final class Ports implements AutoCloseable {
   private int blockEnd;
 
   /** A "host:port" whose next port is free too. */
-  synchronized String freeAddress() {
+  public synchronized String freeAddress() {
     if (next == blockEnd) {
       int block = claimAnyBlock();
       next = block + 2;

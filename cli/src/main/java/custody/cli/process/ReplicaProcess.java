@@ -1,0 +1,36 @@
+package custody.cli.process;
+
+import custody.cli.Exit;
+import custody.server.Server;
+import custody.server.ServerConfig;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code custody node} and {@code custody sink}, which differ only in whose keys they take. */
+public abstract class ReplicaProcess implements Callable<Integer> {
+  @Mixin ProcessOptions options;
+  @Spec CommandSpec command;
+
+  /** A zone's replica. */
+  @Command(name = "node", description = "Run one replica of a zone.")
+  public static final class OfZone extends ReplicaProcess {}
+
+  /** The sink's replica. */
+  @Command(name = "sink", description = "Run one replica of the sink.")
+  public static final class OfSink extends ReplicaProcess {}
+
+  @Override
+  public Integer call() throws Exception {
+    options.begin(command.name());
+    Server server =
+        Server.start(
+            new ServerConfig(
+                options.directory, options.federation, options.settings, options.route()));
+    ProcessOptions.closeOnSignal(server);
+    ProcessOptions.halt(server.awaitFailure());
+    return Exit.FAILED;
+  }
+}
