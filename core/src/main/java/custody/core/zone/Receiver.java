@@ -142,16 +142,24 @@ final class Receiver {
     return zone.rules().objectionToEntry(zone.policy(), head, seal.getZone(), zone.name());
   }
 
+  /**
+   * Stops at a record that the row already has. It may be this zone's own, which it can sign again
+   * once its keys have changed, as it cannot a peer's copy.
+   */
   private void expectCarried(JobRow.Builder row, CustodyRecord seal) {
     var earlier = new ArrayDeque<Foreign>(0);
     for (Foreign record = carriedByHash.get(seal.getPrevious());
-        record != null && earlier.size() < MAX_CARRIED;
+        record != null && earlier.size() < MAX_CARRIED && !expects(row, record.record());
         record = carriedByHash.get(record.record().record().getPrevious())) {
       earlier.push(record);
     }
     for (Foreign record : earlier) {
       Confirmations.expect(row, record.record(), record.copy().place(record.offset()));
     }
+  }
+
+  private static boolean expects(JobRow.Builder row, HashedRecord record) {
+    return row.getUnconfirmedList().stream().anyMatch(had -> had.getHash().equals(record.hash()));
   }
 
   private List<Foreign> foreign(OpenBundle bundle) {
