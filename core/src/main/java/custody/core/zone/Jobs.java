@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Each job's row and stored state. Only jobs that may still need work are held in memory. */
 public final class Jobs {
@@ -33,11 +34,15 @@ public final class Jobs {
 
   /** The job's row, which is an empty one, of a stranger, if the zone has never heard of it. */
   public JobRow get(String job) {
+    return Objects.requireNonNullElse(find(job), JobRow.getDefaultInstance());
+  }
+
+  /**
+   * Null if the zone has never heard of the job. One that it only refused may have an empty row.
+   */
+  @Nullable JobRow find(String job) {
     JobRow row = active.get(job);
-    if (row == null) {
-      row = store.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser());
-    }
-    return row == null ? JobRow.getDefaultInstance() : row;
+    return row != null ? row : store.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser());
   }
 
   /** Jobs that are held, sealed or disputed, or have unconfirmed records. In no fixed order. */

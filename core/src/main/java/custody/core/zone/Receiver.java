@@ -68,10 +68,12 @@ final class Receiver {
   }
 
   private Place verdictOn(Foreign seal, Parcel parcel) {
-    JobRow row = zone.jobs().get(seal.record().record().getJob());
+    JobRow row = zone.jobs().find(seal.record().record().getJob());
     // Every verdict leaves a row, so a job without one has none stored.
-    boolean known = !row.equals(JobRow.getDefaultInstance());
-    Episode stored = known ? zone.store().get(Keys.verdict(seal.record()), Episode.parser()) : null;
+    if (row == null) {
+      return decide(seal, parcel, JobRow.getDefaultInstance());
+    }
+    Episode stored = zone.store().get(Keys.verdict(seal.record()), Episode.parser());
     return stored != null ? stored.getRecords(0) : decide(seal, parcel, row);
   }
 
