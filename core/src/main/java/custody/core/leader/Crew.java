@@ -110,8 +110,8 @@ final class Crew {
       hand.failed = 0;
       inventory.getJobsList().forEach(held -> adopt(hand, held));
       reviewAll();
-    } else if (hand.isOn(stream)) {
-      hand.onCount(inventory, term.number());
+    } else {
+      hand.onCount(stream, inventory, term.number());
     }
     toReview.addAll(hand.deferred);
     hand.deferred.clear();

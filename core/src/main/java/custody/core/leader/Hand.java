@@ -74,7 +74,13 @@ final class Hand {
   /**
    * Takes a count, and asks for the whole inventory if it should match this leader's and does not.
    */
-  void onCount(Inventory inventory, long term) {
+  void onCount(Consumer<WorkerOrders> from, Inventory inventory, long term) {
+    if (!isOn(from)) {
+      // The opening message of a stream that the worker gave up on came late, and displaced this
+      // one.
+      attach(from);
+      ready = false;
+    }
     while (inventory.getTerm() == term
         && !unobeyed.isEmpty()
         && unobeyed.element().sequence() <= inventory.getSequence()) {
