@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.Certificate;
@@ -10,10 +11,12 @@ import custody.core.rows.Unconfirmed;
 import custody.core.zone.Archive;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Takes every record that the sink has not confirmed to it, until it has. */
@@ -95,6 +98,9 @@ final class Advancer {
     final List<String> jobs = new ArrayList<>();
     final List<Place> places = new ArrayList<>();
 
+    /** The hash of each job's last record here. The sink may take only the ones before it. */
+    final Set<ByteString> awaited = new HashSet<>();
+
     Batch(Certificate certificate) {
       this.certificate = certificate;
     }
@@ -104,16 +110,18 @@ final class Advancer {
     }
 
     void add(String job) {
-      int before = places.size();
+      ByteString last = null;
       for (Unconfirmed record : term.jobs().get(job).getUnconfirmedList()) {
         if (!Archive.covers(certificate, record.getPlace())) {
           later.add(job);
           break;
         }
         places.add(record.getPlace());
+        last = record.getHash();
       }
-      if (places.size() > before) {
+      if (last != null) {
         jobs.add(job);
+        awaited.add(last);
       }
     }
 
@@ -125,10 +133,10 @@ final class Advancer {
     @Override
     public void onReply(Reply reply, boolean relayed) {
       var believed = AdvanceReply.newBuilder();
-      int taken = 0;
-      for (Advanced answer : reply.getAdvance().getJobsList()) {
+      for (Advanced heard : reply.getAdvance().getJobsList()) {
+        Advanced answer = relayed ? asHearsay(heard) : heard;
         if (answer.getResult() == Advanced.Result.TAKEN) {
-          taken++;
+          awaited.remove(answer.getHash());
           believed.addJobs(answer);
           term.jobs().onTaken(answer);
           onAnswered.accept(answer.getJob());
@@ -137,13 +145,26 @@ final class Advancer {
           believed.addJobs(answer);
         }
       }
-      if (taken != jobs.size()) {
+      if (!awaited.isEmpty()) {
         later.addAll(jobs);
       }
       if (believed.getJobsCount() > 0) {
         log(believed.build());
       }
     }
+  }
+
+  /**
+   * A relay may lie. It is not believed in what would dispute the job, close the zone to its later
+   * epochs or make a worker skip steps. The worker learns the last step from the sink itself.
+   */
+  private Advanced asHearsay(Advanced answer) {
+    long ownEpoch = term.state().jobs().get(answer.getJob()).getHead().getEpoch();
+    return answer.toBuilder()
+        .clearHeadPosition()
+        .clearLastStep()
+        .setEndedEpoch(Math.min(answer.getEndedEpoch(), ownEpoch))
+        .build();
   }
 
   private void log(AdvanceReply answers) {
