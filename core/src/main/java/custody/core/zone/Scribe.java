@@ -6,8 +6,10 @@ import custody.api.RecordType;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
+import custody.core.rows.Transfer;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the zone's records while one entry is applied. */
@@ -47,11 +49,23 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
 
   /** Makes the zone the job's holder, from a record that opens an epoch. */
   void open(JobRow.Builder row, Head opening, Stay stay) {
+    if (row.getStanding() == JobRow.Standing.DISPUTED) {
+      eraseUnlessNeeded(opening.getJob(), row.getStay(), stay);
+    }
     row.setStanding(JobRow.Standing.HELD)
         .setHead(opening)
         .setStay(stay)
         .setWorker(zone.workers().choose(opening));
     save(opening.getJob(), row);
+  }
+
+  /** The state of a branch that the sink refused goes when another branch takes its place. */
+  private void eraseUnlessNeeded(String job, Stay refused, Stay next) {
+    Stream<Stay> needed =
+        Stream.concat(Stream.of(next), zone.transfers().of(job).stream().map(Transfer::getStay));
+    if (needed.noneMatch(stay -> stay.getArrival() == refused.getArrival())) {
+      zone.jobs().eraseState(refused);
+    }
   }
 
   void save(String job, JobRow.Builder row) {
