@@ -11,15 +11,22 @@ import java.util.function.Consumer;
 final class Alarms {
   static final long SLOT_MS = 50;
 
+  /**
+   * A message costs as much as dozens of payments, so a long sleep may run 1% over to share one.
+   */
+  static final long WIDE_SLOT_MS = 250;
+
   private final TreeMap<Long, Set<Run>> slots = new TreeMap<>();
 
-  void set(Run run) {
-    slots.computeIfAbsent(slot(run), _ -> new LinkedHashSet<>()).add(run);
+  void set(Run run, long nowMs) {
+    long slotMs = run.dueMs - nowMs >= 100 * WIDE_SLOT_MS ? WIDE_SLOT_MS : SLOT_MS;
+    run.alarmMs = Math.ceilDiv(run.dueMs, slotMs) * slotMs;
+    slots.computeIfAbsent(run.alarmMs, _ -> new LinkedHashSet<>()).add(run);
   }
 
   void cancel(Run run) {
     slots.computeIfPresent(
-        slot(run), (_, runs) -> runs.remove(run) && runs.isEmpty() ? null : runs);
+        run.alarmMs, (_, runs) -> runs.remove(run) && runs.isEmpty() ? null : runs);
   }
 
   void ring(long nowMs, Consumer<Run> wake) {
@@ -30,9 +37,5 @@ final class Alarms {
 
   long nextMs() {
     return slots.isEmpty() ? Long.MAX_VALUE : slots.firstKey();
-  }
-
-  private static long slot(Run run) {
-    return Math.ceilDiv(run.dueMs, SLOT_MS) * SLOT_MS;
   }
 }

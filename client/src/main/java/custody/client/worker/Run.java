@@ -44,6 +44,9 @@ final class Run {
   /** When the current step fell due or, if it is asleep or finished, when it next wakes. */
   long dueMs;
 
+  /** The slot that {@link Alarms} last put it in. */
+  long alarmMs;
+
   String problem = "";
 
   Run(Start start, String kind, long nowMs) {

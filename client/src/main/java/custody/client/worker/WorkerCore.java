@@ -231,7 +231,7 @@ public final class WorkerCore {
           compute(run, run.step);
         } else {
           run.phase = Phase.SLEEPING;
-          alarms.set(run);
+          alarms.set(run, nowMs);
         }
       }
     }
@@ -264,7 +264,7 @@ public final class WorkerCore {
     run.phase = Phase.FINISHED;
     zone.add(run.report(FINISHED).build());
     run.dueMs = nowMs + REPEAT_FINISHED_MS;
-    alarms.set(run);
+    alarms.set(run, nowMs);
   }
 
   private void fail(Run run, String problem) {

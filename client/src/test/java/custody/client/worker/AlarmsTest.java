@@ -1,0 +1,27 @@
+package custody.client.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Start;
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AlarmsTest {
+  @ParameterizedTest
+  @CsvSource({"1, 50", "24751, 24800", "25001, 25250", "60000, 60000"})
+  void aRunWakesNeverEarlyAndOnlyALongSleepMuchLate(long dueMs, long wakesMs) {
+    var alarms = new Alarms();
+    var run = new Run(Start.getDefaultInstance(), "kind", dueMs);
+    var cancelled = new Run(Start.getDefaultInstance(), "kind", dueMs);
+    alarms.set(run, 0);
+    alarms.set(cancelled, 0);
+    alarms.cancel(cancelled);
+
+    var woken = new ArrayList<Run>();
+    alarms.ring(wakesMs - 1, woken::add);
+    assertThat(woken).isEmpty();
+    alarms.ring(wakesMs, woken::add);
+    assertThat(woken).containsExactly(run);
+  }
+}
