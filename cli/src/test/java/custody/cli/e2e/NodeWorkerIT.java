@@ -1,0 +1,83 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Payment;
+import custody.client.CustodyClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The worker protocol, spoken from another language by examples/node-worker. */
+@Tag("node")
+@ExtendWith(Cluster.Shared.class)
+class NodeWorkerIT {
+  private static final Path EXAMPLE = Custody.ROOT.resolve("examples/node-worker").normalize();
+
+  @TempDir static Path scratch;
+
+  @BeforeAll
+  static void install() throws IOException {
+    Programs.run(scratch, "npm", "--prefix", EXAMPLE, "ci", "--ignore-scripts", "--no-audit")
+        .exits(0);
+  }
+
+  @Test
+  void passesItsTypeCheckAndLinter() throws IOException {
+    Programs.run(scratch, "npm", "--prefix", EXAMPLE, "run", "check").exits(0);
+  }
+
+  @Test
+  void paysEachInstalmentOnceThroughAMoveAndAKill(Cluster cluster) throws IOException {
+    try (CustodyClient client = cluster.client();
+        var _ = worker(cluster, "z01")) {
+      try (var _ = worker(cluster, "z02")) {
+        create(cluster, "node-long", "{\"owed\":1000000,\"instalment\":7,\"everyMs\":20}");
+        awaitPaymentIn(client, 1);
+        cluster.ok("move", "node-long", "--to", "z02");
+        awaitPaymentIn(client, 2);
+      }
+      try (var _ = worker(cluster, "z02")) {
+        awaitPaymentIn(client, 3);
+        cluster.ok("job", "retire", "node-long");
+      }
+      List<Payment> paid = client.sink().payments("node-long").toList();
+      for (int step = 1; step <= paid.size(); step++) {
+        assertThat(paid.get(step - 1).getEffects(0).getReference()).isEqualTo("instalment " + step);
+      }
+
+      create(cluster, "node-short", "{\"owed\":250,\"instalment\":100,\"everyMs\":1}");
+      create(cluster, "node-broken", "{}");
+      eventually(() -> cluster.ok("job", "show", "node-short").says("retired"));
+      assertThat(client.sink().payments("node-short").map(step -> step.getEffects(0).getAmount()))
+          .containsExactly(100L, 100L, 50L);
+      eventually(() -> cluster.ok("job", "show", "node-broken").says("failed", "the state needs"));
+      cluster.ok("job", "retire", "node-broken");
+    }
+  }
+
+  private static Custody.Running worker(Cluster cluster, String zone) throws IOException {
+    return Programs.start(
+        scratch,
+        "node",
+        EXAMPLE.resolve("worker.js"),
+        Custody.ROOT.resolve("api/src/main/protobuf"),
+        cluster.home().resolve(zone).resolve("worker"),
+        cluster.home().resolve("federation.json"));
+  }
+
+  private static void create(Cluster cluster, String job, String state) {
+    cluster.ok("job", "create", job, "--zone", "z01", "--kind", "loan", "--state", state);
+  }
+
+  private static void awaitPaymentIn(CustodyClient client, long epoch) {
+    eventually(() ->
+        assertThat(client.sink().payments("node-long")).anyMatch(step -> step.getEpoch() >= epoch));
+  }
+}

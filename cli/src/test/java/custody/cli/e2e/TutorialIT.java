@@ -1,0 +1,57 @@
+package custody.cli.e2e;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs every `sh` block of docs/tutorial.md, as one script in an empty directory. */
+class TutorialIT {
+  private static final Pattern BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
+
+  @Test
+  void aJobOfOnesOwnSurvivesAMoveAndAKilledWorker(@TempDir Path directory) throws IOException {
+    String tutorial = Files.readString(Custody.ROOT.resolve("docs/tutorial.md"));
+    String script = BLOCK.matcher(tutorial).results().map(it -> it.group(1)).collect(joining());
+    Path jars = Custody.ROOT.toRealPath().resolve("cli/target/lib");
+    Result result;
+    try {
+      result =
+          Programs.run(
+              directory,
+              "env",
+              "--unset=CUSTODY_HOME",
+              "PATH=" + Custody.in(directory).launcher().getParent() + ":" + System.getenv("PATH"),
+              "JAVA_HOME=" + System.getProperty("java.home"),
+              "CUSTODY_LIB=" + jars,
+              "CUSTODY_JARS=" + jars,
+              "bash",
+              "-euc",
+              "trap 'jobs -p | xargs -r kill 2>/dev/null || true' EXIT\n" + script);
+    } finally {
+      Custody.in(directory).run("down", "--home", "loans/.custody");
+    }
+
+    assertThat(result.exits(0).out())
+        .containsSubsequence("create", "seal to z02", "admit from z01", "reassign", "retire")
+        .contains("Verified loan-1");
+    List<String[]> payments =
+        Files.readAllLines(directory.resolve("loans/payments.csv")).stream()
+            .skip(1)
+            .map(line -> line.split(",", -1))
+            .toList();
+    assertThat(payments.stream().map(row -> row[3] + " " + row[2]).distinct())
+        .startsWith("z01 1", "z02 2", "z02 3");
+    for (int step = 1; step <= payments.size(); step++) {
+      assertThat(payments.get(step - 1))
+          .startsWith("loan-1", Integer.toString(step))
+          .endsWith("100", "EUR", (1_000_000 - 100 * step) + " left");
+    }
+  }
+}
