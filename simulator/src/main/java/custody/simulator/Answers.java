@@ -1,0 +1,133 @@
+package custody.simulator;
+
+import custody.api.CreateJobReply;
+import custody.api.CreateJobRequest;
+import custody.api.CustodyRecord;
+import custody.api.DrainedJob;
+import custody.api.MoveReply;
+import custody.api.MoveRequest;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks each answer to a client against what has been committed, as it leaves a leader. */
+final class Answers {
+  private final Lineages lineages;
+  private final Books books;
+
+  /** For each move, how many of its attempts have arrived and not been told "nothing is sealed". */
+  private final Map<String, Integer> openAttempts = new HashMap<>();
+
+  Answers(Lineages lineages, Books books) {
+    this.lineages = lineages;
+    this.books = books;
+  }
+
+  void onRequest(Request request) {
+    if (request.hasMove()) {
+      openAttempts.merge(request.getMove().getRequestId(), 1, Integer::sum);
+    }
+  }
+
+  void onSealed(CustodyRecord seal) {
+    Promise.TRUTHFUL_ANSWERS.require(
+        openAttempts.getOrDefault(seal.getRequestId(), 1) > 0,
+        "%s sealed %s after its client heard that it would not",
+        seal.getRequestId(),
+        seal.getJob());
+  }
+
+  void onReply(String zone, Request request, Reply reply) {
+    if (!lineages.isHonest()) {
+      return;
+    }
+    if (reply.hasMove()) {
+      onMove(request.getMove(), reply.getMove());
+    } else if (reply.hasCreateJob()) {
+      onCreate(zone, request.getCreateJob(), reply.getCreateJob());
+    } else if (reply.getRetireJob().getRetired()) {
+      checkRetired(request.getRetireJob().getJob());
+    }
+    for (DrainedJob done : reply.getWatchDrain().getDoneList()) {
+      checkDone(done.getJob(), done.getEpoch() - 1, done.getTo());
+    }
+  }
+
+  private void onMove(MoveRequest move, MoveReply reply) {
+    String job = move.getJob();
+    List<CustodyRecord> hop = lineages.fromSeal(job, move.getEpoch());
+    boolean sealed = !hop.isEmpty() && hop.getFirst().getRequestId().equals(move.getRequestId());
+    MoveReply.Outcome outcome = reply.getOutcome();
+    Promise.TRUTHFUL_ANSWERS.require(
+        sealed == (outcome == MoveReply.Outcome.DONE || outcome == MoveReply.Outcome.RETURNED),
+        "%s heard %s, but it %s %s",
+        move.getRequestId(),
+        outcome,
+        sealed ? "sealed" : "did not seal",
+        job);
+    Promise.NO_FALSE_ALARM.require(
+        outcome != MoveReply.Outcome.DISPUTED, "%s was called disputed", job);
+    if (outcome == MoveReply.Outcome.DONE) {
+      checkDone(job, move.getEpoch(), move.getTo());
+    } else if (outcome == MoveReply.Outcome.RETURNED) {
+      Promise.TRUTHFUL_ANSWERS.require(
+          hop.size() > 2 && hop.get(2).getType() == RecordType.RETURN,
+          "%s was called returned from epoch %d, with no Return",
+          job,
+          move.getEpoch());
+      checkFenced(job, move.getEpoch());
+    } else {
+      openAttempts.merge(move.getRequestId(), -1, Integer::sum);
+      if (outcome == MoveReply.Outcome.RETIRED) {
+        checkRetired(job);
+      }
+    }
+  }
+
+  private void onCreate(String zone, CreateJobRequest create, CreateJobReply reply) {
+    boolean made =
+        lineages.of(create.getJob()).stream()
+            .limit(1)
+            .anyMatch(first ->
+                first.getZone().equals(zone) && first.getRequestId().equals(create.getRequestId()));
+    Promise.TRUTHFUL_ANSWERS.require(
+        made == reply.getCreated(),
+        "%s heard created=%b for %s",
+        create.getRequestId(),
+        reply.getCreated(),
+        create.getJob());
+  }
+
+  private void checkDone(String job, long epoch, String to) {
+    List<CustodyRecord> hop = lineages.fromSeal(job, epoch);
+    Promise.DONE_IS_DURABLE.require(
+        hop.size() > 1
+            && hop.get(1).getType() == RecordType.ADMIT
+            && hop.get(1).getZone().equals(to),
+        "the move of %s from epoch %d was called done, but %s has not admitted it",
+        job,
+        epoch,
+        to);
+    checkFenced(job, epoch);
+  }
+
+  private void checkRetired(String job) {
+    List<CustodyRecord> chain = lineages.of(job);
+    Promise.TRUTHFUL_ANSWERS.require(
+        !chain.isEmpty() && chain.getLast().getType() == RecordType.RETIRE,
+        "%s was called retired, with no Retire",
+        job);
+    checkFenced(job, chain.getLast().getEpoch());
+  }
+
+  private void checkFenced(String job, long epoch) {
+    Promise.DONE_MEANS_FENCED.require(
+        books.endedEpoch(job) >= epoch,
+        "a client heard that epoch %d of %s is over while the sink would still pay it",
+        epoch,
+        job);
+  }
+}

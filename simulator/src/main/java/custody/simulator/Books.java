@@ -1,0 +1,129 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import custody.api.CustodyRecord;
+import custody.api.Payment;
+import custody.api.RecordType;
+import custody.api.SinkJob;
+import custody.client.worker.Step;
+import custody.lineage.Hashes;
+import custody.lineage.Succession;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Watches each row that the sink writes. These checks hold even when a zone lies. */
+final class Books {
+  private static final class Account {
+    @Nullable CustodyRecord head;
+    ByteString headHash = ByteString.EMPTY;
+    ByteString state = ByteString.EMPTY;
+    long steps;
+
+    /** A zone that held it lied about its state, so only the order of its steps can be checked. */
+    boolean misused;
+  }
+
+  private final Lineages lineages;
+  private final Map<String, Account> accounts = new HashMap<>();
+  private final Map<ByteString, ByteString> firstStates = new HashMap<>();
+
+  Books(Lineages lineages) {
+    this.lineages = lineages;
+  }
+
+  void expectCreate(ByteString state) {
+    firstStates.put(Hashes.sha256(state), state);
+  }
+
+  void onRow(MessageLite row) {
+    if (row instanceof Payment payment) {
+      onPayment(payment);
+    } else if (row instanceof SinkJob job && job.hasHead()) {
+      extend(account(job.getJob()), job.getHead().getHash());
+    }
+  }
+
+  private void extend(Account account, ByteString hash) {
+    if (hash.equals(account.headHash)) {
+      return;
+    }
+    Promise.ONE_CHAIN.require(!hash.isEmpty(), "the sink changed branches after %s", account.head);
+    CustodyRecord record = lineages.withHash(hash);
+    Promise.SIGNED_IS_COMMITTED.require(
+        record != null, "the sink took a record that no zone has committed");
+    extend(account, requireNonNull(record).getPrevious());
+    account.head = record;
+    account.headHash = hash;
+    account.misused |= record.getReason().equals(Liar.REASON);
+    if (record.getType() == RecordType.CREATE) {
+      account.state = requireNonNull(firstStates.get(record.getStateHash()));
+    }
+  }
+
+  private void onPayment(Payment payment) {
+    String job = payment.getJob();
+    Account account = account(job);
+    CustodyRecord head = account.head;
+    Promise.STALE_REJECTED.require(
+        head != null
+            && head.getEpoch() == payment.getEpoch()
+            && endedEpoch(job) < payment.getEpoch()
+            && head.getZone().equals(payment.getZone()),
+        "%s paid for %s in epoch %d, which is not open there",
+        payment.getZone(),
+        job,
+        payment.getEpoch());
+    Promise.PAID_ONCE.require(
+        payment.getStep() == account.steps + 1,
+        "step %d of %s was paid after step %d",
+        payment.getStep(),
+        job,
+        account.steps);
+    if (account.misused) {
+      account.steps++;
+      return;
+    }
+    Promise.PAID_ONCE.require(!hasFinished(job), "%s paid after its last step", job);
+    Step step = PayingJob.next(account.state, ++account.steps);
+    Promise.PAID_ONCE.require(
+        step.effects().equals(payment.getEffectsList()),
+        "step %d of %s was computed from a wrong state",
+        payment.getStep(),
+        job);
+    account.state = step instanceof Step.Continue next ? next.state() : ByteString.EMPTY;
+  }
+
+  long steps(String job) {
+    return account(job).steps;
+  }
+
+  boolean hasFinished(String job) {
+    return steps(job) > 0 && account(job).state.isEmpty();
+  }
+
+  @Nullable CustodyRecord head(String job) {
+    return account(job).head;
+  }
+
+  long endedEpoch(String job) {
+    CustodyRecord head = head(job);
+    return head == null ? 0 : head.getEpoch() - (Succession.opensEpoch(head.getType()) ? 1 : 0);
+  }
+
+  /** Whether this record is in the sink's chain. */
+  boolean hasTaken(String job, ByteString hash) {
+    ByteString taken = account(job).headHash;
+    while (!taken.isEmpty() && !taken.equals(hash)) {
+      taken = requireNonNull(lineages.withHash(taken)).getPrevious();
+    }
+    return !taken.isEmpty();
+  }
+
+  private Account account(String job) {
+    return accounts.computeIfAbsent(job, _ -> new Account());
+  }
+}

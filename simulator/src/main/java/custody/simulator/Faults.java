@@ -1,0 +1,191 @@
+package custody.simulator;
+
+import custody.api.Caller;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The things that go wrong in a seeded run. Each undoes itself, or is undone by the heal. */
+final class Faults {
+  private final World world;
+  private final Dice dice;
+  private boolean healed;
+
+  Faults(World world) {
+    this.world = world;
+    this.dice = world.dice;
+  }
+
+  List<Runnable> kinds() {
+    return List.of(
+        this::changeWeather,
+        this::cutLink,
+        this::cutFromSink,
+        this::isolate,
+        this::loseVerdicts,
+        this::killLeader,
+        this::deposeLeader,
+        this::pauseLeader,
+        this::slowCommits,
+        this::jumpClocks,
+        this::reconnect,
+        this::killWorker,
+        this::pauseWorker,
+        this::cutOffWorker,
+        () -> withWorker(SimulatedWorker::redial));
+  }
+
+  void stop() {
+    healed = true;
+  }
+
+  private void changeWeather() {
+    world.network.setWeather(
+        new Network.Weather(
+            dice.spread(1, 40), dice.spread(1, 40), dice.spread(1, 40), dice.spread(20, 20_000)));
+  }
+
+  private void cutLink() {
+    cut(anyZone().name, anyZone().name, duration());
+  }
+
+  private void cutFromSink() {
+    cut(anyZone().name, Caller.SINK, duration());
+  }
+
+  private void isolate() {
+    String site = anySite().name;
+    int durationMs = duration();
+    world.sites().forEach(other -> cut(site, other.name, durationMs));
+  }
+
+  private void cut(String one, String other, int durationMs) {
+    switch (dice.between(0, 3)) {
+      case 0 -> world.network.cutOneWay(one, other);
+      case 1 -> world.network.cutOneWay(other, one);
+      default -> world.network.cut(one, other);
+    }
+    later(durationMs, () -> world.network.heal(one, other));
+  }
+
+  /** Heartbeats still pass, so the zones go on sealing. */
+  private void loseVerdicts() {
+    String zone = anyZone().name;
+    Predicate<Packet> kind =
+        dice.pick(List.of(Packet::isVerdict, packet -> packet.isEnvelope() && !packet.isReclaim()));
+    Network.Tap held =
+        world.network.hold(packet -> packet.from().equals(zone) && kind.test(packet));
+    later(duration(), dice.percent(50) ? held::deliver : held::remove);
+  }
+
+  private void killLeader() {
+    SimulatedSite<?> site = anySite();
+    // A leader is most often struck while it has work in hand.
+    site.onNextProposal(() -> depose(site, old -> old.loop().kill()));
+  }
+
+  private void deposeLeader() {
+    depose(
+        anySite(),
+        old -> {
+          int frozenMs = dice.percent(50) ? duration() : 0;
+          old.loop().pause();
+          later(frozenMs, old.loop()::resume);
+          later(frozenMs + dice.spread(10, 5000), old.loop()::kill);
+        });
+  }
+
+  private void depose(SimulatedSite<?> site, Consumer<Term> fate) {
+    if (!healed && site.leader() != null) {
+      fate.accept(site.depose());
+      later(dice.spread(1, 3000), site::elect);
+    }
+  }
+
+  private void pauseLeader() {
+    Term leader = anySite().leader();
+    if (leader != null) {
+      leader.loop().pause();
+      later(dice.spread(10, 8000), leader.loop()::resume);
+    }
+  }
+
+  private void slowCommits() {
+    SimulatedSite<?> site = anySite();
+    site.setQuorumDelay(dice.spread(10, 2000));
+    later(duration(), () -> site.setQuorumDelay(dice.between(1, 5)));
+  }
+
+  private void jumpClocks() {
+    Term leader = anySite().leader();
+    if (leader != null) {
+      world.trace.note("a leader's clocks jump");
+      leader.jumpClocks(dice.spread(100, 600_000), dice.between(-86_400_000, 86_400_000));
+    }
+  }
+
+  private void reconnect() {
+    ZoneTerm leader = anyZone().leader();
+    if (leader != null) {
+      leader.reconnect();
+    }
+  }
+
+  private void killWorker() {
+    SimulatedZone zone = anyZone();
+    if (!zone.workers().isEmpty()) {
+      dice.pick(zone.workers()).kill();
+      later(duration(), zone::addWorker);
+    }
+  }
+
+  private void pauseWorker() {
+    withWorker(worker -> {
+      worker.pause();
+      later(duration(), worker::resume);
+    });
+  }
+
+  private void cutOffWorker() {
+    withWorker(worker -> {
+      worker.cutOff();
+      later(duration(), worker::resume);
+    });
+  }
+
+  private void withWorker(Consumer<SimulatedWorker> fault) {
+    List<SimulatedWorker> workers = anyZone().workers();
+    if (!workers.isEmpty()) {
+      fault.accept(dice.pick(workers));
+    }
+  }
+
+  /** Backs a zone up now, and puts it back later. */
+  void restoreFromBackup() {
+    SimulatedZone zone = anyZone();
+    SimulatedSite.Backup backup = zone.backUp();
+    later(dice.spread(100, 10_000), () -> zone.restore(backup));
+  }
+
+  private void later(int delayMs, Runnable action) {
+    world.time.after(
+        delayMs,
+        () -> {
+          if (!healed) {
+            action.run();
+          }
+        });
+  }
+
+  private int duration() {
+    return dice.spread(200, 60_000);
+  }
+
+  private SimulatedZone anyZone() {
+    return dice.pick(world.zones());
+  }
+
+  private SimulatedSite<?> anySite() {
+    return dice.pick(world.sites());
+  }
+}

@@ -1,0 +1,84 @@
+package custody.simulator;
+
+import com.google.protobuf.ByteString;
+import custody.api.Bundle;
+import custody.api.Certificate;
+import custody.api.CustodyRecord;
+import custody.api.Envelopes;
+import custody.api.Head;
+import custody.api.Parcel;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.RecordType;
+import custody.core.zone.Cosigning;
+import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
+import custody.lineage.Succession;
+import java.util.stream.IntStream;
+
+/** A quorum that signs whatever it likes, in the name of a zone, with the keys that it is given. */
+final class Forger {
+  private final String zone;
+  private final Keyring keys;
+
+  Forger(String zone, Keyring keys) {
+    this.zone = zone;
+    this.keys = keys;
+  }
+
+  /** A record that is well formed to follow the head, but for who writes it. */
+  CustodyRecord.Builder after(Head head, RecordType type) {
+    return CustodyRecord.newBuilder()
+        .setFormat(1)
+        .setType(type)
+        .setJob(head.getJob())
+        .setZone(zone)
+        .setPosition(head.getPosition() + 1)
+        .setEpoch(head.getEpoch() + (Succession.opensEpoch(type) ? 1 : 0))
+        .setPrevious(head.getHash());
+  }
+
+  CustodyRecord.Builder seal(Head head, String to, ByteString state) {
+    return after(head, RecordType.SEAL)
+        .setPeer(to)
+        .setKind(head.getKind())
+        .setLabels(head.getLabels())
+        .setStateHash(Hashes.sha256(state));
+  }
+
+  /** Certifies a tree that has only this record, under the zone's first roster. */
+  Bundle certify(CustodyRecord.Builder draft) {
+    HashedRecord record = HashedRecord.of(draft.build());
+    var certificate =
+        Certificate.newBuilder()
+            .setZone(zone)
+            .setRosterVersion(1)
+            .setSize(1)
+            .setRoot(record.hash());
+    IntStream.range(0, 2)
+        .forEach(replica ->
+            certificate.addSignatures(
+                new Cosigning(keys.signer(1, replica), replica, zone, 1, record.hash()).sign()));
+    return Bundle.newBuilder()
+        .setCertificate(certificate)
+        .addIndexes(0)
+        .addRecords(record.bytes())
+        .build();
+  }
+
+  PeerCall envelope(CustodyRecord.Builder seal, ByteString state) {
+    return PeerCall.newBuilder()
+        .setEnvelopes(
+            Envelopes.newBuilder()
+                .setSeals(certify(seal))
+                .addParcels(Parcel.newBuilder().setState(state))
+                .setRoster(keys.roster(1)))
+        .build();
+  }
+
+  PeerAnswer verdict(Head seal, RecordType type) {
+    return PeerAnswer.newBuilder()
+        .setVerdicts(certify(after(seal, type).setPeer(seal.getZone())))
+        .build();
+  }
+}

@@ -1,0 +1,76 @@
+package custody.simulator;
+
+import com.google.protobuf.ByteString;
+import custody.api.Site;
+import custody.lineage.NoteSigner;
+import custody.lineage.Roster;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.SecureRandom;
+import java.security.spec.NamedParameterSpec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** One zone's keys. They follow from their owner's name, so a replay signs the same bytes. */
+final class Keyring {
+  static final int REPLICAS = 3;
+
+  /** Making a key costs more than many moves do, so runs share them. */
+  private static final Map<String, KeyPair> PAIRS = new ConcurrentHashMap<>();
+
+  private final String zone;
+  private final String owner;
+  private final NoteSigner root;
+  private final Map<Long, List<NoteSigner>> signersByVersion = new HashMap<>();
+
+  Keyring(String zone, String owner) {
+    this.zone = zone;
+    this.owner = owner;
+    this.root = signer(owner + "/root");
+  }
+
+  Site site() {
+    return Site.newBuilder().setName(zone).setRootKey(root.verifierKey()).setVersion(1).build();
+  }
+
+  /** Each version has all new keys. */
+  String roster(long version) {
+    return Roster.issue(
+        zone, version, signers(version).stream().map(NoteSigner::verifierKey).toList(), root);
+  }
+
+  NoteSigner signer(long version, int replica) {
+    return signers(version).get(replica);
+  }
+
+  private List<NoteSigner> signers(long version) {
+    return signersByVersion.computeIfAbsent(
+        version,
+        _ ->
+            IntStream.range(0, REPLICAS)
+                .mapToObj(i -> signer(owner + "/" + version + "/" + i))
+                .toList());
+  }
+
+  private static NoteSigner signer(String name) {
+    KeyPair pair = PAIRS.computeIfAbsent(name, Keyring::derive);
+    return new NoteSigner(name, pair.getPrivate(), pair.getPublic());
+  }
+
+  private static KeyPair derive(String name) {
+    try {
+      // Seeded before its first use, this generator gives the same bytes every time.
+      var random = SecureRandom.getInstance("SHA1PRNG");
+      random.setSeed(ByteString.copyFromUtf8(name).toByteArray());
+      var generator = KeyPairGenerator.getInstance("Ed25519", "SunEC");
+      generator.initialize(NamedParameterSpec.ED25519, random);
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every JDK has Ed25519", e);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package custody.simulator;
+
+import com.google.protobuf.ByteString;
+import custody.api.Bundle;
+import custody.api.CustodyRecord;
+import custody.api.Head;
+import custody.api.PeerAnswer;
+import custody.api.RecordType;
+import custody.core.rows.JobRow;
+import custody.core.rows.Transfer;
+import custody.lineage.HashedRecord;
+import java.util.List;
+
+/** A zone whose quorum, beside its honest work, signs records that its log never had. */
+final class Liar {
+  /** The reason in each such record. */
+  static final String REASON = "a lie";
+
+  private static final ByteString LOOT = PayingJob.firstState("loot", 1000, PayingJob.FOR_EVER);
+
+  private final World world;
+  private final Dice dice;
+  private final SimulatedZone zone;
+  private final Forger forger;
+
+  Liar(World world) {
+    this.world = world;
+    this.dice = world.dice;
+    this.zone = dice.pick(world.zones());
+    this.forger = new Forger(zone.name, zone.keys);
+  }
+
+  void lie() {
+    world.lineages.expectForks();
+    SimulatedZone victim =
+        dice.pick(world.zones().stream().filter(other -> !other.equals(zone)).toList());
+    List<Transfer> undecided = victim.state().transfers().all().toList();
+    List<Head> heads =
+        world.zones().stream()
+            .flatMap(any -> any.state().jobs().active().values().stream())
+            .filter(JobRow::hasHead)
+            .map(JobRow::getHead)
+            .toList();
+    if (!undecided.isEmpty() && dice.percent(60)) {
+      Head seal = dice.pick(undecided).getSeal();
+      RecordType type = dice.pick(List.of(RecordType.ADMIT, RecordType.ABORT));
+      Bundle verdict = forger.certify(told(forger.after(seal, type).setPeer(seal.getZone())));
+      victim.hearAnswer(zone.name, PeerAnswer.newBuilder().setVerdicts(verdict).build());
+    } else if (!heads.isEmpty()) {
+      CustodyRecord.Builder seal = forger.seal(dice.pick(heads), victim.name, LOOT);
+      if (dice.percent(60)) {
+        seal.setEpoch(Math.max(1, seal.getEpoch() + dice.between(-2, 3)));
+        seal.setPosition(Math.max(0, seal.getPosition() + dice.between(-3, 3)));
+      }
+      victim.hearCall(zone.name, forger.envelope(told(seal), LOOT));
+    }
+  }
+
+  private CustodyRecord.Builder told(CustodyRecord.Builder record) {
+    world.lineages.onCommitted(HashedRecord.of(record.setReason(REASON).build()));
+    return record;
+  }
+}

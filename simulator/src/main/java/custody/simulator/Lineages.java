@@ -1,0 +1,99 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
+import custody.api.RecordType;
+import custody.lineage.Chain;
+import custody.lineage.HashedRecord;
+import custody.lineage.LineageException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every record that any zone has committed, seen as it commits. The checks judge by this. */
+final class Lineages {
+  private record Seen(CustodyRecord record, long atMs) {}
+
+  private final Timeline time;
+  private final Trace trace;
+  private final Map<String, Chain> chains = new TreeMap<>();
+  private final Map<ByteString, Seen> byHash = new HashMap<>();
+  private boolean honest = true;
+
+  Lineages(Timeline time, Trace trace) {
+    this.time = time;
+    this.trace = trace;
+  }
+
+  /** A zone lies or has lost its past. From here on only containment is checked. */
+  void expectForks() {
+    honest = false;
+  }
+
+  boolean isHonest() {
+    return honest;
+  }
+
+  void onCommitted(HashedRecord hashed) {
+    CustodyRecord record = hashed.record();
+    trace.record(hashed);
+    trace.reachIf(record.getType() == RecordType.REASSIGN, Rarity.REASSIGNED);
+    if (record.getType() == RecordType.ABORT) {
+      trace.reach(
+          record.getReason().startsWith("reclaimed")
+              ? Rarity.RECLAIM_BEAT_ENVELOPE
+              : Rarity.REFUSED_BY_RECEIVER);
+    }
+    Promise.NO_FALSE_ALARM.require(
+        !honest || !record.getReason().contains("another branch"),
+        "%s took %s for a fork",
+        record.getZone(),
+        record.getJob());
+    byHash.put(hashed.hash(), new Seen(record, time.nowMs()));
+    try {
+      if (honest) {
+        chains.computeIfAbsent(record.getJob(), Chain::new).append(hashed);
+      }
+    } catch (LineageException e) {
+      throw new Violation(
+          Promise.ONE_CHAIN,
+          "%s committed %s of %s: %s"
+              .formatted(record.getZone(), record.getType(), record.getJob(), e.getMessage()),
+          null);
+    }
+  }
+
+  Collection<Chain> chains() {
+    return chains.values();
+  }
+
+  @Nullable CustodyRecord withHash(ByteString hash) {
+    Seen seen = byHash.get(hash);
+    return seen == null ? null : seen.record();
+  }
+
+  long committedMs(ByteString hash) {
+    return requireNonNull(byHash.get(hash)).atMs();
+  }
+
+  int count() {
+    return byHash.size();
+  }
+
+  List<CustodyRecord> of(String job) {
+    Chain chain = chains.get(job);
+    return chain == null ? List.of() : chain.records().stream().map(HashedRecord::record).toList();
+  }
+
+  /** The Seal that ended an epoch, if one did, and all that has followed it. */
+  List<CustodyRecord> fromSeal(String job, long epoch) {
+    return of(job).stream()
+        .dropWhile(record -> record.getType() != RecordType.SEAL || record.getEpoch() != epoch)
+        .toList();
+  }
+}

@@ -1,0 +1,62 @@
+package custody.simulator;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A thread that takes its inputs in batches, and that can be paused or killed. */
+final class Loop {
+  private final Timeline time;
+  private final Runnable afterBatch;
+  private final Queue<Runnable> backlog = new ArrayDeque<>();
+  private boolean inBatch;
+  private boolean paused;
+  private boolean killed;
+
+  Loop(Timeline time, Runnable afterBatch) {
+    this.time = time;
+    this.afterBatch = afterBatch;
+  }
+
+  void run(Runnable input) {
+    if (killed) {
+      return;
+    }
+    if (paused) {
+      backlog.add(input);
+      return;
+    }
+    input.run();
+    if (!inBatch) {
+      inBatch = true;
+      time.after(0, this::endBatch);
+    }
+  }
+
+  private void endBatch() {
+    inBatch = false;
+    if (paused) {
+      backlog.add(() -> {});
+    } else if (!killed) {
+      afterBatch.run();
+    }
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    while (!backlog.isEmpty()) {
+      run(backlog.remove());
+    }
+  }
+
+  void kill() {
+    killed = true;
+  }
+
+  boolean isKilled() {
+    return killed;
+  }
+}

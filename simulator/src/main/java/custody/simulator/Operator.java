@@ -1,0 +1,148 @@
+package custody.simulator;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import custody.api.AbortRequest;
+import custody.api.Caller;
+import custody.api.CreateJobRequest;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.GetDrainRequest;
+import custody.api.GetJobRequest;
+import custody.api.GetZoneRequest;
+import custody.api.MoveRequest;
+import custody.api.Policy;
+import custody.api.ReopenRequest;
+import custody.api.Request;
+import custody.api.RetireJobRequest;
+import custody.api.SetPolicyRequest;
+import custody.api.SetRosterRequest;
+import custody.api.StartDrainRequest;
+import custody.api.UpdateDrainRequest;
+import custody.api.WatchDrainRequest;
+
+/** What one zone's operator can ask of it. Each method starts a call, and lets no time pass. */
+final class Operator {
+  private final World world;
+  private final SimulatedZone zone;
+  private int requests;
+
+  Operator(World world, SimulatedZone zone) {
+    this.world = world;
+    this.zone = zone;
+  }
+
+  @CanIgnoreReturnValue
+  Call call(Request.Builder request) {
+    var call =
+        new Call(world, zone, new Caller(zone.name, Caller.Role.OPERATOR, "ada"), request.build());
+    world.calls.add(call);
+    return call;
+  }
+
+  @CanIgnoreReturnValue
+  Call create(String job, String region, int periodMs, int steps) {
+    String id = nextRequestId();
+    // Two creates of one job differ in their states, so the books show which one ran.
+    ByteString state = PayingJob.firstState(id, periodMs, steps);
+    world.books.expectCreate(state);
+    return call(
+        Request.newBuilder()
+            .setCreateJob(
+                CreateJobRequest.newBuilder()
+                    .setJob(job)
+                    .setKind(PayingJob.KIND)
+                    .putLabels("region", region)
+                    .setState(state)
+                    .setRequestId(id)));
+  }
+
+  @CanIgnoreReturnValue
+  Call create(String job, String region) {
+    return create(job, region, 1000, PayingJob.FOR_EVER);
+  }
+
+  @CanIgnoreReturnValue
+  Call move(String job, long epoch, String to, int patienceMs) {
+    return call(
+        Request.newBuilder()
+            .setMove(
+                MoveRequest.newBuilder()
+                    .setJob(job)
+                    .setEpoch(epoch)
+                    .setTo(to)
+                    .setPatienceMs(patienceMs)
+                    .setRequestId(nextRequestId())));
+  }
+
+  /** Moves the epoch that the zone now has. */
+  @CanIgnoreReturnValue
+  Call move(String job, String to) {
+    return move(job, zone.row(job).getHead().getEpoch(), to, 0);
+  }
+
+  @CanIgnoreReturnValue
+  Call abort(String job) {
+    return call(Request.newBuilder().setAbort(AbortRequest.newBuilder().setJob(job)));
+  }
+
+  @CanIgnoreReturnValue
+  Call retire(String job) {
+    return call(Request.newBuilder().setRetireJob(RetireJobRequest.newBuilder().setJob(job)));
+  }
+
+  @CanIgnoreReturnValue
+  Call getJob(String job) {
+    return call(Request.newBuilder().setGetJob(GetJobRequest.newBuilder().setJob(job)));
+  }
+
+  @CanIgnoreReturnValue
+  Call getZone() {
+    return call(Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()));
+  }
+
+  @CanIgnoreReturnValue
+  Call setPolicy(Policy.Builder policy) {
+    return call(Request.newBuilder().setSetPolicy(SetPolicyRequest.newBuilder().setPolicy(policy)));
+  }
+
+  @CanIgnoreReturnValue
+  Call drain(DrainPlan.Builder plan) {
+    return call(Request.newBuilder().setStartDrain(StartDrainRequest.newBuilder().setPlan(plan)));
+  }
+
+  @CanIgnoreReturnValue
+  Call getDrain(String id) {
+    return call(Request.newBuilder().setGetDrain(GetDrainRequest.newBuilder().setId(id)));
+  }
+
+  @CanIgnoreReturnValue
+  Call watchDrain(String id) {
+    return call(Request.newBuilder().setWatchDrain(WatchDrainRequest.newBuilder().setId(id)));
+  }
+
+  @CanIgnoreReturnValue
+  Call updateDrain(String id, DrainInfo.State state) {
+    return call(
+        Request.newBuilder()
+            .setUpdateDrain(UpdateDrainRequest.newBuilder().setId(id).setState(state)));
+  }
+
+  @CanIgnoreReturnValue
+  Call reopen() {
+    return call(Request.newBuilder().setReopen(ReopenRequest.getDefaultInstance()));
+  }
+
+  /** Replaces every signing key. */
+  @CanIgnoreReturnValue
+  Call rotateKeys() {
+    world.trace.reachIf(
+        zone.state().jobs().countUnconfirmed() > 0, Rarity.ROTATED_WITH_RECORDS_UNCONFIRMED);
+    String roster = zone.keys.roster(zone.state().roster().version() + 1);
+    return call(Request.newBuilder().setSetRoster(SetRosterRequest.newBuilder().setRoster(roster)));
+  }
+
+  String nextRequestId() {
+    return zone.name + "-" + ++requests;
+  }
+}

@@ -1,0 +1,32 @@
+package custody.simulator;
+
+import com.google.protobuf.Message;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Request;
+
+/** A message between two sites, and what its arrival does. */
+record Packet(String from, String to, Message body, Runnable arrival) {
+  boolean goes(String sender, String receiver) {
+    return from.equals(sender) && to.equals(receiver);
+  }
+
+  boolean isEnvelope() {
+    return body instanceof PeerCall call && call.hasEnvelopes();
+  }
+
+  boolean isReclaim() {
+    return body instanceof PeerCall call
+        && call.getEnvelopes().getParcelsList().stream().anyMatch(parcel -> !parcel.hasState());
+  }
+
+  /** Whether it takes records to the sink, directly or through a peer. */
+  boolean isAdvance() {
+    Message message = body instanceof PeerCall call ? call.getRelay() : body;
+    return message instanceof Request request && request.getAdvance().getBundlesCount() > 0;
+  }
+
+  boolean isVerdict() {
+    return body instanceof PeerAnswer answer && answer.hasVerdicts();
+  }
+}

@@ -1,0 +1,47 @@
+package custody.simulator;
+
+import com.google.errorprone.annotations.FormatMethod;
+import org.jspecify.annotations.Nullable;
+
+/** What the simulator checks. A failure names one of these. */
+public enum Promise {
+  /** Promise 1 and R7: an epoch is given to one worker, in the zone that opened it. */
+  ONE_RUNNER,
+  /** R5: no worker is started until the sink has the record that opens its epoch. */
+  STARTS_AFTER_FENCE,
+  /** Promise 1: the sink pays only for the epoch that the head of its chain has open. */
+  STALE_REJECTED,
+  /** Each step is paid once, in order, with the effects that an unmoved job would have had. */
+  PAID_ONCE,
+  /** Promise 2: "done" means that the receiver has committed the Admit. */
+  DONE_IS_DURABLE,
+  /** R6: nobody hears "done", "returned" or "retired" before the sink has ended the epoch. */
+  DONE_MEANS_FENCED,
+  /** Promises 3 and 4, R8: a job's records form one chain, so a seal has one verdict. */
+  ONE_CHAIN,
+  /** Promise 3: what the zones serve of each chain is certified, and ends at the sink's head. */
+  VERIFIABLE,
+  /** R9: each certificate that leaves a zone is of its committed tree. */
+  SIGNED_IS_COMMITTED,
+  /** Promise 4: within 30 s of a heal, every job is settled and paying, on one worker. */
+  SETTLES,
+  /** Every drain that is not paused ends, having moved or named each of its jobs. */
+  DRAINS_END,
+  /** R4: a request seals at most once, and every answer to it tells what the log says. */
+  TRUTHFUL_ANSWERS,
+  /** No job is sealed or admitted against policy, and no state stays behind its job. */
+  RESIDENCY,
+  /** An honest federation disputes no job and raises no alarm. */
+  NO_FALSE_ALARM,
+  /** Replaying a site's log gives the rows that its leaders had, through every restart. */
+  REPLICAS_AGREE,
+  /** The core throws nothing. */
+  NO_CRASH;
+
+  @FormatMethod
+  void require(boolean kept, String format, @Nullable Object... arguments) {
+    if (!kept) {
+      throw new Violation(this, format.formatted(arguments), null);
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.api.Bundle;
+import custody.api.Certificate;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.GetRecordsRequest;
+import custody.api.Head;
+import custody.api.LeftJob;
+import custody.api.Limits;
+import custody.api.RecordType;
+import custody.api.RecordsReply;
+import custody.api.Request;
+import custody.core.rows.DrainRow;
+import custody.core.rows.JobRow;
+import custody.core.rows.Transfer;
+import custody.core.zone.Governance;
+import custody.lineage.CertifiedRecord;
+import custody.lineage.Chain;
+import custody.lineage.LineageException;
+import custody.lineage.OpenBundle;
+import custody.lineage.Roster;
+import custody.lineage.Rosters;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What must become true once every fault has ended. */
+final class Settling {
+  private static final int PROMISED_MS = 30_000;
+
+  /** Drains have their pace to keep, and wait for a destination before they give up on a job. */
+  private static final int REST_MS = 300_000;
+
+  private static final int STEP_MS = 250;
+
+  private final World world;
+
+  Settling(World world) {
+    this.world = world;
+  }
+
+  void check() {
+    if (!world.lineages.isHonest()) {
+      // Jobs may stall for ever. The books go on checking what is paid.
+      world.time.runFor(PROMISED_MS / 2);
+      world.zones().forEach(this::noteContainment);
+      return;
+    }
+    long healedMs = world.time.nowMs();
+    Map<String, Long> steps = new TreeMap<>();
+    world
+        .lineages
+        .chains()
+        .forEach(chain -> steps.put(chain.job(), world.books.steps(chain.job())));
+    await(
+        Promise.SETTLES,
+        PROMISED_MS,
+        () -> Stream.concat(sealedBefore(healedMs), notPayingSince(steps)));
+    await(Promise.DRAINS_END, REST_MS, this::runningDrains);
+    await(
+        Promise.SETTLES,
+        REST_MS,
+        () -> Stream.of(unanswered(), runningDrains(), misplaced()).flatMap(Function.identity()));
+    world.zones().forEach(this::checkAtRest);
+    checkVerifiable();
+  }
+
+  private void await(Promise promise, int limitMs, Supplier<Stream<String>> problems) {
+    if (!world.time.runUntil(() -> problems.get().findAny().isEmpty(), STEP_MS, limitMs)) {
+      throw new Violation(
+          promise,
+          "after %d s, %s".formatted(limitMs / 1000, problems.get().limit(3).toList()),
+          null);
+    }
+  }
+
+  private Stream<String> sealedBefore(long healedMs) {
+    return world.zones().stream()
+        .flatMap(zone -> zone.state().transfers().all())
+        .map(Transfer::getSeal)
+        .filter(seal -> world.lineages.committedMs(seal.getHash()) <= healedMs)
+        .map(seal -> seal.getJob() + " is unsettled at " + seal.getZone());
+  }
+
+  private Stream<String> notPayingSince(Map<String, Long> steps) {
+    return steps.keySet().stream()
+        .filter(job ->
+            world.books.steps(job) == requireNonNull(steps.get(job))
+                && world.lineages.of(job).getLast().getType() != RecordType.RETIRE)
+        .map(job -> job + " has not paid");
+  }
+
+  private Stream<String> runningDrains() {
+    return world.zones().stream()
+        .flatMap(zone ->
+            zone.state().drains().recent().stream()
+                .map(DrainRow::getInfo)
+                .filter(drain -> drain.getState() == DrainInfo.State.RUNNING)
+                .map(drain -> zone.name + " still runs " + drain.getPlan().getId()));
+  }
+
+  private Stream<String> unanswered() {
+    return world.calls.stream()
+        .filter(call -> !call.isAnswered())
+        .map(call -> call + " has no answer");
+  }
+
+  /** Everything is at rest when zones, workers and the sink all agree with the chains. */
+  private Stream<String> misplaced() {
+    var problems = new ArrayList<String>();
+    for (Chain chain : world.lineages.chains()) {
+      String job = chain.job();
+      Head head = chain.head();
+      boolean live = head.getType() != RecordType.RETIRE;
+      if (!world.books.hasTaken(job, head.getHash()) || (live && world.books.hasFinished(job))) {
+        problems.add("the sink lacks the end of " + job);
+      }
+      for (SimulatedZone zone : world.zones()) {
+        boolean holder = live && zone.name.equals(head.getZone());
+        JobRow row = zone.row(job);
+        List<Long> running =
+            zone.workers().stream()
+                .map(worker -> worker.epochOf(job))
+                .filter(epoch -> epoch > 0)
+                .toList();
+        if (holder != (row.getStanding() == JobRow.Standing.HELD)
+            || row.getUnconfirmedCount() > 0
+            || !zone.state().transfers().of(job).isEmpty()) {
+          problems.add(
+              "%s has %s as %s, with %d records unconfirmed"
+                  .formatted(zone.name, job, row.getStanding(), row.getUnconfirmedCount()));
+        } else if (!running.equals(holder ? List.of(head.getEpoch()) : List.of())) {
+          problems.add("%s runs the epochs %s of %s".formatted(zone.name, running, job));
+        }
+      }
+    }
+    return problems.stream();
+  }
+
+  private void checkAtRest(SimulatedZone zone) {
+    Promise.NO_FALSE_ALARM.require(
+        zone.state().jobs().countDisputed() == 0 && zone.alarms().isEmpty(),
+        "%s suspects an honest peer",
+        zone.name);
+    long states = zone.store().rows().values().stream().filter(PayingJob::hasStateIn).count();
+    Promise.RESIDENCY.require(
+        states == zone.state().jobs().countHeld(),
+        "%s keeps %d states for %d jobs",
+        zone.name,
+        states,
+        zone.state().jobs().countHeld());
+    for (DrainRow drain : zone.state().drains().recent()) {
+      if (drain.getInfo().getState() == DrainInfo.State.FINISHED) {
+        checkFinished(zone, drain);
+      }
+    }
+  }
+
+  private void checkFinished(SimulatedZone zone, DrainRow drain) {
+    DrainPlan plan = drain.getInfo().getPlan();
+    List<String> named =
+        zone.state().drains().describe(plan.getId(), "").getLeftJobsList().stream()
+            .map(LeftJob::getJob)
+            .toList();
+    world.trace.reachIf(!named.isEmpty(), Rarity.DRAIN_LEFT_A_JOB);
+    world.trace.reachIf(
+        Governance.isEviction(plan.getId()) && drain.getInfo().getMoved() > 0, Rarity.EVICTED);
+    Predicate<Head> selector = zone.state().selector(plan);
+    zone.state()
+        .jobs()
+        .active()
+        .forEach((job, row) ->
+            Promise.DRAINS_END.require(
+                row.getStay().getArrival() >= drain.getHorizon()
+                    || !selector.test(row.getHead())
+                    || named.contains(job),
+                "%s of %s finished without moving or naming %s",
+                plan.getId(),
+                zone.name,
+                job));
+  }
+
+  /** Reads the chains as an auditor would, trusting only the root keys. */
+  private void checkVerifiable() {
+    var wanted = new HashSet<ByteString>();
+    var request = GetRecordsRequest.newBuilder();
+    for (Chain chain : world.lineages.chains().stream().limit(Limits.PAGE_ITEMS).toList()) {
+      request.addJobs(chain.job());
+      chain.records().forEach(record -> wanted.add(record.hash()));
+    }
+    var rosters = new Rosters(world.federation());
+    for (SimulatedZone zone : world.zones()) {
+      do {
+        RecordsReply page =
+            zone.operator.call(Request.newBuilder().setGetRecords(request)).await().getGetRecords();
+        certifiedIn(page, rosters).forEach(wanted::remove);
+        request.setAfter(page.getNext());
+      } while (!request.getAfter().isEmpty());
+    }
+    Promise.VERIFIABLE.require(wanted.isEmpty(), "no zone serves %d of the records", wanted.size());
+  }
+
+  private static List<ByteString> certifiedIn(RecordsReply page, Rosters rosters) {
+    try {
+      List<Roster> named = page.getRostersList().stream().map(rosters::open).toList();
+      var hashes = new ArrayList<ByteString>();
+      for (Bundle bundle : page.getBundlesList()) {
+        Certificate certificate = bundle.getCertificate();
+        Roster roster = Rosters.find(named, certificate.getZone(), certificate.getRosterVersion());
+        CertifiedRecord.allOf(OpenBundle.open(bundle), roster)
+            .forEach(record -> hashes.add(record.hashed().hash()));
+      }
+      return hashes;
+    } catch (LineageException e) {
+      throw new Violation(Promise.VERIFIABLE, "a zone served bad evidence: " + e.getMessage(), e);
+    }
+  }
+
+  private void noteContainment(SimulatedZone zone) {
+    world.trace.reachIf(zone.state().jobs().countDisputed() > 0, Rarity.JOB_DISPUTED);
+    world.trace.reachIf(!zone.alarms().isEmpty(), Rarity.ALARM_RAISED);
+  }
+}

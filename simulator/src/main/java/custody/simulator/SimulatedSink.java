@@ -1,0 +1,73 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import custody.api.Advanced;
+import custody.api.Caller;
+import custody.api.Reply;
+import custody.api.Written;
+import custody.core.Committed;
+import custody.core.Leader;
+import custody.core.MemoryStore;
+import custody.core.sink.SinkLeader;
+import custody.core.sink.SinkState;
+import custody.core.sink.StoredLedger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The real sink, with every row that it writes shown to the {@link Books}. */
+final class SimulatedSink extends SimulatedSite<Term> {
+  private @Nullable SinkState state;
+
+  SimulatedSink(World world) {
+    super(world, Caller.SINK);
+  }
+
+  @Override
+  MemoryStore newStore() {
+    return new MemoryStore() {
+      @Override
+      public void put(ByteString key, MessageLite row) {
+        world.books.onRow(row);
+        super.put(key, row);
+      }
+    };
+  }
+
+  @Override
+  Consumer<Committed> load(MemoryStore rows) {
+    state = new SinkState(new StoredLedger(rows));
+    return state::apply;
+  }
+
+  @Override
+  Consumer<Committed> newFollower(MemoryStore rows) {
+    return new SinkState(new StoredLedger(rows))::apply;
+  }
+
+  @Override
+  Term newTerm(long number) {
+    return new Term(world, this, number) {
+      private final Leader leader = new SinkLeader(requireNonNull(state), world.federation(), this);
+
+      @Override
+      Leader leader() {
+        return leader;
+      }
+    };
+  }
+
+  @Override
+  void onReply(Reply reply) {
+    for (Advanced advanced : reply.getAdvance().getJobsList()) {
+      world.trace.reachIf(advanced.getResult() == Advanced.Result.BEHIND, Rarity.SINK_BEHIND);
+      world.trace.reachIf(advanced.getResult() == Advanced.Result.FORKED, Rarity.SINK_FORKED);
+    }
+    for (Written written : reply.getWrite().getResultsList()) {
+      world.trace.reachIf(written.getResult() == Written.Result.STALE, Rarity.STALE_WRITE_REJECTED);
+      world.trace.reachIf(written.getResult() == Written.Result.REPEATED, Rarity.WRITE_REPEATED);
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.api.Caller;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Committed;
+import custody.core.MemoryStore;
+import custody.core.log.Entry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A zone or the sink, with Raft replaced by what it guarantees: one log of committed entries, and
+ * leaders that come and go.
+ */
+abstract class SimulatedSite<T extends Term> {
+  /** The rows and the log at some moment. */
+  record Backup(Map<ByteString, ByteString> rows, List<Entry> log) {}
+
+  final World world;
+  final String name;
+  private final List<Entry> log = new ArrayList<>();
+  private final List<T> deposed = new ArrayList<>();
+  private MemoryStore store = new MemoryStore();
+  private @Nullable T leader;
+  private @Nullable Runnable atNextProposal;
+  private boolean applying;
+  private long terms;
+  private int quorumDelayMs = 2;
+
+  SimulatedSite(World world, String name) {
+    this.world = world;
+    this.name = name;
+  }
+
+  /** Starts the site's state machine on these rows. Returns how a follower applies an entry. */
+  abstract Consumer<Committed> load(MemoryStore rows);
+
+  /** A state machine that nothing watches. */
+  abstract Consumer<Committed> newFollower(MemoryStore rows);
+
+  abstract T newTerm(long number);
+
+  /** Sees each entry as it commits. */
+  void beforeApply(Committed entry) {}
+
+  /** Shows the checks whatever the committed entries have written since the last call. */
+  void showWrites() {}
+
+  MemoryStore store() {
+    return store;
+  }
+
+  @Nullable T leader() {
+    return leader;
+  }
+
+  int quorumDelayMs() {
+    return quorumDelayMs;
+  }
+
+  void setQuorumDelay(int delayMs) {
+    world.trace.note("%s commits in %d ms", name, delayMs);
+    quorumDelayMs = delayMs;
+  }
+
+  void onNextProposal(Runnable action) {
+    atNextProposal = action;
+  }
+
+  void onProposal() {
+    if (atNextProposal != null) {
+      world.time.after(world.dice.between(0, 2 * quorumDelayMs), atNextProposal);
+      atNextProposal = null;
+    }
+  }
+
+  void commit(Entry entry, Consumer<Committed> apply) {
+    log.add(entry);
+    var committed = new Committed(entry);
+    beforeApply(committed);
+    applying = true;
+    apply.accept(committed);
+    applying = false;
+    showWrites();
+  }
+
+  /** Whom a caller finds: now and then a deposed leader that does not know it yet. */
+  @Nullable T find() {
+    deposed.removeIf(term -> term.loop().isKilled());
+    return !deposed.isEmpty() && (leader == null || world.dice.percent(30))
+        ? world.dice.pick(deposed)
+        : leader;
+  }
+
+  /** Gives an input to the leader that a caller finds. With none, it is lost. */
+  void deliver(Consumer<T> input) {
+    T term = find();
+    if (term != null) {
+      term.loop().run(() -> input.accept(term));
+    }
+  }
+
+  /** Sends a request, and returns its reply if neither is lost. */
+  void call(String from, Caller caller, Request request, Consumer<Reply> onReply) {
+    world.network.send(
+        from,
+        name,
+        request,
+        () ->
+            deliver(term -> {
+              world.answers.onRequest(request);
+              term.leader()
+                  .onRequest(
+                      caller,
+                      request,
+                      reply -> {
+                        if (applying) {
+                          showWrites();
+                        }
+                        world.answers.onReply(name, request, reply);
+                        onReply(reply);
+                        world.network.send(name, from, reply, () -> onReply.accept(reply));
+                      });
+            }));
+  }
+
+  /** Sees each reply as it leaves. */
+  void onReply(Reply reply) {}
+
+  void elect() {
+    if (leader == null) {
+      world.trace.note("%s elects the leader of term %d", name, ++terms);
+      leader = newTerm(terms);
+      leader.start();
+    }
+  }
+
+  /**
+   * Leaves the site leaderless, with nothing but its rows. Any number of the entries in flight turn
+   * out to have been committed. The old leader runs on, on its own rows, until it is killed.
+   */
+  T depose() {
+    T old = requireNonNull(leader);
+    leader = null;
+    deposed.add(old);
+    List<Entry> inFlight = old.depose();
+    int survivors = world.dice.between(0, inFlight.size());
+    world.trace.note(
+        "%s loses its leader, and %d of %d entries survive", name, survivors, inFlight.size());
+    world.trace.reachIf(survivors > 0, Rarity.ENTRY_COMMITTED_BY_NEXT_LEADER);
+    world.trace.reachIf(survivors < inFlight.size(), Rarity.ENTRY_LOST_WITH_LEADER);
+    Consumer<Committed> follower = restart(store.rows());
+    inFlight.subList(0, survivors).forEach(entry -> commit(entry, follower));
+    return old;
+  }
+
+  /** Kills the leader and elects another, which has only the rows, as after a snapshot. */
+  void replaceLeader() {
+    depose().loop().kill();
+    elect();
+  }
+
+  Backup backUp() {
+    return new Backup(new HashMap<>(store.rows()), List.copyOf(log));
+  }
+
+  /** Puts every replica back to an earlier time, which is outside the promises. */
+  void restore(Backup backup) {
+    if (leader != null) {
+      depose().loop().kill();
+    }
+    world.trace.note("%s is restored from a backup", name);
+    world.lineages.expectForks();
+    log.clear();
+    log.addAll(backup.log());
+    var _ = restart(backup.rows());
+    elect();
+  }
+
+  Consumer<Committed> restart(Map<ByteString, ByteString> rows) {
+    store = newStore();
+    store.rows().putAll(rows);
+    return load(store);
+  }
+
+  MemoryStore newStore() {
+    return new MemoryStore();
+  }
+
+  void heal() {
+    deposed.forEach(term -> term.loop().kill());
+    quorumDelayMs = Math.min(quorumDelayMs, 5);
+    elect();
+    requireNonNull(leader).loop().resume();
+  }
+
+  void checkReplay() {
+    var replayed = new MemoryStore();
+    Consumer<Committed> follower = newFollower(replayed);
+    log.forEach(entry -> follower.accept(new Committed(entry)));
+    Promise.REPLICAS_AGREE.require(
+        replayed.rows().equals(store.rows()),
+        "a follower of %s has other rows than its leader",
+        name);
+  }
+}

@@ -1,0 +1,214 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.Caller;
+import custody.api.Order;
+import custody.api.Replies;
+import custody.api.Request;
+import custody.api.WorkerOrders;
+import custody.api.WorkerReport;
+import custody.client.worker.Job;
+import custody.client.worker.Task;
+import custody.client.worker.WorkerCore;
+import custody.core.leader.Lane;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The real worker's core, with a stream to its zone's leader and calls to the sink. */
+final class SimulatedWorker {
+  private static final Job JOB = new PayingJob();
+  private static final int REDIAL_MS = 200;
+
+  final String id;
+  private final World world;
+  private final SimulatedZone zone;
+  private final WorkerCore core;
+  private final Loop loop;
+  private @Nullable Connection connection;
+  private long nextPollMs = Long.MAX_VALUE;
+  private int delayMs = 1;
+  private int stalledDials;
+  private boolean cutOff;
+
+  SimulatedWorker(World world, SimulatedZone zone, String id) {
+    this.world = world;
+    this.zone = zone;
+    this.id = id;
+    this.core = new WorkerCore(id, List.of(PayingJob.KIND));
+    this.loop = new Loop(world.time, this::poll);
+  }
+
+  void start() {
+    loop.run(core::onSinkConnected);
+    loop.run(this::keepConnected);
+  }
+
+  long epochOf(String job) {
+    return core.epochOf(job);
+  }
+
+  boolean isKilled() {
+    return loop.isKilled();
+  }
+
+  /** Sets how long each message to or from its zone takes. */
+  void setDelay(int oneWayMs) {
+    delayMs = oneWayMs;
+  }
+
+  void kill() {
+    world.trace.note("%s is killed", id);
+    loop.kill();
+    disconnect();
+  }
+
+  void pause() {
+    world.trace.note("%s is paused", id);
+    loop.pause();
+  }
+
+  /** It loses its zone but still reaches the sink, so it goes on paying. */
+  void cutOff() {
+    world.trace.note("%s is cut off from its zone", id);
+    cutOff = true;
+  }
+
+  /** Its stream breaks, and it gives up on the next one too, whose first message comes late. */
+  void redial() {
+    world.trace.note("%s redials twice", id);
+    stalledDials = 1;
+    if (connection != null) {
+      connection.broken = true;
+    }
+  }
+
+  void resume() {
+    world.trace.note("%s is well", id);
+    cutOff = false;
+    delayMs = 1;
+    loop.resume();
+  }
+
+  private void keepConnected() {
+    if (connection != null && connection.isBroken()) {
+      disconnect();
+      core.onZoneDisconnected();
+    }
+    ZoneTerm term = connection == null && !cutOff ? zone.find() : null;
+    if (term != null) {
+      connection = new Connection(term);
+      if (stalledDials > 0) {
+        stalledDials--;
+        connection.stall();
+      }
+      core.onZoneConnected();
+    }
+    world.time.after(REDIAL_MS, () -> loop.run(this::keepConnected));
+  }
+
+  private void disconnect() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+
+  private void poll() {
+    long nowMs = world.time.nowMs();
+    WorkerCore.Output output = core.poll(nowMs);
+    output.toZone().forEach(report -> requireNonNull(connection).send(report));
+    output.toSink().forEach(batch -> batch.getRequestsList().forEach(this::write));
+    for (Task task : output.tasks()) {
+      world.time.after(
+          world.dice.between(0, 2),
+          () -> loop.run(() -> core.onComputed(task.compute(JOB), world.time.nowMs())));
+    }
+    long dueMs = core.nextPollMs();
+    if (dueMs < nextPollMs || nextPollMs <= nowMs) {
+      nextPollMs = dueMs;
+      if (dueMs < Long.MAX_VALUE) {
+        world.time.after(Math.max(dueMs - nowMs, 1), () -> loop.run(() -> {}));
+      }
+    }
+  }
+
+  private void write(Request request) {
+    world.sink.call(
+        zone.name,
+        new Caller(zone.name, Caller.Role.WORKER, id),
+        request,
+        reply ->
+            loop.run(() ->
+                core.onReplies(
+                    Replies.newBuilder().addReplies(reply).build(), world.time.nowMs())));
+  }
+
+  /** A stream: in order, and with nothing lost until it breaks. */
+  private final class Connection {
+    private final ZoneTerm term;
+    private final Timeline.Lane up = world.time.new Lane();
+    private final Timeline.Lane down = world.time.new Lane();
+    private final Consumer<WorkerOrders> stream = this::onOrders;
+    private boolean broken;
+
+    Connection(ZoneTerm term) {
+      this.term = term;
+    }
+
+    boolean isBroken() {
+      // Heartbeats show sooner or later that a leader is gone.
+      return (broken && !cutOff)
+          || term.loop().isKilled()
+          || (term.isDeposed() && world.dice.percent(10));
+    }
+
+    void send(WorkerReport report) {
+      if (carries()) {
+        up.after(
+            delayMs,
+            () -> {
+              world.trace.message(id, zone.name, report);
+              term.loop().run(() -> term.leader().onWorkerReport(stream, report));
+            });
+      }
+    }
+
+    void stall() {
+      up.after(world.dice.between(REDIAL_MS, 4 * REDIAL_MS), () -> {});
+      world.time.after(REDIAL_MS / 2, () -> broken = true);
+    }
+
+    void close() {
+      broken = true;
+      up.after(
+          world.dice.spread(1, 3000),
+          () -> term.loop().run(() -> term.leader().onWorkerDetached(stream)));
+    }
+
+    private void onOrders(WorkerOrders orders) {
+      for (Order order : orders.getOrdersList()) {
+        if (order.hasStart()) {
+          world.runners.onStart(zone.name, id, order.getStart());
+          world.trace.reachIf(
+              order.getStart().getLastStep() > order.getStart().getStep(), Rarity.STEPS_REPLAYED);
+        }
+      }
+      if (carries()) {
+        down.after(
+            delayMs,
+            () ->
+                loop.run(() -> {
+                  world.trace.message(zone.name, id, orders);
+                  core.onOrders(orders, world.time.nowMs());
+                }));
+      }
+    }
+
+    private boolean carries() {
+      broken |= cutOff;
+      return !broken;
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package custody.simulator;
+
+import com.google.protobuf.ByteString;
+import custody.api.Alarm;
+import custody.api.Certificate;
+import custody.api.Cosignature;
+import custody.api.CustodyRecord;
+import custody.api.Envelopes;
+import custody.api.Head;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Policy;
+import custody.api.RecordType;
+import custody.core.Committed;
+import custody.core.MemoryStore;
+import custody.core.leader.Heard;
+import custody.core.leader.Lane;
+import custody.core.log.Command;
+import custody.core.rows.JobRow;
+import custody.core.rows.PeerRow;
+import custody.core.zone.Changes;
+import custody.core.zone.Confirmations;
+import custody.core.zone.Cosigning;
+import custody.core.zone.Rules;
+import custody.core.zone.ZoneState;
+import custody.lineage.HashedRecord;
+import custody.lineage.NoteSigner;
+import custody.lineage.OpenBundle;
+import custody.lineage.Succession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A real zone, with its keys, workers and operator. It shows each record to the checks. */
+final class SimulatedZone extends SimulatedSite<ZoneTerm> {
+  final Keyring keys;
+  final String foundingRoster;
+  final Operator operator;
+  private final List<SimulatedWorker> workers = new ArrayList<>();
+  private final Rules rules = new Rules();
+  private ZoneState state;
+  private long committedSize;
+
+  SimulatedZone(World world, String name) {
+    super(world, name);
+    keys = new Keyring(name, name);
+    foundingRoster = keys.roster(1);
+    operator = new Operator(world, this);
+    state = new ZoneState(name, store());
+  }
+
+  ZoneState state() {
+    return state;
+  }
+
+  JobRow row(String job) {
+    return state.jobs().get(job);
+  }
+
+  List<Alarm> alarms() {
+    return state.otherZones().stream()
+        .map(state.peers()::get)
+        .filter(PeerRow::hasAlarm)
+        .map(PeerRow::getAlarm)
+        .toList();
+  }
+
+  List<SimulatedWorker> workers() {
+    return workers.stream().filter(worker -> !worker.isKilled()).toList();
+  }
+
+  void addWorker() {
+    workers.add(new SimulatedWorker(world, this, name + "-w" + (workers.size() + 1)));
+    workers.getLast().start();
+  }
+
+  /** Gives the leader a peer's call that a script has made. Its answer is lost. */
+  void hearCall(String from, PeerCall call) {
+    deliver(term -> term.leader().onPeerCall(from, call, _ -> {}));
+  }
+
+  void hearAnswer(String from, PeerAnswer answer) {
+    deliver(term -> term.leader().onPeerAnswer(from, Lane.EXPRESS, Heard.of(answer)));
+  }
+
+  Optional<Cosignature> cosign(int replica, long size) {
+    NoteSigner key = keys.signer(state.roster().version(), replica);
+    return Optional.ofNullable(Cosigning.of(state, size, List.of(key))).map(Cosigning::sign);
+  }
+
+  void checkCommitted(Certificate certificate) {
+    long size = certificate.getSize();
+    Promise.SIGNED_IS_COMMITTED.require(
+        !world.lineages.isHonest()
+            || (size <= committedSize
+                && state.archive().tree().root(size).equals(certificate.getRoot())),
+        "%s certified a tree of size %d that it has not committed",
+        name,
+        size);
+  }
+
+  @Override
+  Consumer<Committed> load(MemoryStore rows) {
+    state = new ZoneState(name, rows);
+    committedSize = state.archive().tree().size();
+    return following(state);
+  }
+
+  @Override
+  Consumer<Committed> newFollower(MemoryStore rows) {
+    return following(new ZoneState(name, rows));
+  }
+
+  private static Consumer<Committed> following(ZoneState follower) {
+    return entry -> follower.apply(entry, Changes.IGNORED);
+  }
+
+  @Override
+  ZoneTerm newTerm(long number) {
+    return new ZoneTerm(world, this, number);
+  }
+
+  @Override
+  void heal() {
+    super.heal();
+    if (workers().isEmpty()) {
+      addWorker();
+    }
+    workers().forEach(SimulatedWorker::resume);
+  }
+
+  @Override
+  void beforeApply(Committed entry) {
+    for (Command command : entry.commands()) {
+      world.trace.reachIf(command.hasCheckpoint(), Rarity.CHECKPOINT_STORED);
+      world.trace.reachIf(command.getRetire().getReason().equals("finished"), Rarity.JOB_FINISHED);
+      Envelopes envelopes = command.getReceive();
+      OpenBundle seals = entry.opened(envelopes.getSeals());
+      for (int i = 0; seals != null && i < envelopes.getParcelsCount(); i++) {
+        CustodyRecord seal = seals.records().get(i).record();
+        long epoch = row(seal.getJob()).getHead().getEpoch();
+        world.trace.reachIf(
+            epoch == seal.getEpoch() + 1 && !envelopes.getParcels(i).hasState(),
+            Rarity.ADMIT_BEAT_RECLAIM);
+        world.trace.reachIf(epoch > seal.getEpoch() + 1, Rarity.ENVELOPE_AFTER_JOB_MOVED_ON);
+      }
+    }
+  }
+
+  @Override
+  void showWrites() {
+    for (; committedSize < state.archive().tree().size(); committedSize++) {
+      ByteString leaf = state.archive().leaf(committedSize);
+      if (leaf != null) {
+        onRecord(HashedRecord.parse(leaf));
+      }
+    }
+  }
+
+  private void onRecord(HashedRecord hashed) {
+    CustodyRecord record = hashed.record();
+    world.lineages.onCommitted(hashed);
+    world.trace.reachIf(
+        !Confirmations.hasRoom(row(record.getJob())), Rarity.UNCONFIRMED_LIMIT_REACHED);
+    Policy policy = state.policy();
+    // The same entry may have gone on to change the policy.
+    boolean policyKnown = record.getPolicyVersion() == policy.getVersion();
+    Head job = Succession.headAfter(null, hashed);
+    if (record.getType() == RecordType.SEAL) {
+      world.answers.onSealed(record);
+      Promise.RESIDENCY.require(
+          !policyKnown || rules.allows(policy.getLeave(), job, name, record.getPeer()),
+          "%s sealed %s against its policy",
+          name,
+          record.getJob());
+    } else if (record.getType() == RecordType.ADMIT) {
+      world.trace.reachIf(
+          !state.transfers().of(record.getJob()).isEmpty(), Rarity.HOME_BEFORE_VERDICT);
+      Promise.RESIDENCY.require(
+          !policyKnown
+              || rules.objectionToEntry(
+                      policy, row(record.getJob()).getHead(), record.getPeer(), name)
+                  == null,
+          "%s admitted %s against its policy",
+          name,
+          record.getJob());
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package custody.simulator;
+
+import custody.core.Leader;
+import custody.core.Setting;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: a random federation, some time of work and faults, a heal, and the checks. */
+public final class Simulation {
+  /**
+   * How a run went.
+   *
+   * @param digest of all that happened, so equal for equal runs
+   */
+  public record Result(
+      long seed,
+      long digest,
+      long records,
+      long simulatedMs,
+      Set<Rarity> reached,
+      @Nullable Violation violation) {}
+
+  private final World world;
+  private final Dice dice;
+
+  private Simulation(long seed, @Nullable Consumer<String> printer) {
+    var shape = new Dice(~seed);
+    world = new World(seed, shape.between(2, 4), shape.between(Leader.TICK_MS, 100), printer);
+    dice = world.dice;
+  }
+
+  /** Runs a seed, and tells the printer each thing that happens, if there is one. */
+  public static Result run(long seed, @Nullable Consumer<String> printer) {
+    var simulation = new Simulation(seed, printer);
+    Violation violation = null;
+    try {
+      simulation.run();
+    } catch (Violation broken) {
+      violation = broken;
+    } catch (RuntimeException | AssertionError crash) {
+      violation = new Violation(Promise.NO_CRASH, crash.toString(), crash);
+    }
+    Trace trace = simulation.world.trace;
+    return new Result(
+        seed,
+        trace.digest(),
+        simulation.world.lineages.count(),
+        simulation.world.time.nowMs(),
+        trace.reached(),
+        violation);
+  }
+
+  private void run() {
+    for (SimulatedSite<?> one : world.sites()) {
+      one.setQuorumDelay(dice.between(1, 20));
+      world
+          .zones()
+          .forEach(other -> world.network.setRoundTrip(one.name, other.name, dice.spread(2, 340)));
+    }
+    if (dice.percent(50)) {
+      // Short timeouts race more often.
+      world.settings.put(Setting.RECLAIM_AFTER_MS, dice.spread(20, 10_000));
+      world.settings.put(Setting.WITNESS_EVERY_MS, dice.spread(1000, 20_000));
+      world.settings.put(Setting.DRAIN_PATIENCE_MS, dice.spread(2000, 60_000));
+      world.settings.put(Setting.MAX_UNSETTLED_PER_LINK, dice.spread(1, 50));
+    }
+    world.start(dice.between(1, 2));
+    var workload = new Workload(world);
+    var faults = new Faults(world);
+    for (int jobs = dice.spread(1, 12); jobs > 0; jobs--) {
+      workload.create();
+    }
+    int durationMs = dice.spread(3000, 70_000);
+    scatter(dice.spread(5, 60), durationMs, List.of(workload::move));
+    scatter(dice.spread(3, 40), durationMs, someOf(workload.kinds()));
+    scatter(dice.spread(2, 30), durationMs, someOf(faults.kinds()));
+    if (dice.percent(10)) {
+      scatter(1, durationMs, List.of(faults::restoreFromBackup));
+    }
+    if (dice.percent(5)) {
+      scatter(dice.spread(1, 30), durationMs, List.of(new Liar(world)::lie));
+    }
+    world.time.runFor(durationMs);
+    workload.stop();
+    faults.stop();
+    world.settle();
+    if (dice.percent(25)) {
+      world.sites().forEach(SimulatedSite::checkReplay);
+    }
+  }
+
+  /** A run that has only some kinds of event has enough of each for them to meet. */
+  private List<Runnable> someOf(List<Runnable> kinds) {
+    int percent = dice.between(20, 100);
+    List<Runnable> some = kinds.stream().filter(_ -> dice.percent(percent)).toList();
+    return some.isEmpty() ? kinds : some;
+  }
+
+  /** Half of the events come in bursts, close enough to race. */
+  private void scatter(int count, int durationMs, List<Runnable> kinds) {
+    for (int i = 0; i < count; i++) {
+      int burstMs = durationMs * dice.between(1, 4) / 5;
+      world.time.after(
+          dice.percent(50) ? dice.between(0, durationMs) : burstMs + dice.spread(1, 500),
+          dice.pick(kinds));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package custody.simulator;
+
+import custody.core.Host;
+import custody.core.Leader;
+import custody.core.leader.Lane;
+import custody.core.log.Entry;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * One leader of a site, from its election until its process notices that it is over. In between it
+ * may have been deposed, and then it goes on sending and proposing, but commits nothing.
+ */
+abstract class Term implements Host {
+  final World world;
+  final long number;
+  private final SimulatedSite<?> site;
+  private final Queue<Entry> uncommitted = new ArrayDeque<>();
+  private final Timeline.Lane commits;
+  private final Loop loop;
+  private long monotonicSkewMs;
+  private long wallSkewMs;
+  private boolean deposed;
+
+  Term(World world, SimulatedSite<?> site, long number) {
+    this.world = world;
+    this.site = site;
+    this.number = number;
+    this.commits = world.time.new Lane();
+    this.loop = new Loop(world.time, () -> leader().flush());
+    this.monotonicSkewMs = world.dice.between(-1_000_000_000, 1_000_000_000);
+  }
+
+  abstract Leader leader();
+
+  void start() {
+    tick();
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  boolean isDeposed() {
+    return deposed;
+  }
+
+  /** Returns the entries that it had proposed in vain, or so it seems. */
+  List<Entry> depose() {
+    deposed = true;
+    return List.copyOf(uncommitted);
+  }
+
+  void jumpClocks(long monotonicMs, long wallMs) {
+    monotonicSkewMs += monotonicMs;
+    wallSkewMs += wallMs;
+  }
+
+  @Override
+  public long monotonicMs() {
+    return world.time.nowMs() + monotonicSkewMs;
+  }
+
+  @Override
+  public long wallMs() {
+    return World.START_OF_TIME_MS + world.time.nowMs() + wallSkewMs;
+  }
+
+  @Override
+  public void propose(Entry entry) {
+    uncommitted.add(entry);
+    site.onProposal();
+    commits.after(
+        site.quorumDelayMs(),
+        () -> whileLeading(() -> site.commit(uncommitted.remove(), leader()::apply)));
+  }
+
+  @Override
+  public void afterBarrier(Runnable action) {
+    // What the majority confirmed stays confirmed, however late the leader hears of it.
+    world.time.after(
+        site.quorumDelayMs(),
+        () -> {
+          if (!deposed) {
+            loop.run(action);
+          }
+        });
+  }
+
+  private void whileLeading(Runnable action) {
+    loop.run(() -> {
+      if (!deposed) {
+        action.run();
+      }
+    });
+  }
+
+  private void tick() {
+    loop.run(() -> {
+      leader().tick();
+      world.time.after(world.tickMs, this::tick);
+    });
+  }
+}

@@ -1,0 +1,201 @@
+package custody.simulator;
+
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.GetRecordsRequest;
+import custody.api.ListJobsRequest;
+import custody.api.ListRecordsRequest;
+import custody.api.ListTransfersRequest;
+import custody.api.MoveReply;
+import custody.api.Policy;
+import custody.api.Request;
+import custody.core.rows.DrainRow;
+import custody.core.rows.JobRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The things that operators ask for in a seeded run. */
+final class Workload {
+  private static final List<String> REGIONS = List.of("eu", "us");
+  private static final List<String> RULES =
+      List.of(
+          "",
+          "",
+          "",
+          "labels.region == 'eu'",
+          "labels.region == 'us'",
+          "from != 'z1'",
+          "to != 'z2'");
+
+  private final World world;
+  private final Dice dice;
+  private final List<String> jobs = new ArrayList<>();
+  private boolean stopped;
+
+  Workload(World world) {
+    this.world = world;
+    this.dice = world.dice;
+  }
+
+  /** Besides moves, which every run has. */
+  List<Runnable> kinds() {
+    return List.of(
+        this::create,
+        this::createTwice,
+        this::retire,
+        this::abort,
+        this::abort,
+        this::repeat,
+        this::tour,
+        this::setPolicy,
+        this::drain,
+        this::updateDrain,
+        this::reopen,
+        this::rotateKeys,
+        this::read);
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  void create() {
+    jobs.add("job-" + jobs.size());
+    createIn(anyZone(), jobs.getLast());
+  }
+
+  private void createTwice() {
+    create();
+    createIn(anyZone(), dice.percent(70) ? jobs.getLast() : dice.pick(jobs));
+  }
+
+  private void createIn(SimulatedZone zone, String job) {
+    int steps = dice.percent(15) ? dice.spread(1, 30) : PayingJob.FOR_EVER;
+    int periodMs = dice.percent(3) ? 50 : dice.spread(500, 4000);
+    zone.operator
+        .create(job, dice.pick(REGIONS), periodMs, steps)
+        .then(reply ->
+            world.trace.reachIf(
+                reply.hasCreateJob() && !reply.getCreateJob().getCreated(),
+                Rarity.CREATE_LOST_RACE));
+  }
+
+  void move() {
+    move(dice.pick(jobs));
+  }
+
+  /** Mostly asks the right zone for the right epoch, as a client that has just looked would. */
+  private void move(String job) {
+    SimulatedZone zone = holderOf(job);
+    long epoch = zone.row(job).getHead().getEpoch() + (dice.percent(5) ? dice.between(-1, 1) : 0);
+    zone.operator.move(job, Math.max(epoch, 1), anyZone().name, dice.spread(100, 20_000));
+  }
+
+  /** Moves one job on as soon as it arrives anywhere, whether or not the last move was answered. */
+  private void tour() {
+    tour(dice.pick(jobs), 0, dice.spread(10, 200));
+  }
+
+  private void tour(String job, long movedEpoch, int looks) {
+    long epoch = holderOf(job).row(job).getHead().getEpoch();
+    if (!stopped && looks > 0) {
+      if (epoch > movedEpoch || dice.percent(10)) {
+        move(job);
+      }
+      world.time.after(50, () -> tour(job, Math.max(epoch, movedEpoch), looks - 1));
+    }
+  }
+
+  private void retire() {
+    String job = dice.pick(jobs);
+    holderOf(job).operator.retire(job);
+  }
+
+  private void abort() {
+    SimulatedZone zone = anyZone();
+    List<String> sealed =
+        jobs.stream().filter(job -> !zone.state().transfers().of(job).isEmpty()).toList();
+    zone.operator.abort(dice.pick(sealed.isEmpty() ? jobs : sealed));
+  }
+
+  private void repeat() {
+    Call earlier = dice.pick(world.calls);
+    boolean answered = earlier.isAnswered();
+    Call again = earlier.again();
+    world.calls.add(again);
+    again.then(reply ->
+        world.trace.reachIf(
+            answered && reply.getMove().getOutcome() == MoveReply.Outcome.DONE,
+            Rarity.ANSWERED_FROM_HISTORY));
+  }
+
+  private void setPolicy() {
+    anyZone()
+        .operator
+        .setPolicy(
+            Policy.newBuilder()
+                .setEnter(dice.pick(RULES))
+                .setLeave(dice.percent(30) ? dice.pick(RULES) : "")
+                .setStay(dice.pick(RULES)));
+  }
+
+  private void drain() {
+    Operator operator = anyZone().operator;
+    var plan =
+        DrainPlan.newBuilder()
+            .setId("drain-" + operator.nextRequestId())
+            .setPerMinute(dice.percent(50) ? 0 : dice.spread(120, 6000));
+    if (dice.percent(50)) {
+      plan.putLabels("region", dice.pick(REGIONS));
+    }
+    if (dice.percent(30)) {
+      plan.addTo(anyZone().name);
+    }
+    operator.drain(plan).then(_ -> operator.watchDrain(plan.getId()));
+  }
+
+  private void updateDrain() {
+    SimulatedZone zone = anyZone();
+    List<DrainRow> drains = List.copyOf(zone.state().drains().recent());
+    if (!drains.isEmpty()) {
+      zone.operator.updateDrain(
+          dice.pick(drains).getInfo().getPlan().getId(),
+          dice.pick(
+              List.of(DrainInfo.State.PAUSED, DrainInfo.State.RUNNING, DrainInfo.State.CANCELLED)));
+    }
+  }
+
+  private void reopen() {
+    world.zones().stream()
+        .filter(zone -> zone.state().isClosed())
+        .forEach(zone -> zone.operator.reopen());
+  }
+
+  private void rotateKeys() {
+    anyZone().operator.rotateKeys();
+  }
+
+  private void read() {
+    Operator operator = anyZone().operator;
+    String job = dice.pick(jobs);
+    operator.getJob(job);
+    operator.getZone();
+    operator.call(Request.newBuilder().setListJobs(ListJobsRequest.getDefaultInstance()));
+    operator.call(Request.newBuilder().setListTransfers(ListTransfersRequest.getDefaultInstance()));
+    operator.call(Request.newBuilder().setListRecords(ListRecordsRequest.getDefaultInstance()));
+    operator.call(
+        Request.newBuilder()
+            .setGetRecords(GetRecordsRequest.newBuilder().addJobs(job).setWithCopies(true)));
+  }
+
+  private SimulatedZone holderOf(String job) {
+    return world.zones().stream()
+        .filter(zone -> zone.row(job).getStanding() == JobRow.Standing.HELD)
+        .findFirst()
+        .orElseGet(this::anyZone);
+  }
+
+  private SimulatedZone anyZone() {
+    return dice.pick(world.zones());
+  }
+}

@@ -1,0 +1,98 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.Caller;
+import custody.api.Federation;
+import custody.api.Site;
+import custody.core.Setting;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A federation, its network and the checks on it. Scripts and seeded runs both act on one. */
+final class World {
+  static final long START_OF_TIME_MS = 1_800_000_000_000L;
+
+  final Timeline time = new Timeline();
+  final List<Call> calls = new ArrayList<>();
+  final Dice dice;
+  final Trace trace;
+  final Network network;
+  final Lineages lineages;
+  final Books books;
+  final Runners runners;
+  final Answers answers;
+  final SimulatedSink sink;
+  final int tickMs;
+  final Map<Setting, Integer> settings = new EnumMap<>(Setting.class);
+  private final Map<String, SimulatedZone> zones = new TreeMap<>();
+
+  /** The zones are z1, z2 and so on. */
+  World(long seed, int zoneCount, int tickMs, @Nullable Consumer<String> printer) {
+    this.tickMs = tickMs;
+    dice = new Dice(seed);
+    trace = new Trace(time, printer);
+    network = new Network(time, dice, trace);
+    lineages = new Lineages(time, trace);
+    books = new Books(lineages);
+    runners = new Runners(lineages, books);
+    answers = new Answers(lineages, books);
+    sink = new SimulatedSink(this);
+    for (int i = 1; i <= zoneCount; i++) {
+      zones.put("z" + i, new SimulatedZone(this, "z" + i));
+    }
+  }
+
+  /** Elects each site's first leader, starts the workers, and lets them all meet. */
+  void start(int workersPerZone) {
+    for (SimulatedSite<?> site : sites()) {
+      var _ = site.restart(Map.of());
+      site.elect();
+    }
+    for (SimulatedZone zone : zones()) {
+      for (int i = 0; i < workersPerZone; i++) {
+        zone.addWorker();
+      }
+    }
+    time.runFor(1500);
+  }
+
+  Federation federation() {
+    return Federation.newBuilder()
+        .setFormat(1)
+        .addAllZones(zones().stream().map(zone -> zone.keys.site()).toList())
+        .setSink(Site.newBuilder().setName(Caller.SINK).setVersion(1))
+        .build();
+  }
+
+  SimulatedZone zone(String name) {
+    return requireNonNull(zones.get(name));
+  }
+
+  List<SimulatedZone> zones() {
+    return List.copyOf(zones.values());
+  }
+
+  List<SimulatedSite<?>> sites() {
+    var sites = new ArrayList<SimulatedSite<?>>(zones.values());
+    sites.add(sink);
+    return sites;
+  }
+
+  /** Ends every fault. */
+  void heal() {
+    network.heal();
+    sites().forEach(SimulatedSite::heal);
+  }
+
+  /** Heals, and checks all that must be so soon afterwards. */
+  void settle() {
+    heal();
+    new Settling(this).check();
+  }
+}

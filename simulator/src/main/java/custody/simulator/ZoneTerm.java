@@ -1,0 +1,115 @@
+package custody.simulator;
+
+import custody.api.Bundle;
+import custody.api.Caller;
+import custody.api.PeerCall;
+import custody.api.Request;
+import custody.core.leader.Heard;
+import custody.core.leader.Lane;
+import custody.core.leader.ZoneHost;
+import custody.core.leader.ZoneLeader;
+import java.util.EnumSet;
+
+/** A zone's real leader, and its links to its replicas, peers, workers and the sink. */
+final class ZoneTerm extends Term implements ZoneHost {
+  private final SimulatedZone zone;
+  private final ZoneLeader leader;
+
+  ZoneTerm(World world, SimulatedZone zone, long number) {
+    super(world, zone, number);
+    this.zone = zone;
+    this.leader =
+        new ZoneLeader(
+            number, zone.state(), world.federation(), zone.foundingRoster, world.settings, this);
+  }
+
+  @Override
+  ZoneLeader leader() {
+    return leader;
+  }
+
+  /** Its streams are new, so it may send again whatever they had not answered. */
+  void reconnect() {
+    loop()
+        .run(() -> {
+          leader.onSinkConnected();
+          for (SimulatedZone peer : world.zones()) {
+            if (!peer.equals(zone)) {
+              EnumSet.allOf(Lane.class).forEach(lane -> leader.onPeerConnected(peer.name, lane));
+            }
+          }
+        });
+  }
+
+  @Override
+  public void askForSignatures(long size) {
+    int absent = world.dice.between(0, Keyring.REPLICAS - 1);
+    for (int i = 0; i < Keyring.REPLICAS; i++) {
+      int replica = i;
+      if (replica != absent && !world.network.drops()) {
+        world.time.after(
+            zone.quorumDelayMs(),
+            () ->
+                zone.cosign(replica, size)
+                    .ifPresent(signed -> loop().run(() -> leader.onCosignature(size, signed))));
+      }
+    }
+  }
+
+  @Override
+  public boolean toSink(Request request) {
+    if (world.network.drops()) {
+      return false;
+    }
+    request.getAdvance().getBundlesList().forEach(this::checkSigned);
+    world.sink.call(
+        zone.name,
+        new Caller(zone.name, Caller.Role.PEER, "1"),
+        request,
+        reply -> loop().run(() -> leader.onSinkReply(reply)));
+    return true;
+  }
+
+  @Override
+  public boolean toPeer(String name, Lane lane, PeerCall call) {
+    if (world.network.drops()) {
+      return false;
+    }
+    if (call.hasEnvelopes()) {
+      checkSigned(call.getEnvelopes().getSeals());
+      world.trace.reachIf(isDeposed(), Rarity.DEPOSED_LEADER_SENT);
+      world.trace.reachIf(
+          call.getEnvelopes().getUnconfirmedCount() > 0, Rarity.UNCONFIRMED_RECORDS_CARRIED);
+    }
+    world.trace.reachIf(call.hasRelay(), Rarity.ADVANCE_RELAYED);
+    world.network.send(
+        zone.name,
+        name,
+        call,
+        () -> world.zone(name).deliver(peer -> peer.answer(this, lane, call)));
+    return true;
+  }
+
+  private void answer(ZoneTerm caller, Lane lane, PeerCall call) {
+    leader.onPeerCall(
+        caller.zone.name,
+        call,
+        answer -> {
+          if (answer.hasVerdicts()) {
+            checkSigned(answer.getVerdicts());
+          }
+          world.network.send(
+              zone.name,
+              caller.zone.name,
+              answer,
+              () ->
+                  caller
+                      .loop()
+                      .run(() -> caller.leader.onPeerAnswer(zone.name, lane, Heard.of(answer))));
+        });
+  }
+
+  private void checkSigned(Bundle bundle) {
+    world.zone(bundle.getCertificate().getZone()).checkCommitted(bundle.getCertificate());
+  }
+}

@@ -1,0 +1,248 @@
+package custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Advanced;
+import custody.api.Caller;
+import custody.api.CustodyRecord;
+import custody.api.Head;
+import custody.api.JobInfo;
+import custody.api.MoveReply;
+import custody.api.PeerAnswer;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Write;
+import custody.api.WriteRequest;
+import custody.api.Written;
+import custody.core.rows.JobRow;
+import custody.lineage.Hashes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A zone that lies, or is restored from a backup, is outside the promises. Still it must not get a
+ * step paid twice or run another zone's job, which the books check throughout.
+ */
+class ContainmentTest extends Script {
+  private static final ByteString LOOT = PayingJob.firstState("loot", 1000, 0);
+
+  private JobInfo.Status statusIn(SimulatedZone zone) {
+    return zone.operator.getJob(JOB).await().getGetJob().getStatus();
+  }
+
+  private void awaitDispute(SimulatedZone zone) {
+    until(() -> zone.row(JOB).getStanding() == JobRow.Standing.DISPUTED);
+    assertThat(statusIn(zone)).isEqualTo(JobInfo.Status.DISPUTED);
+  }
+
+  @Test
+  void aRestoredZoneDisputesAJobThatHadLeftAndDoesNotRunIt() {
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+
+    z1.restore(backup);
+
+    awaitDispute(z1);
+    assertThat(z1.operator.move(JOB, "z3").outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    assertPaysIn(z2);
+    assertThat(z1.workers().getFirst().epochOf(JOB)).isZero();
+  }
+
+  @Test
+  void aSecondBranchFromARestoredZoneNeverRuns() {
+    seconds(1);
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    z1.workers().getFirst().pause();
+    z1.restore(backup);
+
+    Call second = z1.operator.move(JOB, "z3");
+
+    awaitDispute(z3);
+    assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aDisputedRecordDoesNotKeepOutTheBranchThatTheSinkTook() {
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    z1.restore(backup);
+    awaitDispute(z1);
+
+    moveAndWait(z2, z1);
+
+    assertPaysIn(z1);
+    assertThat(z1.store().rows().values())
+        .as("the disputed state is gone")
+        .filteredOn(PayingJob::hasStateIn)
+        .hasSize(1);
+  }
+
+  @Test
+  void peersRaiseAnAlarmWithTheEvidenceWhenAZoneLosesItsPast() {
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+    long size = z1.state().archive().tree().size();
+    within(120_000, () -> z3.state().peers().get("z1").getWitnessed().getSize() == size);
+
+    z1.restore(backup);
+
+    within(120_000, () -> !z3.alarms().isEmpty());
+    assertThat(z3.operator.getZone().await().getGetZone().getAlarmsList())
+        .singleElement()
+        .satisfies(alarm -> {
+          assertThat(alarm.getZone()).isEqualTo("z1");
+          assertThat(alarm.getEarlier().getSize()).isEqualTo(size);
+          z1.state().roster().check(alarm.getEarlier());
+          z1.state().roster().check(alarm.getLater().getCertificate());
+        });
+  }
+
+  @Test
+  void anAlarmIsRaisedEvenIfTheRestoredTreeHasGrownPastTheOld() {
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    long size = z1.state().archive().tree().size();
+    within(120_000, () -> z3.state().peers().get("z1").getWitnessed().getSize() == size);
+    network.cut("z1", "z3");
+    z1.restore(backup);
+    var _ = createJobs(z1, "us", 5, 1000);
+
+    network.heal();
+
+    within(120_000, () -> !z3.alarms().isEmpty());
+    assertThat(z3.alarms().getFirst().getLater().getCertificate().getSize()).isGreaterThan(size);
+  }
+
+  @Test
+  void aLyingQuorumCannotGiveAwayAnotherZonesJob() {
+    world.lineages.expectForks();
+    var liar = new Forger("z3", z3.keys);
+
+    z2.hearCall("z3", liar.envelope(liar.seal(z1.row(JOB).getHead(), "z2", LOOT), LOOT));
+
+    seconds(10);
+    assertThat(z2.row(JOB).getHead().getType()).isEqualTo(RecordType.ADMIT);
+    assertThat(statusIn(z2)).isNotEqualTo(JobInfo.Status.RUNNING);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aLyingQuorumCannotTakeAnotherZonesJobAtTheSink() {
+    var liar = new Forger("z3", z3.keys);
+    Head head = z1.row(JOB).getHead();
+    Write write =
+        Write.newBuilder()
+            .setJob(JOB)
+            .setEpoch(1)
+            .setOpening(head.getHash())
+            .setStep(world.books.steps(JOB) + 1)
+            .build();
+
+    Reply written =
+        new Call(
+                world,
+                world.sink,
+                new Caller("z3", Caller.Role.WORKER, "thief"),
+                Request.newBuilder()
+                    .setWrite(WriteRequest.newBuilder().setWorker("thief").addWrites(write))
+                    .build())
+            .await();
+
+    assertThat(written.getWrite().getResults(0).getResult()).isEqualTo(Written.Result.STALE);
+    for (RecordType type : List.of(RecordType.REASSIGN, RecordType.RETIRE, RecordType.ADMIT)) {
+      assertThat(advance(z3, liar.certify(liar.after(head, type))).getJobs(0).getResult())
+          .isEqualTo(Advanced.Result.FORKED);
+    }
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aLyingQuorumCannotStartAChainForAnIdThatItDidNotReserve() {
+    CustodyRecord.Builder create =
+        CustodyRecord.newBuilder()
+            .setFormat(1)
+            .setType(RecordType.CREATE)
+            .setJob("unreserved")
+            .setZone("z3")
+            .setEpoch(1);
+
+    assertThat(advance(z3, new Forger("z3", z3.keys).certify(create)).getJobs(0).getResult())
+        .isEqualTo(Advanced.Result.FORKED);
+  }
+
+  @Test
+  void aReceiverThatBothAdmitsAndAbortsGetsOnlyOneBranchRun() {
+    world.lineages.expectForks();
+    var _ = network.hold(Packet::isVerdict);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    assertPaysIn(z2);
+
+    z1.hearAnswer("z2", new Forger("z2", z2.keys).verdict(z1.row(JOB).getHead(), RecordType.ABORT));
+
+    awaitDispute(z1);
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aLyingRelayCanNeitherDisputeAJobNorSkipItsSteps() {
+    network.cut("z2", SINK);
+    seconds(3);
+    Network.Tap relayed =
+        network.hold(packet -> packet.body() instanceof PeerAnswer answer && answer.hasRelayed());
+    moveAndWait(z1, z2);
+    awaitPacket(relayed);
+    var answer = ((PeerAnswer) relayed.packets().getFirst().body()).toBuilder();
+    answer
+        .getRelayedBuilder()
+        .getAdvanceBuilder()
+        .getJobsBuilder(0)
+        .setHeadPosition(99)
+        .setEndedEpoch(99)
+        .setLastStep(99);
+
+    z2.hearAnswer("z1", answer.build());
+    network.heal();
+
+    assertPaysIn(z2);
+    moveAndWait(z2, z1);
+    moveAndWait(z1, z2);
+  }
+
+  @Test
+  void aFalseSealDoesNotDisturbTheZoneThatHoldsTheJob() {
+    world.lineages.expectForks();
+    var liar = new Forger("z3", z3.keys);
+    Head later = z1.row(JOB).getHead().toBuilder().setEpoch(50).setPosition(99).build();
+
+    z1.hearCall("z3", liar.envelope(liar.seal(later, "z1", LOOT), LOOT));
+
+    seconds(2);
+    assertPaysIn(z1);
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aFalseSealForAJobThatIsAwayDoesNotStopItsReturn() {
+    world.lineages.expectForks();
+    Network.Tap envelopes = network.hold(packet -> packet.isEnvelope() && !packet.isReclaim());
+    z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    var liar = new Forger("z3", z3.keys);
+    Head invented =
+        z1.row(JOB).getHead().toBuilder().setEpoch(2).setHash(Hashes.sha256(LOOT)).build();
+    z1.hearCall("z3", liar.envelope(liar.seal(invented, "z1", LOOT), LOOT));
+    awaitDispute(z1);
+
+    z1.operator.abort(JOB);
+
+    assertPaysIn(z1);
+  }
+}

@@ -1,0 +1,200 @@
+package custody.simulator;
+
+import static custody.api.MoveReply.Outcome.DONE;
+import static custody.api.MoveReply.Outcome.GAVE_UP;
+import static custody.api.MoveReply.Outcome.RETURNED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.core.rows.JobRow;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Links that go dark, one way or both, between zones and towards the sink. */
+class CutLinksTest extends Script {
+  @Test
+  void aJobKeepsPayingAtHomeWhileItsDestinationIsSilent() {
+    network.cut("z1", "z2");
+    seconds(5);
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(55);
+    assertThat(lineage()).isEqualTo("z1 CREATE");
+    assertPaysIn(z1);
+
+    network.heal();
+
+    within(3000, move::isAnswered);
+    assertThat(move.outcome()).isEqualTo(DONE);
+  }
+
+  @Test
+  void aMoveGivesUpUnsealedWhenItsPatienceEnds() {
+    network.cut("z1", "z2");
+    seconds(5);
+
+    assertThat(z1.operator.move(JOB, 1, "z2", 1000).outcome()).isEqualTo(GAVE_UP);
+    assertThat(lineage()).isEqualTo("z1 CREATE");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"z1, z2, false", "z2, z1, true"})
+  void aMoveSealedIntoAOneWayCutSettlesSoonAfterTheHeal(String from, String to, boolean admitted) {
+    network.cutOneWay(from, to);
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(60);
+    assertThat(move.isAnswered()).isFalse();
+    assertThat(holds(z1)).isFalse();
+    assertThat(holds(z2)).isEqualTo(admitted);
+
+    network.heal();
+
+    within(3000, move::isAnswered);
+    assertPaysIn(move.outcome() == DONE ? z2 : z1);
+  }
+
+  @Test
+  void movesOverAFlappingLinkAllEnd() {
+    List<String> jobs = createJobs(z1, "eu", 40, 1000);
+    var moves = new ArrayList<Call>();
+    for (String job : jobs) {
+      moves.add(z1.operator.move(job, "z2"));
+      world.time.runFor(7L * moves.size());
+      network.cut("z1", "z2");
+      world.time.runFor(50L * moves.size());
+      network.heal();
+    }
+
+    assertThat(moves).extracting(Call::outcome).isSubsetOf(DONE, RETURNED).contains(DONE);
+  }
+
+  @Test
+  void aSenderCutFromTheSinkCanStillMoveItsJobs() {
+    network.cut("z1", SINK);
+
+    moveAndWait(z1, z2);
+
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aReceiverCutFromTheSinkAdmitsButPaysOnlyAfterTheHeal() {
+    network.cut("z2", SINK);
+    moveAndWait(z1, z2);
+    assertPaysNothingFor(20);
+
+    network.heal();
+
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void zonesThatAreBothCutFromTheSinkFenceThroughAThird() {
+    network.cut("z1", SINK);
+    network.cut("z2", SINK);
+
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z3);
+
+    assertPaysIn(z3);
+  }
+
+  @Test
+  void nobodyHearsDoneOrRetiredWhileNoZoneReachesTheSink() {
+    String other = createJobs(z3, "eu", 1, 1000).getFirst();
+    world.zones().forEach(zone -> network.cut(zone.name, SINK));
+    Call move = z1.operator.move(JOB, "z2");
+    Call retire = z3.operator.retire(other);
+    seconds(10);
+    z1.replaceLeader();
+    z3.replaceLeader();
+    seconds(10);
+    assertThat(holds(z2)).isTrue();
+    assertThat(List.of(move, retire)).noneMatch(Call::isAnswered);
+
+    network.heal();
+
+    assertThat(move.outcome()).isEqualTo(DONE);
+    assertThat(retire.await().getRetireJob().getRetired()).isTrue();
+  }
+
+  @Test
+  void aChainStopsGrowingAtTheLimitOfUnconfirmedRecords() {
+    world.zones().forEach(zone -> network.cut(zone.name, SINK));
+    for (int hop = 0; hop < 12; hop++) {
+      SimulatedZone from = holds(z1) ? z1 : z2;
+      from.operator.move(JOB, from == z1 ? "z2" : "z1");
+      seconds(1);
+    }
+
+    assertThat(world.lineages.of(JOB)).hasSize(1 + 16);
+  }
+
+  /** The sink takes the sender's Seal, and skips the Admit beside it, which the old keys signed. */
+  @Test
+  void anAdvanceThatTheSinkTakesOnlyInPartIsSentAgain() {
+    Network.Tap advances = network.hold(packet -> packet.from().equals("z2") && packet.isAdvance());
+    network.setRoundTrip("z2", SINK, 300);
+    seconds(2);
+    moveAndWait(z1, z2);
+    awaitPacket(advances);
+    z2.operator.rotateKeys().await();
+    network.setRoundTrip("z2", SINK, 2);
+    var _ = advance(z2, z2.keys.roster(2), List.of());
+
+    advances.deliver();
+
+    assertPaysIn(z2);
+  }
+
+  /** A relay's answer leaves nothing in the row of a job that the zone only ever refused. */
+  @Test
+  void aRefusalConfirmedThroughARelayIsRemembered() {
+    network.cut("z2", SINK);
+    seconds(3);
+    Network.Tap envelopes = network.hold(packet -> packet.isEnvelope() && !packet.isReclaim());
+    z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    z1.operator.abort(JOB);
+    seconds(2);
+    assertThat(z2.row(JOB)).isEqualTo(JobRow.getDefaultInstance());
+
+    envelopes.deliver();
+
+    seconds(1);
+    assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL, z2 ABORT, z1 RETURN");
+  }
+
+  @Test
+  void aWorkersAbandonedStreamDoesNotDisplaceItsNewOne() {
+    z2.workers().getFirst().redial();
+    seconds(5);
+
+    moveAndWait(z1, z2);
+
+    assertPaysIn(z2);
+  }
+
+  /**
+   * A zone once took a peer's copy of its own Seal in place of the Seal, and could not sign it
+   * anew.
+   */
+  @Test
+  void keysMayChangeWhileAJobThatWentAndCameBackIsUnconfirmed() {
+    world.zones().forEach(zone -> network.cut(zone.name, SINK));
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    z1.operator.rotateKeys().await();
+    z2.operator.rotateKeys().await();
+    seconds(5);
+
+    network.heal("z1", SINK);
+    seconds(5);
+    network.heal();
+
+    assertPaysIn(z1);
+  }
+}

@@ -1,0 +1,194 @@
+package custody.simulator;
+
+import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.LeftJob;
+import custody.api.Policy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Drains and evictions, alone and in each other's way. */
+class DrainTest extends Script {
+  private static DrainPlan.Builder plan(String id) {
+    return DrainPlan.newBuilder().setId(id);
+  }
+
+  private static int held(SimulatedZone zone) {
+    return zone.state().jobs().countHeld();
+  }
+
+  @Test
+  void aDrainEmptiesTheZoneSpreadsItsJobsAndClosesItUntilItIsReopened() {
+    var _ = createJobs(z1, "us", 99, 5000);
+    z1.operator.drain(plan("night"));
+
+    DrainInfo drain = awaitEnd(z1, "night").getDrain();
+
+    assertThat(List.of(drain.getTotal(), drain.getMoved(), drain.getLeft()))
+        .containsExactly(100L, 100L, 0L);
+    assertThat(List.of(held(z2), held(z3))).allMatch(count -> count >= 35);
+    seconds(2);
+    SimulatedZone holder = holds(z2) ? z2 : z3;
+    assertThat(holder.operator.move(JOB, "z1").outcome()).isEqualTo(DESTINATION_CLOSED);
+    assertThat(z1.operator.create("new", "eu").await().getRefusal().getMessage())
+        .contains("closed");
+    z1.operator.reopen().await();
+    seconds(2);
+    moveAndWait(holder, z1);
+  }
+
+  @Test
+  void aDrainWithASelectorTakesOnlyTheJobsThatMatchedAtItsStart() {
+    var _ = createJobs(z1, "us", 10, 5000);
+    z1.operator.drain(plan("us").putLabels("region", "us").setPerMinute(120)).await();
+    z1.operator.create("later", "us").await();
+
+    assertThat(awaitEnd(z1, "us").getDrain().getMoved()).isEqualTo(10);
+    assertThat(z1.state().jobs().active()).containsKeys(JOB, "later");
+    assertThat(held(z1)).isEqualTo(2);
+  }
+
+  @Test
+  void aDrainKeepsItsPaceAndItsCountThroughChangesOfLeader() {
+    var _ = createJobs(z1, "us", 99, 5000);
+    z1.operator.drain(plan("night").setPerMinute(600)).await();
+    for (int i = 0; i < 5; i++) {
+      seconds(1);
+      z1.replaceLeader();
+    }
+    assertThat(held(z1)).isBetween(40, 75);
+
+    assertThat(awaitEnd(z1, "night").getDrain().getMoved()).isEqualTo(100);
+  }
+
+  @Test
+  void aPausedDrainSealsNothingUntilItIsResumed() {
+    var _ = createJobs(z1, "us", 19, 5000);
+    z1.operator.drain(plan("night").setPerMinute(600)).await();
+    seconds(1);
+    z1.operator.updateDrain("night", DrainInfo.State.PAUSED).await();
+    int left = held(z1);
+    z1.replaceLeader();
+    seconds(200);
+    assertThat(held(z1)).isEqualTo(left).isPositive();
+
+    z1.operator.updateDrain("night", DrainInfo.State.RUNNING);
+
+    assertThat(awaitEnd(z1, "night").getDrain().getMoved()).isEqualTo(20);
+  }
+
+  @Test
+  void aCancelledDrainLeavesTheRestPayingAndLetsTheZoneReopen() {
+    var _ = createJobs(z1, "us", 19, 1000);
+    z1.operator.drain(plan("night").setPerMinute(600)).await();
+    seconds(1);
+    assertThat(z1.operator.reopen().await().getRefusal().getMessage()).contains("night");
+
+    z1.operator.updateDrain("night", DrainInfo.State.CANCELLED).await();
+
+    int left = held(z1);
+    seconds(10);
+    assertThat(held(z1)).isEqualTo(left).isPositive();
+    assertThat(z1.operator.reopen().await().hasReopen()).isTrue();
+  }
+
+  @Test
+  void overlappingDrainsBothEndAndMoveEachJobOnce() {
+    var _ = createJobs(z1, "us", 49, 5000);
+    z1.operator.drain(plan("all").setPerMinute(1200));
+    z1.operator.drain(plan("us").putLabels("region", "us").setPerMinute(1200));
+
+    long moved =
+        awaitEnd(z1, "all").getDrain().getMoved() + awaitEnd(z1, "us").getDrain().getMoved();
+
+    assertThat(moved).isEqualTo(50);
+    assertThat(held(z1)).isZero();
+  }
+
+  @Test
+  void crossingDrainsSendEverythingToTheZoneThatStaysOpen() {
+    var _ = createJobs(z1, "us", 29, 5000);
+    var _ = createJobs(z2, "us", 30, 5000);
+    z1.operator.drain(plan("night"));
+    z2.operator.drain(plan("night"));
+
+    assertThat(awaitEnd(z1, "night").getLeftJobsList()).isEmpty();
+    assertThat(awaitEnd(z2, "night").getLeftJobsList()).isEmpty();
+    assertThat(held(z3)).isEqualTo(60);
+  }
+
+  @Test
+  void drainsOfEveryZoneAtOnceAllEnd() {
+    world.zones().forEach(zone -> zone.operator.drain(plan("night")));
+
+    assertThat(awaitEnd(z1, "night").getLeftJobsList())
+        .extracting(LeftJob::getJob)
+        .containsExactly(JOB);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aDrainTakesAJobThatWasAwayAtItsStartAndThenReturned() {
+    Network.Tap envelopes = network.hold(packet -> packet.goes("z1", "z2") && packet.isEnvelope());
+    z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    z1.operator.drain(plan("night")).await();
+    seconds(3);
+
+    envelopes.deliver();
+
+    assertThat(awaitEnd(z1, "night").getLeftJobsList()).isEmpty();
+    assertThat(holds(z3)).isTrue();
+  }
+
+  @Test
+  void aZoneCutFromTheSinkCanBeDrained() {
+    var _ = createJobs(z1, "us", 19, 5000);
+    network.cut("z1", SINK);
+    z1.operator.drain(plan("night"));
+
+    assertThat(awaitEnd(z1, "night").getDrain().getMoved()).isEqualTo(20);
+  }
+
+  @Test
+  void aNewResidencyRuleEvictsJobsToZonesThatMayHoldThemAndIsTheirReason() {
+    var _ = createJobs(z1, "us", 5, 5000);
+    z2.operator.setPolicy(Policy.newBuilder().setStay("labels.region == 'us'")).await();
+    seconds(2);
+
+    String eviction =
+        z1.operator
+            .setPolicy(Policy.newBuilder().setStay("labels.region != 'eu'"))
+            .await()
+            .getSetPolicy()
+            .getDrain();
+
+    assertThat(awaitEnd(z1, eviction).getDrain().getMoved()).isOne();
+    assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL, z3 ADMIT");
+    assertThat(world.lineages.of(JOB).get(1).getReason()).contains("labels.region != 'eu'");
+  }
+
+  @Test
+  void aRuleThatIsReplacedEvictsNoMore() {
+    network.cut("z1", "z2");
+    network.cut("z1", "z3");
+    seconds(5);
+    String eviction =
+        z1.operator
+            .setPolicy(Policy.newBuilder().setStay("labels.region != 'eu'"))
+            .await()
+            .getSetPolicy()
+            .getDrain();
+
+    z1.operator.setPolicy(Policy.newBuilder()).await();
+    network.heal();
+
+    seconds(10);
+    assertThat(awaitEnd(z1, eviction).getDrain().getState()).isEqualTo(DrainInfo.State.CANCELLED);
+    assertThat(lineage()).isEqualTo("z1 CREATE");
+  }
+}

@@ -1,0 +1,134 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.AdvanceReply;
+import custody.api.AdvanceRequest;
+import custody.api.Bundle;
+import custody.api.Caller;
+import custody.api.GetDrainReply;
+import custody.api.MoveReply;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Leader;
+import custody.core.rows.JobRow;
+import custody.core.zone.Drains;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/**
+ * A test that plays one story on three zones with a worker each. The promises are checked
+ * throughout, and once the story is over the faults end and everything must settle.
+ */
+abstract class Script {
+  static final String JOB = "job";
+  static final String SINK = Caller.SINK;
+
+  final World world =
+      new World(1, 3, Leader.TICK_MS, Boolean.getBoolean("trace") ? System.out::println : null);
+  final Network network = world.network;
+  final SimulatedZone z1 = world.zone("z1");
+  final SimulatedZone z2 = world.zone("z2");
+  final SimulatedZone z3 = world.zone("z3");
+
+  @BeforeEach
+  void startWithOneJobPayingInZ1() {
+    world.start(1);
+    z1.operator.create(JOB, "eu").await();
+    awaitPayment(JOB);
+  }
+
+  @AfterEach
+  void settle() {
+    world.settle();
+    world.sites().forEach(SimulatedSite::checkReplay);
+  }
+
+  void seconds(int seconds) {
+    world.time.runFor(seconds * 1000L);
+  }
+
+  void until(BooleanSupplier condition) {
+    within(30_000, condition);
+  }
+
+  void within(int limitMs, BooleanSupplier condition) {
+    assertThat(world.time.runUntil(condition, 1, limitMs))
+        .as("true within %d ms", limitMs)
+        .isTrue();
+  }
+
+  void awaitPayment(String job) {
+    long steps = world.books.steps(job);
+    until(() -> world.books.steps(job) > steps);
+  }
+
+  void assertPaysNothingFor(int seconds) {
+    long steps = world.books.steps(JOB);
+    seconds(seconds);
+    assertThat(world.books.steps(JOB)).isEqualTo(steps);
+  }
+
+  void assertPaysIn(SimulatedZone zone) {
+    awaitPayment(JOB);
+    assertThat(requireNonNull(world.books.head(JOB)).getZone()).isEqualTo(zone.name);
+  }
+
+  List<String> createJobs(SimulatedZone zone, String region, int count, int periodMs) {
+    List<String> jobs =
+        IntStream.range(0, count).mapToObj(i -> zone.name + "-" + region + "-" + i).toList();
+    jobs.stream()
+        .map(job -> zone.operator.create(job, region, periodMs, PayingJob.FOR_EVER))
+        .toList()
+        .forEach(Call::await);
+    jobs.forEach(job -> until(() -> world.books.steps(job) > 0));
+    return jobs;
+  }
+
+  void moveAndWait(SimulatedZone from, SimulatedZone to) {
+    assertThat(from.operator.move(JOB, to.name).outcome()).isEqualTo(MoveReply.Outcome.DONE);
+  }
+
+  /** The job's committed records, as "z1 CREATE, z1 SEAL, z2 ADMIT". */
+  String lineage() {
+    return world.lineages.of(JOB).stream()
+        .map(record -> record.getZone() + " " + record.getType())
+        .collect(Collectors.joining(", "));
+  }
+
+  static boolean holds(SimulatedZone zone) {
+    return zone.row(JOB).getStanding() == JobRow.Standing.HELD;
+  }
+
+  void awaitPacket(Network.Tap tap) {
+    until(() -> !tap.packets().isEmpty());
+  }
+
+  /** Calls the sink as one of the zone's replicas. */
+  AdvanceReply advance(SimulatedZone zone, Bundle bundle) {
+    return advance(zone, zone.foundingRoster, List.of(bundle));
+  }
+
+  AdvanceReply advance(SimulatedZone zone, String roster, List<Bundle> bundles) {
+    var advance =
+        AdvanceRequest.newBuilder().addAllBundles(bundles).setZone(zone.name).setRoster(roster);
+    var replica = new Caller(zone.name, Caller.Role.PEER, "1");
+    Reply reply =
+        new Call(world, world.sink, replica, Request.newBuilder().setAdvance(advance).build())
+            .await();
+    assertThat(reply.hasAdvance()).isTrue();
+    return reply.getAdvance();
+  }
+
+  GetDrainReply awaitEnd(SimulatedZone zone, String id) {
+    until(() ->
+        zone.state().drains().find(id) != null
+            && Drains.hasEnded(zone.state().drains().get(id).getInfo()));
+    return zone.operator.getDrain(id).await().getGetDrain();
+  }
+}
