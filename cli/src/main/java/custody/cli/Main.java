@@ -67,6 +67,7 @@ public final class Main {
           // Testing
           DrillCommand.class,
           ScenarioCommand.class,
+          SimulateCommand.class,
           // Other
           CompletionCommand.class);
 
