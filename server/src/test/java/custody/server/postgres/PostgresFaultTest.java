@@ -23,9 +23,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What the sink does when its database fails, forgets or is shared. */
+@Tag("postgresql")
 final class PostgresFaultTest {
   @AutoClose private static final Databases DATABASES = new Databases();
 

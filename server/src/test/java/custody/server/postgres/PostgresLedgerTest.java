@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import custody.api.Site;
 import custody.lineage.HashedRecord;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("postgresql")
 final class PostgresLedgerTest extends LedgerConformance {
   @AutoClose private static final Databases DATABASES = new Databases();
 
