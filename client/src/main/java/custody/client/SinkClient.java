@@ -1,6 +1,5 @@
 package custody.client;
 
-import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
@@ -52,11 +51,11 @@ public final class SinkClient {
         HeadsReply::getJobsList);
   }
 
-  /** One job's payments, or the whole ledger if the id is empty. */
+  /** One job's payments, or the whole ledger if the id is empty, oldest first. */
   public Stream<Payment> payments(String job) {
     var list = ListPaymentsRequest.newBuilder().setJob(job);
     return Pages.of(
-        ByteString.EMPTY,
+        0L,
         after ->
             call(
                 Request.newBuilder().setListPayments(list.setAfter(after)), Reply::getListPayments),

@@ -19,7 +19,12 @@ public enum Setting {
   DRAIN_PATIENCE_MS(120_000, 1),
   WITNESS_EVERY_MS(30_000, 100),
   ELECTION_TIMEOUT_MS(400, 100),
-  CACHE_MIB(32, 1);
+  CACHE_MIB(32, 1),
+  /** The sink's cache of jobs, which takes at most a third of the heap, and only as it fills. */
+  JOB_CACHE_MIB(512, 1);
+
+  /** The one setting that is not a number: the JDBC URL of a database for the sink's ledger. */
+  public static final String LEDGER = "ledger";
 
   private final int byDefault;
   private final int least;
@@ -37,6 +42,7 @@ public enum Setting {
   public static Map<Setting, Integer> parse(Map<String, String> overrides) {
     var values = new EnumMap<Setting, Integer>(Setting.class);
     var unknown = new TreeSet<>(overrides.keySet());
+    unknown.remove(LEDGER);
     for (Setting setting : values()) {
       String text = overrides.get(setting.toString());
       values.put(setting, text == null ? setting.byDefault : setting.parse(text));
@@ -44,7 +50,12 @@ public enum Setting {
     }
     if (!unknown.isEmpty()) {
       throw new IllegalArgumentException(
-          "there is no setting " + unknown.first() + "; use one of " + values.keySet());
+          "there is no setting "
+              + unknown.first()
+              + "; use "
+              + LEDGER
+              + " or one of "
+              + values.keySet());
     }
     return values;
   }

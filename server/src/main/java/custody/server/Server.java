@@ -9,6 +9,7 @@ import custody.api.Site;
 import custody.core.Setting;
 import custody.replication.ReplicaConfig;
 import custody.server.http.HttpFront;
+import custody.server.postgres.PostgresSink;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
@@ -26,6 +27,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,7 +109,7 @@ public final class Server implements AutoCloseable {
             loop,
             siblings ->
                 site.equals(Caller.SINK)
-                    ? new SinkMachine(federation)
+                    ? sink(federation, config.settings().get(Setting.LEDGER), settings)
                     : new ZoneMachine(
                         site,
                         federation,
@@ -132,6 +134,14 @@ public final class Server implements AutoCloseable {
     }
     seat.replica().start();
     LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, member.getAddress());
+  }
+
+  private static Machine sink(
+      Federation federation, @Nullable String ledger, Map<Setting, Integer> settings) {
+    long cacheBytes = (long) Setting.JOB_CACHE_MIB.in(settings) << 20;
+    return ledger == null
+        ? new SinkMachine(federation, Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3))
+        : new PostgresSink(ledger, federation);
   }
 
   private static Member find(

@@ -17,15 +17,17 @@ import org.jspecify.annotations.Nullable;
 /** The sink, with its ledger in its own replicated rows. */
 final class SinkMachine implements Machine {
   private final Federation federation;
+  private final long cacheBytes;
   private @Nullable SinkState state;
 
-  SinkMachine(Federation federation) {
+  SinkMachine(Federation federation, long cacheBytes) {
+    this.cacheBytes = cacheBytes;
     this.federation = federation;
   }
 
   @Override
   public void load(Store store) {
-    state = new SinkState(new StoredLedger(store));
+    state = new SinkState(new StoredLedger(store, cacheBytes));
   }
 
   @Override

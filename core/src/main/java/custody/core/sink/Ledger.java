@@ -6,6 +6,7 @@ import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.core.rows.TrustRow;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public interface Ledger {
   /** In the order of their ids' UTF-8 bytes. */
   List<SinkJob> jobsAfter(String id, int limit);
 
-  /** In order of job and step. With {@code sameJob}, it stops at the end of that job's. */
-  List<Payment> paymentsAfter(String job, long step, boolean sameJob, int limit);
+  /** Visits the payments after a sequence number, in order, until the visitor returns false. */
+  void visitPayments(long afterSequence, Predicate<Payment> visitor);
+
+  /** The same for one job's payments. */
+  void visitPayments(String job, long afterStep, Predicate<Payment> visitor);
 }

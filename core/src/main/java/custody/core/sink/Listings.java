@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.GetHeadsRequest;
 import custody.api.HeadsReply;
 import custody.api.ListHeadsRequest;
@@ -11,13 +10,11 @@ import custody.api.SinkJob;
 import custody.core.Inputs;
 import custody.core.Refused;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Answers the calls that read a ledger, a page at a time. */
 final class Listings {
   private static final int PAGE_BYTES = 4 << 20;
-
-  /** Bounds the memory that a page of the largest payments takes before it is cut short. */
-  private static final int PAYMENTS_AT_ONCE = 256;
 
   private Listings() {}
 
@@ -41,45 +38,35 @@ final class Listings {
   }
 
   static ListPaymentsReply.Builder payments(Ledger ledger, ListPaymentsRequest request) {
+    if (request.getAfter() < 0 || request.getAfter() == Long.MAX_VALUE) {
+      throw Refused.invalid("after is past every payment; use 0, or the next of an earlier page");
+    }
     int limit = Inputs.pageSize(request.getLimit());
-    boolean oneJob = !idOrEmpty("a job's id", request.getJob()).isEmpty();
+    String job = idOrEmpty("a job's id", request.getJob());
     var reply = ListPaymentsReply.newBuilder();
-    Payment last = start(request);
-    for (int bytes = 0; ; ) {
-      int wanted = Math.min(PAYMENTS_AT_ONCE, limit + 1 - reply.getPaymentsCount());
-      List<Payment> found = ledger.paymentsAfter(last.getJob(), last.getStep(), oneJob, wanted);
-      for (Payment payment : found) {
-        if (reply.getPaymentsCount() == limit || bytes > PAGE_BYTES) {
-          return reply.setNext(cursor(last.getJob(), last.getStep()).toByteString());
-        }
-        reply.addPayments(payment);
-        bytes += payment.getSerializedSize();
-        last = payment;
-      }
-      if (found.size() < wanted) {
-        return reply;
-      }
-    }
-  }
+    var page =
+        new Predicate<Payment>() {
+          int bytes;
+          long last;
 
-  private static Payment cursor(String job, long step) {
-    return Payment.newBuilder().setJob(job).setStep(step).build();
-  }
-
-  private static Payment start(ListPaymentsRequest request) {
-    if (request.getAfter().isEmpty()) {
-      return cursor(request.getJob(), 0);
+          @Override
+          public boolean test(Payment payment) {
+            if (reply.getPaymentsCount() == limit || bytes > PAGE_BYTES) {
+              reply.setNext(last);
+              return false;
+            }
+            reply.addPayments(payment);
+            bytes += payment.getSerializedSize();
+            last = job.isEmpty() ? payment.getSequence() : payment.getStep();
+            return true;
+          }
+        };
+    if (job.isEmpty()) {
+      ledger.visitPayments(request.getAfter(), page);
+    } else {
+      ledger.visitPayments(job, request.getAfter(), page);
     }
-    try {
-      Payment after = Payment.parseFrom(request.getAfter());
-      boolean inScope = request.getJob().isEmpty() || request.getJob().equals(after.getJob());
-      if (inScope && Inputs.isName(after.getJob()) && after.getStep() > 0) {
-        return after;
-      }
-    } catch (InvalidProtocolBufferException _) {
-      // Refused below, like any other value that no page gave.
-    }
-    throw Refused.invalid("after must be empty, or the next of an earlier page of the same list");
+    return reply;
   }
 
   private static String idOrEmpty(String field, String text) {

@@ -14,21 +14,13 @@ import custody.core.Leader;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.lineage.Roster;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.Consumer;
 
 /** Orders the sink's calls into its log, with advances ahead of queued payments. */
 public final class SinkLeader implements Leader {
-  private static final int MAX_QUEUED_WRITE_BYTES = 32 << 20;
-
-  private record Queued(String zone, Request request, Answer answer) {}
-
   private final SinkState state;
   private final Proposals<Reply.Builder> proposals;
   private final Barriers barriers;
-  private final Queue<Queued> writes = new ArrayDeque<>();
-  private long queuedWriteBytes;
 
   public SinkLeader(SinkState state, Federation federation, Host host) {
     this.state = state;
@@ -46,7 +38,10 @@ public final class SinkLeader implements Leader {
       if (!SinkRequests.changesState(request)) {
         barriers.read(answer, () -> state.read(request));
       } else if (request.hasWrite()) {
-        queue(new Queued(caller.site(), request, answer));
+        if (proposals.isBulkBacklogged()) {
+          throw Refused.overloaded("payments are waiting at the sink");
+        }
+        proposals.submitBulk(SinkRequests.command(caller.site(), request), answer::send);
       } else if (request.hasAdvance() && bringsNothingNew(request.getAdvance())) {
         answer.send(Reply.newBuilder().setAdvance(AdvanceReply.getDefaultInstance()));
       } else if (proposals.isBacklogged()) {
@@ -65,14 +60,6 @@ public final class SinkLeader implements Leader {
         && roster.note().equals(request.getRoster());
   }
 
-  private void queue(Queued write) {
-    if (queuedWriteBytes > MAX_QUEUED_WRITE_BYTES) {
-      throw Refused.overloaded("payments are waiting at the sink");
-    }
-    queuedWriteBytes += write.request().getSerializedSize();
-    writes.add(write);
-  }
-
   @Override
   public void apply(Committed entry) {
     proposals.onApplied(state.apply(entry));
@@ -83,14 +70,6 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void flush() {
-    // At least one write joins every flush, so that a storm of advances cannot starve payments.
-    for (boolean first = true;
-        !writes.isEmpty() && (proposals.hasRoom() || (first && !proposals.isBacklogged()));
-        first = false) {
-      Queued write = writes.remove();
-      queuedWriteBytes -= write.request().getSerializedSize();
-      proposals.submit(SinkRequests.command(write.zone(), write.request()), write.answer()::send);
-    }
     proposals.flush();
     barriers.flush();
   }

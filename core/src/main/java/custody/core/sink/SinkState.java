@@ -200,7 +200,8 @@ public final class SinkState {
       if (result == Written.Result.PAID) {
         lastStep = write.getStep();
         totals.setPayments(totals.getPayments() + 1);
-        ledger.putJob(job.toBuilder().setLastStep(lastStep).build());
+        ledger.putJob(
+            job.toBuilder().setLastStep(lastStep).setLastSequence(totals.getPayments()).build());
         ledger.addPayment(
             Payment.newBuilder()
                 .setJob(write.getJob())
@@ -209,6 +210,7 @@ public final class SinkState {
                 .setZone(zone)
                 .setWorker(request.getWorker())
                 .setSequence(totals.getPayments())
+                .setPreviousSequence(job.getLastSequence())
                 .setTimeMs(timeMs)
                 .addAllEffects(write.getEffectsList())
                 .build());

@@ -4,8 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
+import com.google.protobuf.UInt64Value;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
@@ -16,9 +15,13 @@ import custody.core.rows.TrustRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The ledger in the sink's own replicated rows. */
+/**
+ * The ledger in the sink's own replicated rows. Payments are keyed by sequence, so they are only
+ * ever appended and cost the same however many there are. Each links to its job's one before.
+ */
 public final class StoredLedger implements Ledger {
   /** The row that a sink has if its ledger is in a database instead. */
   public static final ByteString MARK = Key.of('m');
@@ -27,15 +30,26 @@ public final class StoredLedger implements Ledger {
   private static final char JOBS = 'j';
   private static final char HASHES = 'h';
   private static final char PAYMENTS = 'p';
+  private static final char MILESTONES = 'i';
   private static final ByteString TOTALS = Key.of('z');
 
-  private final Store store;
+  /** Every so many steps of a job are indexed, which bounds a walk along the links. */
+  private static final int MILESTONE_STEPS = 64;
 
+  private final Store store;
+  private final RowCache jobs;
+
+  /** With a cache so small that any test makes it forget. */
   public StoredLedger(Store store) {
+    this(store, 1 << 10);
+  }
+
+  public StoredLedger(Store store, long cacheBytes) {
     if (store.get(MARK, LedgerMark.parser()) != null) {
       throw isElsewhere();
     }
     this.store = store;
+    jobs = new RowCache(cacheBytes);
   }
 
   /** Whether these rows hold a ledger. */
@@ -73,12 +87,22 @@ public final class StoredLedger implements Ledger {
 
   @Override
   public @Nullable SinkJob job(String id) {
-    return store.get(Key.of(JOBS, id), SinkJob.parser());
+    ByteString key = Key.of(JOBS, id);
+    SinkJob job = jobs.get(key, SinkJob.parser());
+    if (job == null) {
+      job = store.get(key, SinkJob.parser());
+      if (job != null) {
+        jobs.put(key, job);
+      }
+    }
+    return job;
   }
 
   @Override
   public void putJob(SinkJob job) {
-    store.put(Key.of(JOBS, job.getJob()), job);
+    ByteString key = Key.of(JOBS, job.getJob());
+    store.put(key, job);
+    jobs.put(key, job);
   }
 
   @Override
@@ -93,30 +117,61 @@ public final class StoredLedger implements Ledger {
 
   @Override
   public Payment payment(String job, long step) {
-    return requireNonNull(store.get(Key.of(PAYMENTS, job, step), Payment.parser()));
+    return upToMilestone(requireNonNull(job(job)), step).getFirst();
   }
 
-  /** A step paid twice would overwrite its row, and show as a gap in the sequence numbers. */
   @Override
   public void addPayment(Payment payment) {
-    store.put(Key.of(PAYMENTS, payment.getJob(), payment.getStep()), payment);
+    store.put(Key.of(PAYMENTS, payment.getSequence()), payment);
+    if (payment.getStep() % MILESTONE_STEPS == 0) {
+      store.put(
+          Key.of(MILESTONES, payment.getJob(), payment.getStep()),
+          UInt64Value.of(payment.getSequence()));
+    }
   }
 
   @Override
   public List<SinkJob> jobsAfter(String id, int limit) {
-    return rowsAfter(Key.of(JOBS), Key.of(JOBS, id), limit, SinkJob.parser());
+    var found = new ArrayList<SinkJob>();
+    store.page(Key.of(JOBS), Key.of(JOBS, id), limit, SinkJob.parser(), (_, job) -> found.add(job));
+    return found;
   }
 
   @Override
-  public List<Payment> paymentsAfter(String job, long step, boolean sameJob, int limit) {
-    ByteString prefix = sameJob ? Key.of(PAYMENTS, job) : Key.of(PAYMENTS);
-    return rowsAfter(prefix, Key.of(PAYMENTS, job, step), limit, Payment.parser());
+  public void visitPayments(long afterSequence, Predicate<Payment> visitor) {
+    store.scan(
+        Key.of(PAYMENTS),
+        Key.of(PAYMENTS, afterSequence + 1),
+        Payment.parser(),
+        (_, payment) -> visitor.test(payment));
   }
 
-  private <V extends MessageLite> List<V> rowsAfter(
-      ByteString prefix, ByteString after, int limit, Parser<V> parser) {
-    var rows = new ArrayList<V>();
-    store.page(prefix, after, limit, parser, (_, row) -> rows.add(row));
-    return rows;
+  @Override
+  public void visitPayments(String id, long afterStep, Predicate<Payment> visitor) {
+    SinkJob job = job(id);
+    for (long visited = afterStep; job != null && visited < job.getLastStep(); ) {
+      for (Payment payment : upToMilestone(job, visited + 1)) {
+        if (!visitor.test(payment)) {
+          return;
+        }
+        visited++;
+      }
+    }
+  }
+
+  /** The job's payments from a step to the next that is indexed, or to its last. */
+  private List<Payment> upToMilestone(SinkJob job, long step) {
+    long end = Math.min(Math.ceilDiv(step, MILESTONE_STEPS) * MILESTONE_STEPS, job.getLastStep());
+    long sequence =
+        end == job.getLastStep()
+            ? job.getLastSequence()
+            : requireNonNull(store.get(Key.of(MILESTONES, job.getJob(), end), UInt64Value.parser()))
+                .getValue();
+    var payments = new ArrayList<Payment>();
+    for (long at = end; at >= step; at--) {
+      payments.add(requireNonNull(store.get(Key.of(PAYMENTS, sequence), Payment.parser())));
+      sequence = payments.getLast().getPreviousSequence();
+    }
+    return payments.reversed();
   }
 }

@@ -2,7 +2,6 @@ package custody.drill.run;
 
 import static custody.client.CustodyClient.await;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
 import custody.api.HeadsReply;
@@ -26,6 +25,7 @@ import custody.drill.record.RecordFiles;
 import custody.drill.scenario.JobNames;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -93,29 +93,26 @@ final class Evidence {
 
   /** Returns the sum of the last epochs in which the scenario's jobs paid. */
   private long copyLedger(MessageFile<ListPaymentsReply> file) {
-    long epochs = 0;
-    Payment before = Payment.getDefaultInstance();
-    var next = askForPayments(ByteString.EMPTY);
+    var lastEpochs = new HashMap<String, Long>();
+    var next = askForPayments(0);
     while (true) {
       ListPaymentsReply page = await(next).getListPayments();
-      if (!page.getNext().isEmpty()) {
+      if (page.getNext() != 0) {
         next = askForPayments(page.getNext());
       }
       file.append(page);
       for (Payment payment : page.getPaymentsList()) {
         if (jobs.creator(payment.getJob()) != null) {
-          boolean sameJob = payment.getJob().equals(before.getJob());
-          epochs += payment.getEpoch() - (sameJob ? before.getEpoch() : 0);
+          lastEpochs.put(payment.getJob(), payment.getEpoch());
         }
-        before = payment;
       }
-      if (page.getNext().isEmpty()) {
-        return epochs;
+      if (page.getNext() == 0) {
+        return lastEpochs.values().stream().mapToLong(Long::longValue).sum();
       }
     }
   }
 
-  private CompletableFuture<Reply> askForPayments(ByteString after) {
+  private CompletableFuture<Reply> askForPayments(long after) {
     var list = ListPaymentsRequest.newBuilder().setAfter(after);
     return client.call(Caller.SINK, Request.newBuilder().setListPayments(list).build());
   }

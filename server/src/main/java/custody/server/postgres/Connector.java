@@ -7,13 +7,13 @@ import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
 /** Opens connections to the ledger's database. The URL may hold a password, so none shows it. */
-public final class Connector {
+final class Connector {
   private static final String LOOPBACK_HOSTS = "((localhost|127\\.0\\.0\\.1|\\[::1])(,|$))+";
 
   private final String url;
   private final Properties defaults = new Properties();
 
-  public Connector(String url) {
+  Connector(String url) {
     Properties parsed = Driver.parseURL(url, null);
     if (parsed == null) {
       throw new IllegalArgumentException(
@@ -33,7 +33,7 @@ public final class Connector {
   }
 
   /** Fails on a wrong password, role or database, but not because the server is down. */
-  public void check() {
+  void check() {
     try {
       connect().close();
     } catch (DatabaseFailure failure) {

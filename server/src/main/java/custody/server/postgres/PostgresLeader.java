@@ -15,15 +15,16 @@ import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.LedgerMark;
 import custody.core.sink.SinkRequests;
+import custody.server.Machine;
 import custody.server.postgres.Teller.Call;
 import custody.server.postgres.Teller.Receipt;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Hands calls to a {@link Teller}, and holds each reply until the sink's own log has the mark of
@@ -35,17 +36,13 @@ final class PostgresLeader implements Leader {
 
   private static final int BYTES_PER_CALL = 256;
 
-  interface Tellers {
-    Teller hire(LedgerMark floor, Consumer<Receipt> onCommitted);
-  }
-
   private record Waiting(Call call, Consumer<Reply> reply) {
     int bytes() {
       return BYTES_PER_CALL + call.request().getSerializedSize();
     }
   }
 
-  private final PostgresSink state;
+  private final Machine state;
   private final Executor loop;
   private final Proposals<Command> proposals;
   private final Teller teller;
@@ -54,21 +51,20 @@ final class PostgresLeader implements Leader {
   private long waitingBytes;
   private long calls;
   private List<Site> sitesProposed = List.of();
-  private boolean closed;
 
-  PostgresLeader(PostgresSink state, Executor loop, Host host, Tellers tellers) {
+  PostgresLeader(
+      Machine state,
+      LedgerMark floor,
+      Host host,
+      Executor loop,
+      Function<Consumer<Receipt>, Teller> newTeller) {
     this.state = state;
     this.loop = loop;
     proposals = new Proposals<>(host);
-    LedgerMark floor = Objects.requireNonNullElseGet(state.mark(), PostgresLeader::firstMark);
-    teller = tellers.hire(floor, receipt -> onLoop(() -> onCommitted(receipt)));
+    teller = newTeller.apply(receipt -> loop.execute(() -> onCommitted(receipt)));
     thread = Thread.ofPlatform().name("ledger").daemon().unstarted(this::runTeller);
     // The sink's name is in its log before it is in the database, which is then never an orphan.
     proposals.submit(Command.newBuilder().setLedgerMark(floor), _ -> thread.start());
-  }
-
-  private static LedgerMark firstMark() {
-    return LedgerMark.newBuilder().setSink(UUID.randomUUID().toString()).build();
   }
 
   @Override
@@ -92,14 +88,15 @@ final class PostgresLeader implements Leader {
   }
 
   private void onCommitted(Receipt receipt) {
-    proposals.submit(
-        Command.newBuilder().setLedgerMark(receipt.mark()),
-        _ -> receipt.replies().forEach(this::answer));
+    var commands = new ArrayList<>(List.of(Command.newBuilder().setLedgerMark(receipt.mark())));
     // After the mark, so that no database that passes it knows less than the replicas do.
     if (!receipt.sites().equals(sitesProposed)) {
       sitesProposed = receipt.sites();
-      sitesProposed.forEach(site -> proposals.submit(Command.newBuilder().setLearnSite(site)));
+      sitesProposed.forEach(site -> commands.add(Command.newBuilder().setLearnSite(site)));
     }
+    Command.Builder last = commands.removeLast();
+    commands.forEach(proposals::submit);
+    proposals.submit(last, _ -> receipt.replies().forEach(this::answer));
   }
 
   private void answer(long call, Reply reply) {
@@ -110,7 +107,7 @@ final class PostgresLeader implements Leader {
 
   @Override
   public void apply(Committed entry) {
-    state.apply(entry);
+    state.follow(entry);
     proposals.onApplied(entry.commands());
   }
 
@@ -124,7 +121,6 @@ final class PostgresLeader implements Leader {
 
   @Override
   public void close() {
-    closed = true;
     thread.interrupt();
   }
 
@@ -134,17 +130,9 @@ final class PostgresLeader implements Leader {
     } catch (InterruptedException _) {
       // Deposed.
     } catch (RuntimeException | Error failure) {
-      onLoop(() -> {
+      loop.execute(() -> {
         throw failure;
       });
     }
-  }
-
-  private void onLoop(Runnable task) {
-    loop.execute(() -> {
-      if (!closed) {
-        task.run();
-      }
-    });
   }
 }

@@ -2,6 +2,7 @@ package custody.server.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Payment;
@@ -21,7 +22,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * round trip for each would cost more than all the rest. No row is kept from one to the next.
  */
 final class PostgresLedger implements Ledger {
+  /** Bounds the memory that listing the largest payments takes. */
+  private static final int PAYMENTS_AT_ONCE = 256;
+
   private final Tables tables;
   private final Map<String, Optional<SinkJob>> jobs = new HashMap<>();
   private final Map<Slot, ByteString> hashes = new HashMap<>();
@@ -187,8 +193,32 @@ final class PostgresLedger implements Ledger {
   }
 
   @Override
-  public List<Payment> paymentsAfter(String job, long step, boolean sameJob, int limit) {
-    return tables.paymentsAfter(new Slot(job, step), sameJob, limit);
+  public void visitPayments(long afterSequence, Predicate<Payment> visitor) {
+    visit(
+        afterSequence,
+        after -> tables.paymentsAfter(after, PAYMENTS_AT_ONCE),
+        Payment::getSequence,
+        visitor);
+  }
+
+  @Override
+  public void visitPayments(String job, long afterStep, Predicate<Payment> visitor) {
+    visit(
+        afterStep,
+        after -> tables.paymentsAfter(job, after, PAYMENTS_AT_ONCE),
+        Payment::getStep,
+        visitor);
+  }
+
+  private static void visit(
+      long after,
+      LongFunction<List<Payment>> fetch,
+      ToLongFunction<Payment> place,
+      Predicate<Payment> visitor) {
+    List<Payment> some = fetch.apply(after);
+    while (Iterables.all(some, visitor::test) && some.size() == PAYMENTS_AT_ONCE) {
+      some = fetch.apply(place.applyAsLong(some.getLast()));
+    }
   }
 
   private SinkJob known(Slot slot) {

@@ -1,5 +1,7 @@
 package custody.server.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import custody.api.Federation;
 import custody.core.Committed;
 import custody.core.Host;
@@ -11,7 +13,9 @@ import custody.core.log.Command;
 import custody.core.log.LedgerMark;
 import custody.core.rows.TrustRow;
 import custody.core.sink.StoredLedger;
+import custody.server.Machine;
 import java.util.ArrayList;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -19,56 +23,66 @@ import org.jspecify.annotations.Nullable;
  * What the replicas of a sink hold when its ledger is in PostgreSQL: a copy of the sites, which
  * followers need for TLS, and a mark by which a wrong or restored database is known.
  */
-public final class PostgresSink {
+public final class PostgresSink implements Machine {
   private static final char SITES = 's';
 
   private final Connector connector;
-  private final Store store;
-  private final Trust trust;
+  private final Federation federation;
+  private @Nullable Store store;
+  private @Nullable Trust trust;
 
-  public PostgresSink(Connector connector, Store store) {
+  /**
+   * Tries the database once.
+   *
+   * @throws IllegalArgumentException if the URL, or the role or database that it names, is wrong
+   */
+  public PostgresSink(String url, Federation federation) {
+    connector = new Connector(url);
+    connector.check();
+    this.federation = federation;
+  }
+
+  @Override
+  public void load(Store store) {
     if (StoredLedger.isIn(store)) {
       throw embedded();
     }
-    this.connector = connector;
     this.store = store;
     var sites = new ArrayList<TrustRow>();
     store.forEach(Key.of(SITES), TrustRow.parser(), (_, row) -> sites.add(row));
     trust = new Trust(sites, row -> store.put(Key.of(SITES, row.getSite().getName()), row));
   }
 
+  @Override
   public Trust trust() {
-    return trust;
+    return requireNonNull(trust);
   }
 
-  public void apply(Committed entry) {
+  @Override
+  public void follow(Committed entry) {
     for (Command command : entry.commands()) {
       if (command.hasLedgerMark()) {
-        store.put(StoredLedger.MARK, command.getLedgerMark());
+        requireNonNull(store).put(StoredLedger.MARK, command.getLedgerMark());
       } else if (command.hasLearnSite()) {
-        trust.learn(command.getLearnSite());
+        trust().learn(command.getLearnSite());
       } else {
         throw embedded();
       }
     }
   }
 
-  /**
-   * Starts a term of leadership.
-   *
-   * @param loop runs a task on the leader's thread and then flushes; a throw stops the replica
-   */
-  public Leader lead(Federation federation, Host host, long term, Executor loop) {
+  @Override
+  public Leader lead(long term, Host host, Executor loop) {
+    LedgerMark mark = requireNonNull(store).get(StoredLedger.MARK, LedgerMark.parser());
+    LedgerMark floor =
+        mark != null ? mark : LedgerMark.newBuilder().setSink(UUID.randomUUID().toString()).build();
     return new PostgresLeader(
         this,
-        loop,
+        floor,
         host,
-        (mark, onCommitted) ->
-            new Teller(connector, new Fence(mark, term), federation, host, onCommitted));
-  }
-
-  @Nullable LedgerMark mark() {
-    return store.get(StoredLedger.MARK, LedgerMark.parser());
+        loop,
+        onCommitted ->
+            new Teller(connector, new Fence(floor, term), federation, host, onCommitted));
   }
 
   private static IllegalStateException embedded() {

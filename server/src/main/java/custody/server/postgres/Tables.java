@@ -67,13 +67,14 @@ final class Tables {
 
   private List<SinkJob> selectJobs(String which, Object... parameters) {
     return sql.query(
-        "SELECT job, reserved_by, last_step, head FROM custody.jobs " + which,
+        "SELECT job, reserved_by, last_step, head, last_sequence FROM custody.jobs " + which,
         row -> {
           var job =
               SinkJob.newBuilder()
                   .setJob(row.getString(1))
                   .setReservedBy(row.getString(2))
-                  .setLastStep(row.getLong(3));
+                  .setLastStep(row.getLong(3))
+                  .setLastSequence(row.getLong(5));
           byte[] head = row.getBytes(4);
           return (head.length == 0 ? job : job.setHead(Head.parseFrom(head))).build();
         },
@@ -84,13 +85,15 @@ final class Tables {
     var columns = new Columns<>(jobs);
     sql.execute(
         """
-        INSERT INTO custody.jobs (job, reserved_by, last_step, head)
-        SELECT * FROM unnest(?::text[], ?::text[], ?::bigint[], ?::bytea[])
-        ON CONFLICT (job) DO UPDATE SET last_step = excluded.last_step, head = excluded.head
+        INSERT INTO custody.jobs (job, reserved_by, last_step, last_sequence, head)
+        SELECT * FROM unnest(?::text[], ?::text[], ?::bigint[], ?::bigint[], ?::bytea[])
+        ON CONFLICT (job) DO UPDATE
+        SET last_step = excluded.last_step, last_sequence = excluded.last_sequence, head = excluded.head
         """,
         columns.text(SinkJob::getJob),
         columns.text(SinkJob::getReservedBy),
         columns.numbers(SinkJob::getLastStep),
+        columns.numbers(SinkJob::getLastSequence),
         columns.bytes(job -> job.getHead().toByteArray()));
   }
 
@@ -125,12 +128,18 @@ final class Tables {
         columns.numbers(Slot::number));
   }
 
-  List<Payment> paymentsAfter(Slot after, boolean sameJob, int limit) {
+  List<Payment> paymentsAfter(long sequence, int limit) {
     return selectPayments(
-        "SELECT * FROM custody.steps WHERE %s ORDER BY job, step LIMIT ?"
-            .formatted(sameJob ? "job = ? AND step > ?" : "(job, step) > (?, ?)"),
-        after.job(),
-        after.number(),
+        "SELECT * FROM custody.steps WHERE sequence > ? ORDER BY sequence LIMIT ?",
+        sequence,
+        limit);
+  }
+
+  List<Payment> paymentsAfter(String job, long step, int limit) {
+    return selectPayments(
+        "SELECT * FROM custody.steps WHERE job = ? AND step > ? ORDER BY step LIMIT ?",
+        job,
+        step,
         limit);
   }
 
@@ -152,7 +161,7 @@ final class Tables {
             array_agg(currency) AS currencies, array_agg(reference) AS texts
           FROM (SELECT * FROM custody.payments WHERE sequence = steps.sequence ORDER BY line) AS lines
         ) AS effects
-        ORDER BY job, step
+        ORDER BY sequence
         """
             .formatted(steps),
         row ->
@@ -163,6 +172,7 @@ final class Tables {
                 .setZone(row.getString("zone"))
                 .setWorker(row.getString("worker"))
                 .setSequence(row.getLong("sequence"))
+                .setPreviousSequence(row.getLong("previous_sequence"))
                 .setTimeMs(row.getLong("time_ms"))
                 .addAllEffects(effects(row))
                 .build(),
@@ -195,12 +205,14 @@ final class Tables {
     var steps = new Columns<>(payments);
     sql.execute(
         """
-        INSERT INTO custody.steps (sequence, job, step, epoch, zone, worker, paid_at)
-        SELECT sequence, job, step, epoch, zone, worker, to_timestamp(0) + ms * interval '1 millisecond'
-        FROM unnest(?::bigint[], ?::text[], ?::bigint[], ?::bigint[], ?::text[], ?::text[], ?::bigint[])
-          AS paid (sequence, job, step, epoch, zone, worker, ms)
+        INSERT INTO custody.steps (sequence, previous_sequence, job, step, epoch, zone, worker, paid_at)
+        SELECT sequence, previous, job, step, epoch, zone, worker,
+          to_timestamp(0) + ms * interval '1 millisecond'
+        FROM unnest(?::bigint[], ?::bigint[], ?::text[], ?::bigint[], ?::bigint[],
+          ?::text[], ?::text[], ?::bigint[]) AS paid (sequence, previous, job, step, epoch, zone, worker, ms)
         """,
         steps.numbers(Payment::getSequence),
+        steps.numbers(Payment::getPreviousSequence),
         steps.text(Payment::getJob),
         steps.numbers(Payment::getStep),
         steps.numbers(Payment::getEpoch),

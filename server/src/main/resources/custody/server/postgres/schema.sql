@@ -28,6 +28,7 @@ CREATE TABLE custody.sites (
 -- The free space lets a job's row be updated without touching the index.
 CREATE TABLE custody.jobs (
   last_step bigint NOT NULL,
+  last_sequence bigint NOT NULL,
   job text COLLATE "C" PRIMARY KEY,
   reserved_by text NOT NULL,
   -- A Head message: who may write, and at which epoch. Empty until the job's Create arrives.
@@ -41,16 +42,17 @@ CREATE TABLE custody.records (
   PRIMARY KEY (job, position)
 );
 
--- The key refuses a second payment of a step, whatever the sink's rules may say.
+-- The unique key refuses a second payment of a step, whatever the sink's rules may say.
 CREATE TABLE custody.steps (
-  sequence bigint NOT NULL,
+  sequence bigint PRIMARY KEY,
+  previous_sequence bigint NOT NULL,
   step bigint NOT NULL,
   epoch bigint NOT NULL,
   paid_at timestamptz NOT NULL,
   job text COLLATE "C" NOT NULL,
   zone text NOT NULL,
   worker text NOT NULL,
-  PRIMARY KEY (job, step)
+  UNIQUE (job, step)
 );
 
 -- One row for each effect of a step. Rows become visible in the order of the key.

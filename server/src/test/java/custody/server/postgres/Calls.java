@@ -2,7 +2,6 @@ package custody.server.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.Effect;
@@ -100,13 +99,13 @@ record Calls(TestSink.Term term) {
 
   List<List<Payment>> pages(String job, int limit) {
     var pages = new ArrayList<List<Payment>>();
-    ByteString after = ByteString.EMPTY;
+    long after = 0;
     do {
       var request = ListPaymentsRequest.newBuilder().setJob(job).setAfter(after).setLimit(limit);
       ListPaymentsReply page = ask(Request.newBuilder().setListPayments(request)).getListPayments();
       pages.add(page.getPaymentsList());
       after = page.getNext();
-    } while (!after.isEmpty());
+    } while (after != 0);
     return pages;
   }
 

@@ -19,7 +19,6 @@ import static custody.server.postgres.Calls.step;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import custody.api.Advanced;
 import custody.api.Bundle;
@@ -40,6 +39,7 @@ import custody.lineage.HashedRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -228,9 +228,7 @@ abstract class LedgerConformance {
         List.of(
             Request.newBuilder().setListHeads(ListHeadsRequest.newBuilder().setAfter("a\0")),
             Request.newBuilder().setListPayments(ListPaymentsRequest.newBuilder().setJob("a\0")),
-            Request.newBuilder()
-                .setListPayments(
-                    ListPaymentsRequest.newBuilder().setAfter(ByteString.copyFromUtf8("junk"))))) {
+            Request.newBuilder().setListPayments(ListPaymentsRequest.newBuilder().setAfter(-1)))) {
       assertThat(calls.ask(request).getRefusal().getCode())
           .isEqualTo(Refusal.Code.INVALID_ARGUMENT);
     }
@@ -270,23 +268,22 @@ abstract class LedgerConformance {
 
   @Test
   void paymentsArePagedByCount() {
-    for (String id : List.of("b", "a", "ab")) {
-      HashedRecord job = calls.open(z1, id);
-      calls.write(
-          z1,
-          LongStream.rangeClosed(1, 600)
-              .mapToObj(n -> step(job, n, effect(n)))
-              .toArray(Write[]::new));
-    }
+    List<HashedRecord> jobs = Stream.of("b", "a", "ab").map(id -> calls.open(z1, id)).toList();
+    Write[] writes =
+        LongStream.rangeClosed(1, 600)
+            .boxed()
+            .flatMap(n -> jobs.stream().map(job -> step(job, n, effect(n))))
+            .toArray(Write[]::new);
+    calls.write(z1, writes);
+    assertThat(calls.write(z1, writes)).hasSize(1800).containsOnly(REPEATED);
     assertThat(calls.pages("", 0)).extracting(List::size).containsExactly(Limits.PAGE_ITEMS, 800);
-    assertThat(calls.pages("a", 300)).extracting(List::size).containsExactly(300, 300);
-    assertThat(calls.pages("nobody", 0)).containsExactly(List.of());
     assertThat(calls.payments())
         .extracting(Payment::getSequence)
-        .isEqualTo(
-            LongStream.concat(LongStream.rangeClosed(601, 1800), LongStream.rangeClosed(1, 600))
-                .boxed()
-                .toList());
+        .isEqualTo(LongStream.rangeClosed(1, 1800).boxed().toList());
+    assertThat(calls.pages("a", 300)).extracting(List::size).containsExactly(300, 300);
+    assertThat(calls.pages("a", 77).stream().flatMap(List::stream).map(Payment::getSequence))
+        .isEqualTo(LongStream.rangeClosed(1, 600).map(step -> 3 * step - 1).boxed().toList());
+    assertThat(calls.pages("nobody", 0)).containsExactly(List.of());
   }
 
   @Test

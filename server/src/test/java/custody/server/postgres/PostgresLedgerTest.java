@@ -39,7 +39,7 @@ final class PostgresLedgerTest extends LedgerConformance {
   @Test
   void followersLearnTheSitesFromTheLog() {
     calls.open(z1, "a");
-    assertThat(new PostgresSink(new Connector(requireNonNull(url)), sink.rows).trust().sites())
+    assertThat(sink.replica(requireNonNull(url)).trust().sites())
         .extracting(Site::getName)
         .containsExactly("sink", "z01", "z02");
   }
@@ -49,5 +49,14 @@ final class PostgresLedgerTest extends LedgerConformance {
     calls.open(z1, "a");
     assertThatThrownBy(() -> sink.elect(null))
         .hasMessageContaining("this sink's ledger is in a database");
+  }
+
+  @Test
+  void itCannotTakeThePlaceOfAnEmbeddedLedger() {
+    try (var other = new TestSink()) {
+      new Calls(other.elect(null)).open(other.z1, "a");
+      assertThatThrownBy(() -> other.replica(requireNonNull(url)))
+          .hasMessageContaining("this sink stores its own ledger");
+    }
   }
 }

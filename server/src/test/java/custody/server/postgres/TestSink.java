@@ -45,6 +45,12 @@ final class TestSink implements AutoCloseable {
     return term;
   }
 
+  PostgresSink replica(String url) {
+    var replica = new PostgresSink(url, federation);
+    replica.load(rows);
+    return replica;
+  }
+
   @Override
   public void close() {
     terms.forEach(Term::depose);
@@ -62,8 +68,7 @@ final class TestSink implements AutoCloseable {
       leader =
           url == null
               ? new SinkLeader(new SinkState(new StoredLedger(rows)), federation, this)
-              : new PostgresSink(new Connector(url), rows)
-                  .lead(federation, this, number, this::run);
+              : replica(url).lead(number, this, this::run);
     }
 
     CompletableFuture<Reply> call(Caller caller, Request.Builder request) {

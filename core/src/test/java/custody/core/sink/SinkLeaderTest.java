@@ -1,0 +1,105 @@
+package custody.core.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.AdvanceRequest;
+import custody.api.Bundle;
+import custody.api.Caller;
+import custody.api.Effect;
+import custody.api.Federation;
+import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Site;
+import custody.api.Write;
+import custody.api.WriteRequest;
+import custody.core.Committed;
+import custody.core.Host;
+import custody.core.MemoryStore;
+import custody.core.log.Entry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+final class SinkLeaderTest implements Host {
+  private static final Request PAYMENT =
+      Request.newBuilder()
+          .setWrite(
+              WriteRequest.newBuilder()
+                  .setWorker("w")
+                  .addWrites(
+                      Write.newBuilder()
+                          .addEffects(Effect.newBuilder().setReference("x".repeat(60_000)))))
+          .build();
+  private static final Request ADVANCE =
+      Request.newBuilder()
+          .setId(1)
+          .setAdvance(AdvanceRequest.newBuilder().addBundles(Bundle.getDefaultInstance()))
+          .build();
+
+  private final Queue<Entry> log = new ArrayDeque<>();
+  private final List<Reply> replies = new ArrayList<>();
+  private final SinkLeader leader =
+      new SinkLeader(
+          new SinkState(new StoredLedger(new MemoryStore())),
+          Federation.newBuilder().setSink(Site.newBuilder().setName(Caller.SINK)).build(),
+          this);
+
+  @Test
+  void anAdvanceOvertakesQueuedPayments() {
+    send(400, Caller.Role.WORKER, PAYMENT);
+    send(1, Caller.Role.PEER, ADVANCE);
+    commitAll();
+    assertThat(replies).hasSize(401);
+    assertThat(replies.subList(0, 20)).anyMatch(reply -> reply.getId() == ADVANCE.getId());
+  }
+
+  @Test
+  void aFloodOfPaymentsIsRefusedWhileAdvancesAreStillTaken() {
+    send(1000, Caller.Role.WORKER, PAYMENT);
+    assertThat(replies)
+        .hasSizeGreaterThan(400)
+        .allMatch(reply -> reply.getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED);
+    replies.clear();
+    send(1, Caller.Role.PEER, ADVANCE);
+    assertThat(replies).isEmpty();
+    commitAll();
+    assertThat(replies).anyMatch(reply -> reply.getId() == ADVANCE.getId());
+  }
+
+  private void send(int copies, Caller.Role role, Request request) {
+    for (int i = 0; i < copies; i++) {
+      leader.onRequest(new Caller("z01", role, "test"), request, replies::add);
+      leader.flush();
+    }
+  }
+
+  private void commitAll() {
+    while (!log.isEmpty()) {
+      leader.apply(new Committed(log.remove()));
+      leader.flush();
+    }
+  }
+
+  @Override
+  public long monotonicMs() {
+    return 0;
+  }
+
+  @Override
+  public long wallMs() {
+    return 0;
+  }
+
+  @Override
+  public void propose(Entry entry) {
+    log.add(entry);
+  }
+
+  @Override
+  public void afterBarrier(Runnable action) {
+    throw new AssertionError("nothing here reads");
+  }
+}
