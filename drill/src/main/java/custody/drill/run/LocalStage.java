@@ -1,10 +1,13 @@
 package custody.drill.run;
 
+import static java.util.Objects.requireNonNull;
+
 import custody.api.Federation;
 import custody.drill.ClusterLayout;
 import custody.drill.Directories;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
+import custody.drill.LocalPostgres;
 import custody.drill.Node;
 import custody.drill.Parallel;
 import custody.drill.record.Outage;
@@ -16,9 +19,11 @@ import custody.transport.Route;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A fresh cluster on this machine, behind the drill's proxies. Only its logs outlive it. */
 final class LocalStage implements Stage {
@@ -28,12 +33,20 @@ final class LocalStage implements Stage {
   private final Wiring wiring;
   private final Meter meter;
   private final Harms harms;
+  private final @Nullable LocalPostgres database;
 
-  /** Starts no process. */
+  /** Starts no process but the database. */
   LocalStage(Scenario scenario, RecordFiles files, Launcher launcher) {
     this.scenario = scenario;
     this.files = files;
-    this.cluster = LocalCluster.create(files.cluster(), Sizing.plan(scenario), launcher);
+    this.database = scenario.cluster().hasOwnDatabase() ? LocalPostgres.create() : null;
+    var settings = new HashMap<>(scenario.cluster().settings());
+    if (database != null) {
+      settings.put(Op.Cluster.LEDGER, database.url("postgres"));
+    }
+    this.cluster =
+        LocalCluster.create(
+            files.cluster(), Sizing.plan(scenario).withSettings(settings), launcher);
     this.wiring = new Wiring(scenario, cluster);
     this.meter = new Meter(cluster);
     this.harms = new Harms(cluster, wiring, meter);
@@ -77,8 +90,17 @@ final class LocalStage implements Stage {
       // Forking and copying disks would pin a virtual thread's carrier.
       case Op.Harm harm ->
           CompletableFuture.supplyAsync(
-              () -> harms.inflict(harm), Thread.ofPlatform().daemon()::start);
+              () -> harm.who().equals(Op.Harm.DATABASE) ? killDatabase(harm) : harms.inflict(harm),
+              Thread.ofPlatform().daemon()::start);
     };
+  }
+
+  private synchronized Outage.Builder killDatabase(Op.Harm harm) {
+    long beginUs = Clock.nowUs();
+    requireNonNull(database).kill();
+    Clock.sleepUntil(beginUs + harm.forMs() * 1000);
+    database.start();
+    return Outage.newBuilder().setBeginUs(beginUs).setEndUs(Clock.nowUs()).setProcess(harm.who());
   }
 
   /** Saves the disks that a rollback may need. */
@@ -116,7 +138,7 @@ final class LocalStage implements Stage {
     meter.close();
     cluster.close();
     wiring.close();
-    try {
+    try (database) {
       if (Files.exists(layout().logs())) {
         Files.move(layout().logs(), files.logs());
       }

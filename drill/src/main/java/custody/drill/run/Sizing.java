@@ -17,7 +17,6 @@ final class Sizing {
     Op.Cluster cluster = scenario.cluster();
     return ClusterPlan.ofZones(cluster.zones())
         .withReplicas(cluster.replicas())
-        .withSettings(cluster.settings())
         .withJobs(
             mostInOneZone(scenario, _ -> 1), mostInOneZone(scenario, Op.Create::stateBytes) >> 20);
   }

@@ -8,7 +8,14 @@ import java.util.Map;
 public sealed interface Op {
   /** The first line. */
   record Cluster(int zones, int replicas, long warmupMs, Map<String, String> settings)
-      implements Op {}
+      implements Op {
+    public static final String LEDGER = "ledger";
+
+    /** Whether the drill starts a database for the sink. */
+    public boolean hasOwnDatabase() {
+      return "postgresql".equals(settings.get(LEDGER));
+    }
+  }
 
   /** An op on the links between two groups of sites. */
   sealed interface Between extends Op {
@@ -91,12 +98,14 @@ public sealed interface Op {
   /**
    * Harms one process for a while.
    *
-   * @param who {@link #LEADER}, {@link #FOLLOWER}, {@link #WORKER} or a replica's number
+   * @param who {@link #LEADER}, {@link #FOLLOWER}, {@link #WORKER}, {@link #DATABASE} or a
+   *     replica's number
    */
   record Harm(Kind kind, String site, String who, long forMs) implements Fault {
     public static final String LEADER = "leader";
     public static final String FOLLOWER = "follower";
     public static final String WORKER = "worker";
+    public static final String DATABASE = "database";
 
     /** The ways to harm a process. */
     public enum Kind {

@@ -130,7 +130,12 @@ final class OpReader {
 
   private Harm harm(Harm.Kind kind, Fields fields, boolean timed) {
     var harm = new Harm(kind, site(fields.text("zone")), fields.textOrNumber("who"), forMs(fields));
-    if (!harm.who().matches("leader|follower|worker|[1-" + cluster.replicas() + "]")) {
+    if (harm.who().equals(Harm.DATABASE)) {
+      if (kind != Harm.Kind.KILL || !harm.site().equals(Caller.SINK) || !cluster.hasOwnDatabase()) {
+        throw new BadLine(
+            "a database can only be killed, at the sink, with the setting \"ledger\":\"postgresql\".");
+      }
+    } else if (!harm.who().matches("leader|follower|worker|[1-" + cluster.replicas() + "]")) {
       throw new BadLine(
           "\"who\" is %s. Make it leader, follower, worker or a number from 1 to %d."
               .formatted(Fields.quote(harm.who()), cluster.replicas()));
