@@ -51,6 +51,8 @@ final class Findings {
   final LongAdder done = new LongAdder();
   final LongAdder returned = new LongAdder();
   final LongAdder unsettled = new LongAdder();
+  final LongAdder admittedBeforeHeal = new LongAdder();
+  final LongAdder returnedAfterCut = new LongAdder();
   final Map<String, Long> refused = new ConcurrentHashMap<>();
   final Map<String, Long> failed = new ConcurrentHashMap<>();
   final Map<String, Long> heldByZone = new ConcurrentHashMap<>();

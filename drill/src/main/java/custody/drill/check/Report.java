@@ -24,6 +24,7 @@ public record Report(
     List<Drain> drains,
     long peakUnsettled,
     double settleAfterHealMs,
+    Caught caughtByCuts,
     Payments payments,
     Audits audits,
     Cost cost,
@@ -50,6 +51,9 @@ public record Report(
 
   /** How a {@code drain} line ended. */
   public record Drain(String zone, long moved, long left, double seconds, Spread handoffMs) {}
+
+  /** The transfers that were under way when a cut between their sites healed. */
+  public record Caught(Spread settleAfterHealMs, long admittedBeforeHeal, long returned) {}
 
   /** What the ledger shows. The probes' writes are left out of {@code staleRejected}. */
   public record Payments(long accepted, long staleRejected, long doubled, long lost) {}

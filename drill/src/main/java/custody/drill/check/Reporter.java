@@ -15,6 +15,7 @@ record Reporter(Timeline timeline, Findings findings) {
     var speeds = new Speeds(timeline, findings.handoffs);
     List<Report.Drain> drains = checkDrains(speeds);
     Report.Audits audits = checkAudits();
+    Spread afterHeal = findings.settlementsAfterHeal.spread();
     Begun begun = timeline.begun;
     return new Report(
         RecordFiles.FORMAT,
@@ -28,7 +29,9 @@ record Reporter(Timeline timeline, Findings findings) {
         speeds.byPrefix(),
         drains,
         timeline.peakUnsettled,
-        findings.settlementsAfterHeal.spread().max(),
+        afterHeal.max(),
+        new Report.Caught(
+            afterHeal, findings.admittedBeforeHeal.sum(), findings.returnedAfterCut.sum()),
         new Report.Payments(
             findings.accepted.sum(),
             Math.max(0, timeline.staleRejected() - findings.probes.sum()),

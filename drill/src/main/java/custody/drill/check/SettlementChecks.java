@@ -1,5 +1,7 @@
 package custody.drill.check;
 
+import static java.util.Objects.requireNonNull;
+
 import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.Head;
@@ -89,7 +91,7 @@ record SettlementChecks(Timeline timeline, Findings findings) {
       }
     }
     if (linkHealedUs > 0) {
-      findings.settlementsAfterHeal.add(settledUs - linkHealedUs);
+      measureCaught(transfer, linkHealedUs, settledUs);
     }
     longestUs = healedUs == 0 ? 0 : Math.max(longestUs, settledUs - healedUs);
     if (longestUs > PROMISED_US) {
@@ -99,6 +101,15 @@ record SettlementChecks(Timeline timeline, Findings findings) {
           "%s stayed stalled for %d ms after the faults in its way had healed",
           transfer,
           longestUs / 1000);
+    }
+  }
+
+  private void measureCaught(Transfer transfer, long healedUs, long settledUs) {
+    findings.settlementsAfterHeal.add(settledUs - healedUs);
+    if (transfer.endedIn(RecordType.RETURN)) {
+      findings.returnedAfterCut.increment();
+    } else if (requireNonNull(transfer.opening()).getTimeMs() * 1000 < healedUs) {
+      findings.admittedBeforeHeal.increment();
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 final class Harms {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration RESTART_POLL_INTERVAL = Duration.ofMillis(200);
 
   private record Victim(Node node, boolean leads) {}
 
@@ -84,12 +85,23 @@ final class Harms {
 
   private Fault begin(Harm.Kind kind, Node node) {
     return switch (kind) {
-      case KILL -> until(node, cluster::kill, cluster::start);
-      case WIPE -> until(node, cluster::wipe, cluster::start);
-      case ROLLBACK -> until(node, cluster::restoreDisk, cluster::start);
+      case KILL -> until(node, cluster::kill, this::restart);
+      case WIPE -> until(node, cluster::wipe, this::restart);
+      case ROLLBACK -> until(node, cluster::restoreDisk, this::restart);
       case PAUSE -> until(node, cluster::pause, cluster::resume);
       case ISOLATE -> wiring.isolate(node);
     };
+  }
+
+  /** A replica is still out of action while its JVM starts. Catching up counts against it. */
+  private void restart(Node node) {
+    cluster.start(node);
+    var _ =
+        Await.poll(
+            PATIENCE,
+            RESTART_POLL_INTERVAL,
+            () -> node.isReplica() && cluster.isRunning(node) && cluster.describe(node).isEmpty(),
+            starting -> !starting);
   }
 
   private static Fault until(Node node, Consumer<Node> harm, Consumer<Node> heal) {
