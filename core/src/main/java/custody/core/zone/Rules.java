@@ -13,6 +13,7 @@ import dev.cel.common.CelException;
 import dev.cel.common.CelOptions;
 import dev.cel.common.types.MapType;
 import dev.cel.common.types.SimpleType;
+import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelRuntime;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Rules {
   private record Question(String rule, String kind, String labels, String from, String to) {}
 
-  /** Loaded only when a zone first meets a rule. Macros stay off, which bounds the work. */
+  /** Loaded only when a zone first meets a rule. No macro loops, which bounds the work. */
   private static final class Language {
     static final Cel CEL =
         CelFactory.standardCelBuilder()
@@ -31,6 +32,7 @@ public final class Rules {
                     .maxExpressionCodePointSize(Limits.RULE_CHARS)
                     .maxRegexProgramSize(1000)
                     .build())
+            .setStandardMacros(CelStandardMacro.HAS)
             .addVar("labels", MapType.create(SimpleType.STRING, SimpleType.STRING))
             .addVar("kind", SimpleType.STRING)
             .addVar("from", SimpleType.STRING)
