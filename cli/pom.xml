@@ -124,8 +124,13 @@
             </goals>
             <configuration>
               <skip>${assembly.skipAssembly}</skip>
-              <executable>java</executable>
-              <commandlineArgs>-jar target/lib/custody-cli.jar completion</commandlineArgs>
+              <!-- The launcher finds the JDK 25, whichever one runs Maven. -->
+              <executable>${project.basedir}/src/main/sh/custody</executable>
+              <environmentVariables>
+                <CUSTODY_LIB>${project.build.directory}/lib</CUSTODY_LIB>
+                <CUSTODY_AOT>off</CUSTODY_AOT>
+              </environmentVariables>
+              <commandlineArgs>completion</commandlineArgs>
               <outputFile>${project.build.directory}/completion/custody.bash</outputFile>
             </configuration>
           </execution>

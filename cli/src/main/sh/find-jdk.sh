@@ -7,6 +7,7 @@ is_jdk_25() {
   while IFS='=' read -r key value; do
     case $key=$value in
       'JAVA_VERSION="25'[.\"]*)
+        # shellcheck disable=SC2034 # It is for whoever sources this.
         jdk_version=${value//\"/}
         export JAVA_HOME=$1
         return 0
