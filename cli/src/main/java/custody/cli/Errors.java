@@ -44,7 +44,7 @@ public final class Errors {
     if (cause != null
         && (error instanceof CompletionException
             || error instanceof ExecutionException
-            || error instanceof UncheckedIOException)) {
+            || isBare(error))) {
       return explain(cause);
     }
     return switch (error) {
@@ -55,9 +55,16 @@ public final class Errors {
       case FileAlreadyExistsException e -> Failure.badInput("%s already exists", messageOf(e));
       case AccessDeniedException e -> Failure.badInput("no permission for %s", messageOf(e));
       case IllegalArgumentException _, Refused _ -> new Failure(Exit.BAD_INPUT, messageOf(error));
-      case IOException _, DrillException _ -> new Failure(Exit.FAILED, messageOf(error));
+      case IOException _, UncheckedIOException _, DrillException _ ->
+          new Failure(Exit.FAILED, messageOf(error));
       default -> new Failure(Exit.BUG, error.toString());
     };
+  }
+
+  /** Whether it only wraps an IOException, and has no words of its own. */
+  private static boolean isBare(Throwable error) {
+    return error instanceof UncheckedIOException
+        && messageOf(error).equals(String.valueOf(error.getCause()));
   }
 
   private static Failure explain(Status status) {

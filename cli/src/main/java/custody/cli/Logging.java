@@ -18,8 +18,6 @@ public final class Logging {
   private static final Map<String, Level> LEVELS =
       Map.of("error", Level.SEVERE, "warn", Level.WARNING, "info", Level.INFO, "debug", Level.FINE);
 
-  private static final Formatter MESSAGES = new SimpleFormatter();
-
   private Logging() {}
 
   /** The usual manager drops its handlers when shutdown begins, and a server's last words too. */
@@ -30,6 +28,7 @@ public final class Logging {
 
   /** For commands that a person waits for: only errors, as plain lines. */
   static void forPeople() {
+    // Before anything makes a logger or a formatter, which would settle on the usual manager.
     System.setProperty("java.util.logging.manager", LastingManager.class.getName());
     install(
         Level.SEVERE,
@@ -71,7 +70,7 @@ public final class Logging {
   }
 
   private static String messageOf(LogRecord entry) {
-    return String.valueOf(MESSAGES.formatMessage(entry));
+    return String.valueOf(new SimpleFormatter().formatMessage(entry));
   }
 
   private static String levelOf(LogRecord entry) {
