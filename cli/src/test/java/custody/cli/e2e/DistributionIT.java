@@ -1,0 +1,76 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DistributionIT {
+  private static final String NAME = "custody-" + System.getProperty("custody.version");
+
+  @TempDir static Path directory;
+  private static Path unpacked;
+  private static Custody custody;
+
+  @BeforeAll
+  static void unpack() throws IOException {
+    Path place = Files.createDirectory(directory.resolve("any where"));
+    new Custody(Path.of("tar"), place)
+        .ok("xzf", Custody.ROOT.resolve("cli/target/" + NAME + ".tar.gz"));
+    unpacked = place.resolve(NAME);
+    custody = new Custody(unpacked.resolve("bin/custody"), directory);
+  }
+
+  @Test
+  void theDemoPassesWithNoCheckoutAndLeavesNothingBehind() {
+    custody.ok("demo").says("got SIGKILL", "The link heals", "none doubled", "Every check passed");
+
+    assertThat(processes()).isEmpty();
+    assertThat(unpacked.resolve("lib"))
+        .isDirectoryContaining(
+            file -> file.toString().endsWith(".aot") && file.toFile().length() > 0);
+  }
+
+  @Test
+  void anInterruptedDemoLeavesNoProcess() {
+    try (Custody.Running demo = custody.start("demo")) {
+      eventually(() -> assertThat(demo.out()).contains("2. Create"));
+      assertThat(processes()).hasSizeGreaterThan(15);
+      demo.terminate();
+      eventually(() -> assertThat(processes()).isEmpty());
+    }
+  }
+
+  @Test
+  void itCompletesCommandsInBash() {
+    String script =
+        "source \"$0\"; COMP_WORDS=(custody drain reo) COMP_CWORD=2 COMP_LINE='custody drain reo'; _complete_custody; echo \"${COMPREPLY[@]}\"";
+    new Custody(Path.of("bash"), directory)
+        .ok("-c", script, unpacked.resolve("completion/custody.bash"))
+        .says("reopen");
+  }
+
+  @Test
+  void itHasTheManualAndTheUnits() {
+    for (String file :
+        List.of(
+            "LICENSE",
+            "docs/deploying.md",
+            "deploy/alerts.yml",
+            "deploy/systemd/custody-node@.service")) {
+      assertThat(unpacked.resolve(file)).isNotEmptyFile();
+    }
+  }
+
+  private static List<ProcessHandle> processes() {
+    return ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").contains(unpacked.toString()))
+        .toList();
+  }
+}

@@ -1,0 +1,166 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import custody.api.SetPolicyRequest;
+import custody.client.CustodyClient;
+import custody.client.ZoneClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class DrainIT {
+  @AutoClose private static final Cluster CLUSTER = Cluster.up();
+
+  @AfterEach
+  void emptyAndOpenEveryZone() {
+    try (CustodyClient client = CLUSTER.client()) {
+      for (String name : List.of("z01", "z02", "z03")) {
+        ZoneClient zone = client.zone(name);
+        var _ = await(zone.setPolicy(SetPolicyRequest.getDefaultInstance()));
+        var _ = await(zone.reopen());
+        zone.jobs(Map.of())
+            .map(job -> client.retire(job.getJob(), ""))
+            .toList()
+            .forEach(CustodyClient::await);
+      }
+    }
+  }
+
+  @Test
+  void aDrainIsPreviewedPausedRepacedResumedAndTheZoneReopened() throws IOException {
+    create("z01", "night", 200);
+    CLUSTER.ok("drain", "z01", "--dry-run").says("200 jobs", "100  to z02", "100  to z03");
+    assertThat(held("z01")).isEqualTo(200);
+
+    CLUSTER
+        .ok("drain", "z01", "--per-minute", 30, "--reason", "new disks", "--detach")
+        .says("running");
+    CLUSTER.ok("drain", "z01", "--detach");
+    assertThat(unfinishedDrains()).as("running it again joins the first").isEqualTo(1);
+    CLUSTER.ok("status").says("draining");
+    CLUSTER.run("job", "create", "late", "--zone", "z01").exits(1);
+    CLUSTER.run("drain", "reopen", "z01").exits(1).says("emptying");
+
+    CLUSTER.ok("drain", "pause", "z01").says("paused");
+    eventually(() -> CLUSTER.ok("transfers").says("No unsettled"));
+    long whenPaused = held("z01");
+    CLUSTER.ok("drain", "pace", "z01", "--per-minute", 0).says("paused", "uncapped");
+    assertThat(held("z01")).isEqualTo(whenPaused).isPositive();
+
+    String id =
+        CLUSTER
+            .ok("drain", "resume", "z01", "--json")
+            .json()
+            .getAsJsonObject("plan")
+            .get("id")
+            .getAsString();
+    CLUSTER.ok("drain", "watch", "z01", id).says("finished", "200 of 200");
+    assertThat(held("z01")).isZero();
+    CLUSTER.ok("lineage", "show", "night-7").says("new disks");
+
+    CLUSTER.run("move", "night-7", "--to", "z01").exits(1).says("destination closed");
+    CLUSTER.ok("drain", "reopen", "z01");
+    eventually(() -> CLUSTER.ok("move", "night-7", "--to", "z01"));
+  }
+
+  @Test
+  void aCancelledDrainLeavesTheRestAtHome() throws IOException {
+    create("z02", "slow", 50);
+    CLUSTER.ok("drain", "z02", "-l", "set=slow", "--id", "slow", "--per-minute", 1, "--detach");
+    CLUSTER.ok("drain", "cancel", "z02").says("cancelled");
+
+    CLUSTER.run("drain", "watch", "z02", "slow").exits(1).says("cancelled");
+    assertThat(held("z02")).isGreaterThan(40);
+  }
+
+  @Test
+  void aDrainNamesTheJobsThatItCouldNotMove() throws IOException {
+    create("z01", "free", 20);
+    create("z01", "bound", 3);
+    CLUSTER.ok("policy", "set", "z01", "--leave", "labels.set != 'bound'");
+
+    CLUSTER
+        .ok("drain", "z01", "--dry-run")
+        .says("3  blocked", "leave rule", "bound-0, bound-1, bound-2");
+    CLUSTER.run("drain", "z01").exits(1).says("20 of 23", "bound-2", "leave rule");
+    CLUSTER.run("move", "bound-0", "--to", "z02").exits(1).says("forbidden", "leave rule");
+  }
+
+  @Test
+  void crossingAndOverlappingDrainsAllEnd() throws IOException {
+    create("z01", "east", 300);
+    create("z02", "west", 300);
+    CLUSTER.ok("drain", "z01", "--id", "some", "-l", "set=east", "--per-minute", 1200, "--detach");
+    CLUSTER.ok("drain", "z01", "--id", "all-z01", "--per-minute", 1200, "--detach");
+    CLUSTER.ok("drain", "z02", "--id", "all-z02", "--per-minute", 2400, "--detach");
+
+    CLUSTER.ok("drain", "watch", "z01", "some");
+    CLUSTER.ok("drain", "watch", "z01", "all-z01");
+    CLUSTER.ok("drain", "watch", "z02", "all-z02");
+    assertThat(held("z03")).isEqualTo(600);
+    CLUSTER.ok("audit");
+  }
+
+  @Test
+  void aResidencyRuleIsPreviewedAppliedAndRecordedAsEachSealsReason() throws IOException {
+    create("z01", "eu", 40);
+    create("z01", "us", 30);
+    String rule = "labels.set != 'us'";
+    CLUSTER.ok("policy", "set", "z02", "--enter", rule);
+    eventually(() ->
+        CLUSTER
+            .ok("policy", "set", "z01", "--stay", rule, "--dry-run")
+            .says("30 jobs", "30  to z03", "us-0"));
+    assertThat(held("z01")).isEqualTo(70);
+
+    JsonObject drain =
+        CLUSTER
+            .ok("policy", "set", "z01", "--stay", rule, "--per-minute", 1200, "--json")
+            .jsonLines()
+            .getLast()
+            .getAsJsonObject("drain");
+
+    assertThat(drain.get("ended_ms").getAsLong() - drain.get("started_ms").getAsLong())
+        .as("30 jobs at 20 a second")
+        .isGreaterThan(1000);
+    assertThat(List.of(held("z01"), held("z02"), held("z03"))).containsExactly(40L, 0L, 30L);
+    CLUSTER.ok("lineage", "show", "us-3").says(rule);
+    CLUSTER.ok("policy", "show", "z01").says(rule, "z01/operator");
+    CLUSTER.run("move", "us-3", "--to", "z01").exits(1).says("stay rule");
+  }
+
+  private static void create(String zone, String set, int count) throws IOException {
+    String rows = IntStream.range(0, count).mapToObj(i -> set + "-" + i + "\n").collect(joining());
+    CLUSTER.ok(
+        "job",
+        "import",
+        Files.writeString(CLUSTER.file(set), "job\n" + rows),
+        "--zone",
+        zone,
+        "-l",
+        "set=" + set);
+    // A zone that an earlier test closed has to be heard from again.
+    eventually(
+        () -> assertThat(CLUSTER.ok("status", zone).out()).doesNotContain("closed", "silent"));
+  }
+
+  private static long held(String zone) {
+    return CLUSTER.ok("job", "list", "--zone", zone, "--json").jsonLines().size();
+  }
+
+  private static long unfinishedDrains() {
+    return CLUSTER.ok("drain", "list", "--json").jsonLines().stream()
+        .filter(drain -> drain.get("state").getAsString().equals("RUNNING"))
+        .count();
+  }
+}

@@ -1,0 +1,82 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ImportIT {
+  @AutoClose private static final Cluster CLUSTER = Cluster.up("--zones", 2);
+
+  @Test
+  void aSpreadsheetOfAHundredThousandJobsIsImportedAndAnInterruptedImportResumed()
+      throws IOException {
+    String rows =
+        IntStream.range(0, 100_000)
+            .mapToObj(i -> "big-%d;z0%d;big\r\n".formatted(i, 1 + i % 2))
+            .collect(joining());
+    Path file =
+        Files.writeString(
+            CLUSTER.file("big.csv"),
+            "\ufeffMarch;;\r\n;;\r\nJob;Zone;Label:test\r\n" + rows + ";;\r\n");
+    Object[] command = {"job", "import", file, "--every", "1d"};
+
+    try (Custody.Running _ = CLUSTER.custody().start(command)) {
+      eventually(() -> CLUSTER.ok("job", "show", "big-0"));
+    }
+
+    CLUSTER.ok(command).says("100,000 jobs: 100,000 imported");
+    assertThat(CLUSTER.ok("job", "list", "-l", "test=big", "--csv").out().lines())
+        .hasSize(100_001)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void badRowsAreNamedAndNothingIsCreated() throws IOException {
+    Path file =
+        Files.writeString(
+            CLUSTER.file("bad.csv"),
+            "job,zone,labels\nfine,z01,\nlost,z07,\nodd,z01,gold\n" + "x".repeat(129) + ",z01,\n");
+
+    CLUSTER
+        .run("job", "import", file)
+        .exits(2)
+        .says(
+            "3 bad lines",
+            "line 3: there is no zone \"z07\"",
+            "line 4: \"gold\" is not a label",
+            "line 5: a job's id");
+    CLUSTER.run("job", "show", "fine").exits(2);
+  }
+
+  @Test
+  void runningAgainIsSafeButAnotherJobWithTheSameIdIsReported() throws IOException {
+    Path file =
+        Files.writeString(
+            CLUSTER.file("jobs.jsonl"),
+            "{\"job\":\"j1\",\"labels\":{\"tier\":\"gold\"}}\n{\"job\":\"j2\"}\n");
+    Path moves =
+        Files.writeString(
+            CLUSTER.file("moves.csv"), "Job\tTo\tReason\nj1\tz02\tcloser\nj2\tz02\t\n");
+
+    CLUSTER.ok("job", "import", file, "--zone", "z01").says("2 imported");
+    CLUSTER.ok("move", "--file", moves).says("2 done");
+    CLUSTER.ok("job", "import", file, "--zone", "z01").says("2 imported");
+    CLUSTER.ok("move", "--file", moves).says("2 already there");
+    CLUSTER.ok("job", "show", "j1").says("z02", "tier=gold");
+
+    Files.writeString(file, "{\"job\":\"j1\",\"labels\":{\"tier\":\"tin\"}}\n{\"job\":\"j3\"}\n");
+    CLUSTER
+        .run("job", "import", file, "--zone", "z01")
+        .exits(1)
+        .says("line 1: j1: id taken", "1 imported");
+    Files.writeString(moves, "job,to\nj3,z02\nj4,z02\n");
+    CLUSTER.run("move", "--file", moves).exits(1).says("line 3: j4: refused", "1 done");
+  }
+}

@@ -1,0 +1,89 @@
+package custody.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.drill.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rotating and revoking keys, with traffic running. */
+class KeysIT {
+  @AutoClose private final Cluster cluster = Cluster.up();
+
+  @Test
+  void signingKeysRotateAndOldLineagesStillVerifyUntilAKeyIsRevoked() throws IOException {
+    try (var traffic = new Traffic(cluster, "busy")) {
+      List<String> old = signingKeys();
+      Path before = cluster.file("before.jsonl");
+      cluster.ok("lineage", "export", "busy-0", "--out", before);
+      cluster
+          .run("keys", "rotate-signing", "z01", "--revoke", old.getFirst())
+          .exits(2)
+          .says("no newer key");
+
+      Path zone = cluster.home().resolve("z01");
+      cluster.ok(
+          "keys",
+          "add-signing",
+          zone.resolve("replica-1"),
+          zone.resolve("replica-2"),
+          zone.resolve("replica-3"));
+      cluster.ok("keys", "rotate-signing", "z01").says("Roster 2 is in force");
+      assertThat(signingKeys()).hasSize(3).doesNotContainAnyElementsOf(old);
+      traffic.awaitMore();
+
+      Path after = cluster.file("after.jsonl");
+      cluster.ok("lineage", "export", "busy-0", "--out", after);
+      cluster.ok("verify", before, after);
+
+      cluster.ok("keys", "rotate-signing", "z01", "--revoke", old.get(0), "--revoke", old.get(1));
+      cluster.run("verify", before).exits(1).says("revoked");
+      traffic.awaitMore();
+      cluster.ok("lineage", "export", "busy-0", "--out", cluster.file("again.jsonl"));
+      cluster.ok("verify", cluster.file("again.jsonl"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z01", "sink"})
+  void certificatesRotateAndAStolenOneIsRevoked(String site) throws IOException {
+    try (var traffic = new Traffic(cluster, "busy")) {
+      cluster.ok("keys", "issue", site, "operator", "alice").says(site + "/operator/alice");
+      Path stolen = Files.move(cluster.home().resolve(site + "/alice"), cluster.file("stolen"));
+      cluster.ok("keys", "renew-tls", site);
+      cluster.ok("status", site, "--credentials", stolen);
+      cluster.run("keys", "revoke-old-tls", site).exits(2).says("rotate-tls");
+
+      cluster.ok("keys", "rotate-tls", site);
+      cluster.ok("status", site, "--credentials", stolen);
+      cluster
+          .run("keys", "revoke-old-tls", site, "--credentials", stolen)
+          .exits(1)
+          .says("your own certificate");
+      cluster.ok("keys", "revoke-old-tls", site);
+      traffic.awaitMore();
+
+      for (String asked : List.of("z01", "z02", "sink")) {
+        cluster.run("status", asked, "--credentials", stolen).exits(1).says("certificate");
+      }
+      // Every connection to the site is now made afresh.
+      try (LocalCluster processes = cluster.processes()) {
+        processes.kill(processes.leader(site));
+      }
+      traffic.awaitMore();
+    }
+  }
+
+  private List<String> signingKeys() {
+    return cluster.ok("keys", "list", "z01", "--json").jsonLines().stream()
+        .filter(key -> key.get("use").getAsString().equals("signing"))
+        .map(key -> key.get("key").getAsString())
+        .toList();
+  }
+}

@@ -1,0 +1,80 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.client.CustodyClient;
+import custody.drill.LocalCluster;
+import custody.drill.Node;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Changes to the federation and to its sites' replicas, with traffic running. */
+class ReshapeIT {
+  @AutoClose private final Cluster cluster = Cluster.up();
+  @AutoClose private final LocalCluster processes = cluster.processes();
+
+  @Test
+  void aZoneJoinsTheFederation() {
+    try (var _ = new Traffic(cluster, "busy")) {
+      cluster.ok(
+          "init", "z04", processes.freeAddress(), processes.freeAddress(), processes.freeAddress());
+      cluster.ok("federation", "add", cluster.home().resolve("z04/site.json"));
+      IntStream.rangeClosed(1, 3).forEach(number -> cluster.serve("node", "z04/replica-" + number));
+      cluster.serve("worker", "z04/worker");
+      cluster.ok("federation", "announce", "z04").says("z01, z02, z03, sink");
+      eventually(() -> cluster.ok("status"));
+
+      cluster.ok("job", "create", "pioneer", "--zone", "z01", "--every", "200ms");
+      cluster.ok("move", "pioneer", "--to", "z04");
+      try (CustodyClient client = cluster.client()) {
+        eventually(() ->
+            assertThat(client.sink().payments("pioneer"))
+                .anyMatch(it -> it.getZone().equals("z04")));
+      }
+      cluster.ok("move", "pioneer", "--to", "z02");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"z01, node", "sink, sink"})
+  void aDeadReplicaIsReplaced(String site, String command) {
+    try (var traffic = new Traffic(cluster, "busy")) {
+      Node dead = processes.leader(site);
+      processes.kill(dead);
+      cluster.run("status").exits(1).says(site + ": replica " + dead.number() + " is down");
+      cluster.run("replica", "remove", site, dead.number()).exits(2).says("replica add");
+
+      cluster.ok("replica", "add", site, processes.freeAddress()).says("replica-4");
+      cluster.run("replica", "apply", site).exits(1).says("replica 4", "Start it");
+      cluster.serve(command, site + "/replica-4");
+      eventually(
+          () -> assertThat(cluster.run("status", site).out()).doesNotContain("replica 4 is down"));
+      cluster.ok("replica", "remove", site, dead.number());
+      eventually(() -> cluster.ok("status"));
+
+      // The site now needs the newcomer to commit and to sign.
+      processes.kill(Node.replica(site, dead.number() % 3 + 1));
+      traffic.awaitMore();
+    }
+  }
+
+  @Test
+  void aZoneGrowsToFiveReplicasAndThenSurvivesTheLossOfTwo() {
+    try (var traffic = new Traffic(cluster, "busy")) {
+      cluster.ok("replica", "add", "z02", processes.freeAddress(), processes.freeAddress());
+      cluster.serve("node", "z02/replica-4");
+      cluster.serve("node", "z02/replica-5");
+      eventually(() -> assertThat(cluster.run("status", "z02").out()).doesNotContain("is down"));
+      cluster.ok("replica", "apply", "z02").says("1, 2, 3, 4, 5");
+      eventually(() -> cluster.ok("status").says("5 of 5"));
+
+      processes.kill(Node.replica("z02", 1));
+      processes.kill(Node.replica("z02", 2));
+      traffic.awaitMore();
+    }
+  }
+}

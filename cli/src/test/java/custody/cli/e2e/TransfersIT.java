@@ -1,0 +1,100 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Caller;
+import custody.cli.local.LedgerCheck;
+import custody.client.CustodyClient;
+import custody.drill.ClusterPlan;
+import custody.drill.Launcher;
+import custody.drill.LocalCluster;
+import custody.drill.Node;
+import custody.drill.job.SettlementJob;
+import custody.drill.proxy.Fault;
+import custody.drill.proxy.Network;
+import custody.transport.Route;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Moves that are sealed while their link is cut. */
+class TransfersIT {
+  @TempDir static Path directory;
+  @AutoClose private static LocalCluster processes;
+  @AutoClose private static Network network;
+  @AutoClose private static CustodyClient client;
+  private static Custody custody;
+
+  @BeforeAll
+  static void start() {
+    // The sender must go on sealing through a cut, however long a busy machine makes it.
+    var plan = ClusterPlan.ofZones(2).withSettings(Map.of("silent_after_ms", "600000"));
+    processes =
+        LocalCluster.create(directory.resolve(".custody"), plan, Launcher.likeThisProcess());
+    network = new Network(processes.federation(), Map.of(), Set.of(), 1);
+    processes.routeBy(node -> new Route(network.gate(node.site(), node.name()), false));
+    processes.startAll();
+    processes.awaitReady();
+    custody = Custody.in(directory);
+    client =
+        CustodyClient.open(
+            processes.layout().federationFile(),
+            processes.layout().credentials(Caller.SINK, Caller.Role.AUDITOR));
+  }
+
+  @Test
+  void aReceiverWhosePolicyRefusesAbortsAndTheJobPaysAgainAtHome() {
+    custody.ok(
+        "job", "create", "unwelcome", "--zone", "z01", "-l", "region=us", "--every", "200ms");
+    List<Fault> cut = cut();
+    custody.ok("policy", "set", "z02", "--enter", "!has(labels.region)");
+
+    try (var move = custody.start("move", "unwelcome", "--to", "z02", "--timeout", "5m")) {
+      eventually(() -> custody.ok("transfers", "--to", "z02").says("unwelcome"));
+      cut.forEach(Fault::heal);
+      move.await().exits(1).says("returned", "enter rule", "runs again in z01");
+    }
+
+    custody.ok("lineage", "show", "unwelcome").says("abort", "return");
+    eventually(() ->
+        assertThat(client.sink().payments("unwelcome"))
+            .anyMatch(it -> it.getEpoch() == 2 && it.getZone().equals("z01")));
+    LedgerCheck.check(
+        SettlementJob.initialState("unwelcome", 256, 200),
+        client.sink().payments("unwelcome").toList());
+  }
+
+  @Test
+  void anOperatorListsAStuckTransferAndAsksForItBack() {
+    custody.ok("job", "create", "stuck", "--zone", "z01");
+    List<Fault> cut = cut();
+    // Without a leader to take it, the envelope is lost rather than held up.
+    List<Node> receivers = processes.nodes("z02");
+    receivers.forEach(processes::kill);
+
+    try (var move =
+        custody.start("move", "stuck", "--to", "z02", "--reason", "closer", "--timeout", "5m")) {
+      eventually(() -> custody.ok("transfers", "--from", "z01").says("stuck", "z02", "closer"));
+      custody.run("transfers", "--timeout", "10s").exits(3).says("stuck", "z02 is left out");
+      custody.ok("abort", "stuck").says("asking for stuck back");
+      custody.ok("job", "show", "stuck").says("sealed");
+
+      receivers.forEach(processes::start);
+      cut.forEach(Fault::heal);
+      move.await().exits(1).says("returned");
+    }
+    processes.awaitReady();
+    eventually(() -> custody.ok("job", "show", "stuck").says("z01", "running"));
+    custody.ok("transfers").says("No unsettled");
+  }
+
+  private static List<Fault> cut() {
+    return List.of(network.cut("z01", "z02"), network.cut("z02", "z01"));
+  }
+}
