@@ -69,7 +69,8 @@ public enum Setting {
   }
 
   public int in(Map<Setting, Integer> values) {
-    return values.getOrDefault(this, byDefault);
+    Integer value = values.get(this);
+    return value == null ? byDefault : value;
   }
 
   @Override

@@ -15,14 +15,27 @@ final class JvmFlags {
 
   static List<String> of(Node node, ClusterPlan plan) {
     long heapMib = heapMib(node, plan);
+    int processors = processors(node, plan);
+    long youngMib = Math.clamp(heapMib / 4, 48, 512);
     var flags =
         new ArrayList<>(
             List.of(
-                // No collector threads, and the smallest footprint.
-                "-XX:+UseSerialGC",
-                "-Xms" + Math.min(heapMib / 4, 512) + "m",
+                // Serial has the smallest footprint. Parallel shortens pauses where there are
+                // cores.
+                processors > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+                "-Xmn" + youngMib + "m",
+                // Untouched pages cost nothing, and growing the heap costs a full collection.
+                "-Xms" + heapMib + "m",
+                // What outlives one collection is a held job, so copying it again is waste.
+                "-XX:MaxTenuringThreshold=1",
+                // Every process compiles the same code. Shallow inlining makes that 6 times
+                // cheaper.
+                "-XX:FreqInlineSize=35",
+                "-XX:MaxInlineLevel=4",
+                "-XX:InlineSmallCode=400",
+                "-XX:LoopOptsCount=5",
                 "-Xmx" + heapMib + "m",
-                "-XX:ActiveProcessorCount=" + processors(node, plan),
+                "-XX:ActiveProcessorCount=" + processors,
                 // Writing this file's mapped pages can stall a safepoint behind others' fsyncs.
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",

@@ -16,8 +16,11 @@ import java.util.stream.IntStream;
  * that are claimed by listening on the block's first port, so no other cluster takes one either.
  */
 public final class Ports implements AutoCloseable {
-  private static final int FIRST_PORT = 16_384;
-  private static final int EPHEMERAL_PORTS_START = 32_768;
+  private static final int FIRST_PORT = 8192;
+
+  /** Linux starts them at 32,768, but hosts that make many connections often start lower. */
+  private static final int EPHEMERAL_PORTS_START = 16_384;
+
   private static final int BLOCK_PORTS = 32;
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
 

@@ -22,6 +22,7 @@ import custody.core.zone.ZoneState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -76,16 +77,12 @@ final class DrainRun {
     this.retriedMs = term.nowMs();
     this.progressMs = term.nowMs();
     Predicate<Head> selector = term.state().selector(plan);
-    term.state()
-        .jobs()
-        .active()
-        .forEach((job, row) -> {
-          if (row.hasStay()
-              && row.getStay().getArrival() < horizon
-              && selector.test(row.getHead())) {
-            todo.add(job);
-          }
-        });
+    // In order of arrival, which is the order of their states on the disk.
+    term.state().jobs().active().values().stream()
+        .filter(row ->
+            row.hasStay() && row.getStay().getArrival() < horizon && selector.test(row.getHead()))
+        .sorted(Comparator.comparingLong(row -> row.getStay().getArrival()))
+        .forEach(row -> todo.add(row.getHead().getJob()));
   }
 
   void flush() {

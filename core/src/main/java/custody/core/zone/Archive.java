@@ -34,6 +34,7 @@ public final class Archive {
 
   private final Store store;
   private final MerkleTree tree;
+  private final Leaves leaves;
   private final Lru<Long, OpenBundle> recentCopies =
       new Lru<>(CACHED_COPIED_RECORDS, bundle -> bundle.records().size() + 8);
   private long copies;
@@ -41,6 +42,7 @@ public final class Archive {
   Archive(Store store, ZoneRow row) {
     this.store = store;
     this.tree = new MerkleTree(new Tiles(store), row.getTreeSize());
+    this.leaves = new Leaves(store, row.getTreeSize());
     this.copies = row.getCopies();
   }
 
@@ -54,13 +56,20 @@ public final class Archive {
 
   Place append(HashedRecord record) {
     long leaf = tree.append(record.hash());
-    store.put(Key.of(Keys.LEAVES, leaf), BytesValue.of(record.bytes()));
+    leaves.append(record.bytes());
     return Place.newBuilder().setIndex(leaf).build();
   }
 
-  /** A roster is a leaf too, but has no row among the records. */
+  /** A roster is a leaf too, but is kept elsewhere. */
   void append(Roster roster) {
     tree.append(Hashes.leaf(ByteString.copyFromUtf8(roster.note())));
+    leaves.append(ByteString.EMPTY);
+  }
+
+  /** Stores what has been appended. */
+  void flush() {
+    tree.flush();
+    leaves.flush();
   }
 
   /** Keeps a peer's bundle, the first time that a place in it is asked for. */
@@ -84,8 +93,8 @@ public final class Archive {
 
   /** The record at a leaf, or null if the leaf is a roster. */
   public @Nullable ByteString leaf(long leaf) {
-    BytesValue row = store.get(Key.of(Keys.LEAVES, leaf), BytesValue.parser());
-    return row == null ? null : row.getValue();
+    ByteString bytes = leaves.get(leaf);
+    return bytes.isEmpty() ? null : bytes;
   }
 
   public CustodyRecord record(Place place) {

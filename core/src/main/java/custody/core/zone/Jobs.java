@@ -8,7 +8,7 @@ import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Each job's row and stored state. Only jobs that may still need work are held in memory. */
 public final class Jobs {
   private final Store store;
-  private final Map<String, JobRow> active = new HashMap<>();
+  private final Map<String, JobRow> active = new LinkedHashMap<>();
   private final int[] counts = new int[Standing.values().length];
   private int unconfirmed;
 
@@ -45,7 +45,10 @@ public final class Jobs {
     return row != null ? row : store.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser());
   }
 
-  /** Jobs that are held, sealed or disputed, or have unconfirmed records. In no fixed order. */
+  /**
+   * Jobs that are held, sealed or disputed, or have unconfirmed records. Replicas differ in their
+   * order.
+   */
   public Map<String, JobRow> active() {
     return Collections.unmodifiableMap(active);
   }

@@ -2,6 +2,7 @@ package custody.core.zone;
 
 import com.google.protobuf.ByteString;
 import custody.core.Key;
+import custody.core.rows.Stay;
 import custody.lineage.HashedRecord;
 
 /** Where a zone keeps each kind of row. */
@@ -25,7 +26,7 @@ final class Keys {
   /** By job and epoch: Transfer, while unsettled. */
   static final char TRANSFERS = 't';
 
-  /** By leaf: a record's bytes. By level and index: a tile. By number: a peer's Bundle. */
+  /** By number: LeafPage. By level and index: a tile. By number: a peer's Bundle. */
   static final char LEAVES = 'l';
 
   static final char TILES = 'm';

@@ -82,7 +82,7 @@ public final class ZoneState {
         results.add(new Applied(refused, List.of()));
       }
     }
-    archive.tree().flush();
+    archive.flush();
     row.setTreeSize(archive.tree().size()).setCopies(archive.copies());
     store.put(Keys.ZONE, row.clearWorkers().addAllWorkers(workers.all()).build());
     return results;

@@ -85,14 +85,15 @@ public final class WriteBehind implements Database {
 
   @Override
   public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
-    MessageLite recent = fresh.get(key);
+    var row = new Overlay.Row(key.toByteArray());
+    MessageLite recent = fresh.get(row);
     if (recent == null) {
-      recent = writing.get(key);
+      recent = writing.get(row);
     }
     if (recent != null) {
       return Overlay.isDeleted(recent) ? null : as(recent, parser);
     }
-    byte[] stored = rocks.get(key.toByteArray());
+    byte[] stored = rocks.get(row.key);
     return stored == null ? null : parse(stored, parser);
   }
 
@@ -114,9 +115,10 @@ public final class WriteBehind implements Database {
     byte[] common = prefix.toByteArray();
     byte[] start = higher(higher(common, from.toByteArray()), FIRST_KEY);
     var merge = new Merge<>(parser, visitor);
-    writing.collect(common, start, merge.recent);
-    fresh.collect(common, start, merge.recent);
-    rocks.scan(start, firstKeyAfter(common), merge::visitStored);
+    byte[] limit = firstKeyAfter(common);
+    writing.collect(start, limit, merge.recent);
+    fresh.collect(start, limit, merge.recent);
+    rocks.scan(start, limit, merge::visitStored);
     merge.visitRecentThrough(null);
   }
 
