@@ -16,7 +16,7 @@ final class Liar {
   /** The reason in each such record. */
   static final String REASON = "a lie";
 
-  private static final ByteString LOOT = PayingJob.firstState("loot", 1000, PayingJob.FOR_EVER);
+  private static final ByteString LOOT = PayingJob.loot();
 
   private final World world;
   private final Dice dice;

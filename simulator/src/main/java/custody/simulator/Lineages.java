@@ -49,11 +49,6 @@ final class Lineages {
               ? Rarity.RECLAIM_BEAT_ENVELOPE
               : Rarity.REFUSED_BY_RECEIVER);
     }
-    Promise.NO_FALSE_ALARM.require(
-        !honest || !record.getReason().contains("another branch"),
-        "%s took %s for a fork",
-        record.getZone(),
-        record.getJob());
     byHash.put(hashed.hash(), new Seen(record, time.nowMs()));
     try {
       if (honest) {
@@ -66,6 +61,11 @@ final class Lineages {
               .formatted(record.getZone(), record.getType(), record.getJob(), e.getMessage()),
           null);
     }
+    Promise.NO_FALSE_ALARM.require(
+        !honest || !record.getReason().contains("another branch"),
+        "%s took %s for a fork",
+        record.getZone(),
+        record.getJob());
   }
 
   Collection<Chain> chains() {

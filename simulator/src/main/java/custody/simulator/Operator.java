@@ -42,9 +42,14 @@ final class Operator {
 
   @CanIgnoreReturnValue
   Call create(String job, String region, int periodMs, int steps) {
+    return create(job, region, periodMs, steps, PayingJob.SMALL);
+  }
+
+  @CanIgnoreReturnValue
+  Call create(String job, String region, int periodMs, int steps, int stateBytes) {
     String id = nextRequestId();
     // Two creates of one job differ in their states, so the books show which one ran.
-    ByteString state = PayingJob.firstState(id, periodMs, steps);
+    ByteString state = PayingJob.firstState(id, periodMs, steps, stateBytes);
     world.books.expectCreate(state);
     return call(
         Request.newBuilder()

@@ -14,24 +14,24 @@ import java.util.List;
 final class PayingJob implements Job {
   static final String KIND = "paying";
   static final int FOR_EVER = 0;
+  static final int SMALL = 32;
+
+  /** A state is this, a balance, a period, a number of steps, and padding. */
   private static final String MARK = "private state";
 
   static boolean hasStateIn(ByteString bytes) {
     return bytes.toString(ISO_8859_1).contains(MARK);
   }
 
-  static ByteString firstState(String seed, int periodMs, int steps) {
-    return state(seed.hashCode(), periodMs, steps);
+  static ByteString firstState(String seed, int periodMs, int steps, int bytes) {
+    ByteBuffer state = ByteBuffer.allocate(bytes).put(MARK.getBytes(ISO_8859_1));
+    return ByteString.copyFrom(
+        state.putLong(seed.hashCode()).putInt(periodMs).putInt(steps).array());
   }
 
-  private static ByteString state(long balance, int periodMs, int steps) {
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(MARK.length() + 16)
-            .put(MARK.getBytes(ISO_8859_1))
-            .putLong(balance)
-            .putInt(periodMs)
-            .putInt(steps)
-            .flip());
+  /** A state that no operator gave. */
+  static ByteString loot() {
+    return firstState("loot", 1000, FOR_EVER, SMALL);
   }
 
   @Override
@@ -45,13 +45,13 @@ final class PayingJob implements Job {
   }
 
   static Step next(ByteString state, long number) {
-    ByteBuffer fields = state.substring(MARK.length()).asReadOnlyByteBuffer();
+    ByteBuffer fields = ByteBuffer.wrap(state.toByteArray()).position(MARK.length());
     long balance = fields.getLong() * 31 + number;
-    int periodMs = fields.getInt();
-    int steps = fields.getInt();
+    Duration period = Duration.ofMillis(fields.getInt());
     List<Effect> effects = List.of(Effect.newBuilder().setAmount(balance).build());
-    return number == steps
+    return number == fields.getInt()
         ? new Step.Finish(effects)
-        : new Step.Continue(effects, state(balance, periodMs, steps), Duration.ofMillis(periodMs));
+        : new Step.Continue(
+            effects, ByteString.copyFrom(fields.putLong(MARK.length(), balance).rewind()), period);
   }
 }

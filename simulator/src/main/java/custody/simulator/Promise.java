@@ -21,7 +21,7 @@ public enum Promise {
   ONE_CHAIN,
   /** Promise 3: what the zones serve of each chain is certified, and ends at the sink's head. */
   VERIFIABLE,
-  /** R9: each certificate that leaves a zone is of its committed tree. */
+  /** R9: each signature, and each certificate that leaves a zone, is of its committed tree. */
   SIGNED_IS_COMMITTED,
   /** Promise 4: within 30 s of a heal, every job is settled and paying, on one worker. */
   SETTLES,

@@ -86,15 +86,20 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
 
   Optional<Cosignature> cosign(int replica, long size) {
     NoteSigner key = keys.signer(state.roster().version(), replica);
-    return Optional.ofNullable(Cosigning.of(state, size, List.of(key))).map(Cosigning::sign);
+    Cosigning cosigning = Cosigning.of(state, size, List.of(key));
+    Promise.SIGNED_IS_COMMITTED.require(
+        cosigning == null || size <= committedSize,
+        "%s signed a tree of size %d with %d leaves committed",
+        name,
+        size,
+        committedSize);
+    return Optional.ofNullable(cosigning).map(Cosigning::sign);
   }
 
   void checkCommitted(Certificate certificate) {
     long size = certificate.getSize();
     Promise.SIGNED_IS_COMMITTED.require(
-        !world.lineages.isHonest()
-            || (size <= committedSize
-                && state.archive().tree().root(size).equals(certificate.getRoot())),
+        size <= committedSize && state.archive().tree().root(size).equals(certificate.getRoot()),
         "%s certified a tree of size %d that it has not committed",
         name,
         size);
@@ -137,7 +142,9 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
       world.trace.reachIf(command.getRetire().getReason().equals("finished"), Rarity.JOB_FINISHED);
       Envelopes envelopes = command.getReceive();
       OpenBundle seals = entry.opened(envelopes.getSeals());
-      for (int i = 0; seals != null && i < envelopes.getParcelsCount(); i++) {
+      for (int i = 0;
+          seals != null && i < Math.min(seals.records().size(), envelopes.getParcelsCount());
+          i++) {
         CustodyRecord seal = seals.records().get(i).record();
         long epoch = row(seal.getJob()).getHead().getEpoch();
         world.trace.reachIf(

@@ -72,8 +72,10 @@ final class Workload {
   private void createIn(SimulatedZone zone, String job) {
     int steps = dice.percent(15) ? dice.spread(1, 30) : PayingJob.FOR_EVER;
     int periodMs = dice.percent(3) ? 50 : dice.spread(500, 4000);
+    // Past 64 KiB a state takes the bulk lane.
+    int stateBytes = periodMs > 1000 && dice.percent(5) ? 100_000 : PayingJob.SMALL;
     zone.operator
-        .create(job, dice.pick(REGIONS), periodMs, steps)
+        .create(job, dice.pick(REGIONS), periodMs, steps, stateBytes)
         .then(reply ->
             world.trace.reachIf(
                 reply.hasCreateJob() && !reply.getCreateJob().getCreated(),

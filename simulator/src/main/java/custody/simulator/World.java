@@ -70,6 +70,10 @@ final class World {
         .build();
   }
 
+  boolean hasZone(String name) {
+    return zones.containsKey(name);
+  }
+
   SimulatedZone zone(String name) {
     return requireNonNull(zones.get(name));
   }

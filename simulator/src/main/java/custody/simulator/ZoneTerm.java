@@ -48,7 +48,7 @@ final class ZoneTerm extends Term implements ZoneHost {
       int replica = i;
       if (replica != absent && !world.network.drops()) {
         world.time.after(
-            zone.quorumDelayMs(),
+            world.dice.between(0, zone.quorumDelayMs()),
             () ->
                 zone.cosign(replica, size)
                     .ifPresent(signed -> loop().run(() -> leader.onCosignature(size, signed))));
@@ -72,7 +72,7 @@ final class ZoneTerm extends Term implements ZoneHost {
 
   @Override
   public boolean toPeer(String name, Lane lane, PeerCall call) {
-    if (world.network.drops()) {
+    if (!world.hasZone(name) || world.network.drops()) {
       return false;
     }
     if (call.hasEnvelopes()) {
@@ -110,6 +110,8 @@ final class ZoneTerm extends Term implements ZoneHost {
   }
 
   private void checkSigned(Bundle bundle) {
-    world.zone(bundle.getCertificate().getZone()).checkCommitted(bundle.getCertificate());
+    if (world.lineages.isHonest()) {
+      world.zone(bundle.getCertificate().getZone()).checkCommitted(bundle.getCertificate());
+    }
   }
 }

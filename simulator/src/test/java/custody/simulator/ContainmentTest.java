@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
  * step paid twice or run another zone's job, which the books check throughout.
  */
 class ContainmentTest extends Script {
-  private static final ByteString LOOT = PayingJob.firstState("loot", 1000, 0);
+  private static final ByteString LOOT = PayingJob.loot();
 
   private JobInfo.Status statusIn(SimulatedZone zone) {
     return zone.operator.getJob(JOB).await().getGetJob().getStatus();

@@ -75,10 +75,7 @@ class ForgeryTest extends Script {
   void aSwappedStateIsRefusedAndTheJobReturns() {
     Envelopes sent = sealAndHoldTheEnvelope();
 
-    offer(
-        z2,
-        sent.toBuilder()
-            .setParcels(0, Parcel.newBuilder().setState(PayingJob.firstState("rich", 1, 0))));
+    offer(z2, sent.toBuilder().setParcels(0, Parcel.newBuilder().setState(PayingJob.loot())));
     network.heal();
 
     assertPaysIn(z1);
@@ -99,7 +96,7 @@ class ForgeryTest extends Script {
 
   @Test
   void aRosterThatTheZonesRootKeyDidNotSignCertifiesNothing() {
-    ByteString state = PayingJob.firstState("rich", 1000, 0);
+    ByteString state = PayingJob.loot();
     var stranger = new Forger("z1", new Keyring("z1", "stranger"));
 
     z2.hearCall("z1", stranger.envelope(stranger.seal(z1.row(JOB).getHead(), "z2", state), state));
@@ -112,7 +109,7 @@ class ForgeryTest extends Script {
   void aRetiredKeyCertifiesNothingNew() {
     z1.operator.rotateKeys().await();
     seconds(3);
-    ByteString state = PayingJob.firstState("rich", 1000, 0);
+    ByteString state = PayingJob.loot();
     var thief = new Forger("z1", z1.keys);
     CustodyRecord.Builder seal = thief.seal(z1.row(JOB).getHead(), "z2", state);
 

@@ -1,0 +1,47 @@
+package custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainPlan;
+import custody.api.Limits;
+import custody.api.Refusal;
+import org.junit.jupiter.api.Test;
+
+/** States at the size limit. */
+class BigStateTest extends Script {
+  @Test
+  void aDrainOfMoreBigStatesThanFitInFlightEndsThroughALostLeaderAndLostEnvelopes() {
+    for (int i = 0; i < 10; i++) {
+      assertThat(
+              z2.operator
+                  .create("big-" + i, "eu", 20_000, PayingJob.FOR_EVER, Limits.STATE_BYTES)
+                  .await()
+                  .getCreateJob()
+                  .getCreated())
+          .isTrue();
+    }
+    Network.Tap lost = network.hold(Packet::isEnvelope);
+    z2.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z3"));
+    awaitPacket(lost);
+    seconds(1);
+    z2.replaceLeader();
+    seconds(1);
+    lost.remove();
+
+    assertThat(awaitEnd(z2, "night").getDrain().getMoved()).isEqualTo(10);
+    assertThat(lost.packets())
+        .allMatch(packet -> packet.body().getSerializedSize() < Limits.MESSAGE_BYTES);
+  }
+
+  @Test
+  void aStateOverTheLimitIsRefusedAndReservesNothing() {
+    Refusal refusal =
+        z1.operator
+            .create("big", "eu", 1000, PayingJob.FOR_EVER, Limits.STATE_BYTES + 1)
+            .await()
+            .getRefusal();
+
+    assertThat(refusal.getMessage()).contains("at most " + Limits.STATE_BYTES);
+    assertThat(z2.operator.create("big", "eu").await().getCreateJob().getCreated()).isTrue();
+  }
+}
