@@ -1,5 +1,7 @@
 package custody.cli.e2e;
 
+import static custody.api.JobInfo.Status.RUNNING;
+import static custody.api.JobInfo.Status.WAITING;
 import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,16 +100,14 @@ class AuditIT {
 
   @Test
   void aSecondHolderIsFound() {
-    var claim = JobInfo.newBuilder().setJob("rover").setEpoch(2).setStatus(JobInfo.Status.RUNNING);
-    Consumer<Reply.Builder> lie =
-        reply -> {
-          if (reply.hasListJobs()) {
-            reply.getListJobsBuilder().addJobs(0, claim);
-          } else if (reply.getGetJob().getJob().equals("rover")) {
-            reply.setGetJob(claim);
-          }
-        };
-    finds(audit("z02", lie), Check.HOLDER, "rover", "z02 holds epoch 2");
+    finds(audit("z02", claiming("rover", 2, RUNNING)), Check.HOLDER, "rover", "z02 holds epoch 2");
+  }
+
+  @Test
+  void aRetiredJobMayAwaitTheSinksReplyButNotRun() {
+    cluster.ok("job", "retire", "local-1");
+    assertThat(audit("z01", claiming("local-1", 1, WAITING)).findings()).isEmpty();
+    finds(audit("z01", claiming("local-1", 1, RUNNING)), Check.HOLDER, "local-1", "RETIRE");
   }
 
   @Test
@@ -200,6 +200,17 @@ class AuditIT {
       stop.set(true);
     }
     movers.forEach(CompletableFuture::join);
+  }
+
+  private static Consumer<Reply.Builder> claiming(String job, long epoch, JobInfo.Status status) {
+    JobInfo claim = JobInfo.newBuilder().setJob(job).setEpoch(epoch).setStatus(status).build();
+    return reply -> {
+      if (reply.hasListJobs()) {
+        reply.getListJobsBuilder().addJobs(0, claim);
+      } else if (reply.getGetJob().getJob().equals(job)) {
+        reply.setGetJob(claim);
+      }
+    };
   }
 
   /** An audit that hears one zone's replies only after they have been changed. */

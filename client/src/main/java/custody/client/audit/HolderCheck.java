@@ -112,7 +112,7 @@ final class HolderCheck {
           + zone
           + " does not know of it";
     }
-    if (!holds(info) || isOpenedBy(head, info)) {
+    if (!holds(info) || isOpenedBy(head, info) || isRetiring(head, info)) {
       return null;
     }
     String claim = zone + " holds epoch " + info.getEpoch();
@@ -126,6 +126,14 @@ final class HolderCheck {
               .formatted(head.getType(), head.getZone(), head.getEpoch());
     }
     return null;
+  }
+
+  /** A zone says that a job has retired only once it has heard so from the sink (R6). */
+  private static boolean isRetiring(Head head, JobInfo claim) {
+    return head.getType() == RecordType.RETIRE
+        && claim.getStatus() == JobInfo.Status.WAITING
+        && head.getZone().equals(claim.getZone())
+        && head.getEpoch() == claim.getEpoch();
   }
 
   private static boolean isOpenedBy(Head head, JobInfo claim) {
