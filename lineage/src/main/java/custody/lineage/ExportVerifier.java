@@ -8,7 +8,9 @@ import custody.lineage.ExportLine.RosterNote;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,14 @@ public final class ExportVerifier {
   private final Consumer<Chain> verified;
   private @Nullable Section section;
 
-  /** The lineage being read. */
-  private record Section(Header header, List<Roster> rosters, Chain chain) {}
+  /** The lineage being read, and its checkpoints by text and roster version: few, as a rule. */
+  private record Section(
+      Header header,
+      List<Roster> rosters,
+      Map<Map.Entry<String, Long>, Signed> checked,
+      Chain chain) {}
+
+  private record Signed(Roster roster, Certificate certificate) {}
 
   private ExportVerifier(Federation federation, Consumer<Chain> verified) {
     this.trusted = new Rosters(federation);
@@ -54,7 +62,7 @@ public final class ExportVerifier {
         if (section != null) {
           finish(section);
         }
-        section = new Section(header, new ArrayList<>(), new Chain(header.job()));
+        section = new Section(header, new ArrayList<>(), new HashMap<>(), new Chain(header.job()));
       }
       case RosterNote(String note) -> current().rosters().add(trusted.open(note));
       case Entry entry -> append(current(), entry);
@@ -62,7 +70,7 @@ public final class ExportVerifier {
   }
 
   private void append(Section section, Entry entry) {
-    HashedRecord record = certified(entry, section.rosters());
+    HashedRecord record = certified(entry, section);
     long headPosition = section.header().headPosition();
     if (section.chain().records().size() == record.record().getPosition()) {
       if (record.record().getPosition() > headPosition) {
@@ -77,7 +85,26 @@ public final class ExportVerifier {
     section.chain().append(record);
   }
 
-  private HashedRecord certified(Entry entry, List<Roster> rosters) {
+  private HashedRecord certified(Entry entry, Section section) {
+    Signed signed =
+        section
+            .checked()
+            .computeIfAbsent(
+                Map.entry(entry.checkpoint(), entry.rosterVersion()),
+                _ -> check(entry, section.rosters()));
+    Certificate certificate = signed.certificate();
+    HashedRecord record = HashedRecord.parse(entry.bytes());
+    Proofs.checkInclusion(
+        record.hash(), entry.index(), certificate.getSize(), certificate.getRoot(), entry.proof());
+    record.checkWrittenBy(certificate.getZone());
+    String objection = trusted.objection(signed.roster(), certificate, record.record());
+    if (objection != null) {
+      throw new LineageException(objection);
+    }
+    return record;
+  }
+
+  private static Signed check(Entry entry, List<Roster> rosters) {
     SignedNote note = SignedNote.parse(entry.checkpoint());
     Checkpoint checkpoint = Checkpoint.parse(note.text());
     Roster roster = Rosters.find(rosters, checkpoint.zone(), entry.rosterVersion());
@@ -90,15 +117,7 @@ public final class ExportVerifier {
             .addAllSignatures(note.signatures().stream().map(roster::cosignatureOf).toList())
             .build();
     roster.check(certificate);
-    HashedRecord record = HashedRecord.parse(entry.bytes());
-    Proofs.checkInclusion(
-        record.hash(), entry.index(), checkpoint.size(), checkpoint.root(), entry.proof());
-    record.checkWrittenBy(checkpoint.zone());
-    String objection = trusted.objection(roster, certificate, record.record());
-    if (objection != null) {
-      throw new LineageException(objection);
-    }
-    return record;
+    return new Signed(roster, certificate);
   }
 
   private void finish(Section ended) {
