@@ -20,11 +20,13 @@ import java.util.function.Consumer;
 public final class SinkLeader implements Leader {
   private final SinkState state;
   private final Proposals<Reply.Builder> proposals;
+  private final Payers payers;
   private final Barriers barriers;
 
   public SinkLeader(SinkState state, Federation federation, Host host) {
     this.state = state;
     this.proposals = new Proposals<>(host);
+    this.payers = new Payers(proposals);
     this.barriers = new Barriers(host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(SinkRequests.learn(site)));
     proposals.submit(SinkRequests.learn(federation.getSink()), _ -> barriers.release());
@@ -38,10 +40,7 @@ public final class SinkLeader implements Leader {
       if (!SinkRequests.changesState(request)) {
         barriers.read(answer, () -> state.read(request));
       } else if (request.hasWrite()) {
-        if (proposals.isBulkBacklogged()) {
-          throw Refused.overloaded("payments are waiting at the sink");
-        }
-        proposals.submitBulk(SinkRequests.command(caller.site(), request), answer::send);
+        payers.queue(caller.site(), request, answer);
       } else if (request.hasAdvance() && bringsNothingNew(request.getAdvance())) {
         answer.send(Reply.newBuilder().setAdvance(AdvanceReply.getDefaultInstance()));
       } else if (proposals.isBacklogged()) {

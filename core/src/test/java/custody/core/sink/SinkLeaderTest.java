@@ -7,6 +7,7 @@ import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.Effect;
 import custody.api.Federation;
+import custody.api.GetSinkRequest;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
@@ -33,6 +34,8 @@ final class SinkLeaderTest implements Host {
                       Write.newBuilder()
                           .addEffects(Effect.newBuilder().setReference("x".repeat(60_000)))))
           .build();
+  private static final Request GET_SINK =
+      Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()).build();
   private static final Request ADVANCE =
       Request.newBuilder()
           .setId(1)
@@ -41,15 +44,16 @@ final class SinkLeaderTest implements Host {
 
   private final Queue<Entry> log = new ArrayDeque<>();
   private final List<Reply> replies = new ArrayList<>();
+  private final SinkState state = new SinkState(new StoredLedger(new MemoryStore()));
   private final SinkLeader leader =
       new SinkLeader(
-          new SinkState(new StoredLedger(new MemoryStore())),
+          state,
           Federation.newBuilder().setSink(Site.newBuilder().setName(Caller.SINK)).build(),
           this);
 
   @Test
   void anAdvanceOvertakesQueuedPayments() {
-    send(400, Caller.Role.WORKER, PAYMENT);
+    pay(400);
     send(1, Caller.Role.PEER, ADVANCE);
     commitAll();
     assertThat(replies).hasSize(401);
@@ -58,7 +62,7 @@ final class SinkLeaderTest implements Host {
 
   @Test
   void aFloodOfPaymentsIsRefusedWhileAdvancesAreStillTaken() {
-    send(1000, Caller.Role.WORKER, PAYMENT);
+    pay(1000);
     assertThat(replies)
         .hasSizeGreaterThan(400)
         .allMatch(reply -> reply.getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED);
@@ -67,6 +71,34 @@ final class SinkLeaderTest implements Host {
     assertThat(replies).isEmpty();
     commitAll();
     assertThat(replies).anyMatch(reply -> reply.getId() == ADVANCE.getId());
+  }
+
+  @Test
+  void aResendSharesTheAnswerOfTheRequestThatIsStillWaiting() {
+    send(3, Caller.Role.WORKER, PAYMENT);
+    commitAll();
+    assertThat(replies).hasSize(3).allMatch(Reply::hasWrite);
+    assertThat(state.read(GET_SINK).getGetSink().getStaleRejected()).isEqualTo(1);
+
+    send(1, Caller.Role.WORKER, PAYMENT);
+    commitAll();
+    assertThat(state.read(GET_SINK).getGetSink().getStaleRejected()).isEqualTo(2);
+  }
+
+  @Test
+  void anotherRequestWithTheSameIdGetsItsOwnAnswer() {
+    send(1, Caller.Role.WORKER, PAYMENT);
+    send(1, Caller.Role.WORKER, PAYMENT.toBuilder().mergeFrom(PAYMENT).build());
+    commitAll();
+    assertThat(replies)
+        .extracting(reply -> reply.getWrite().getResultsCount())
+        .containsExactly(1, 2);
+  }
+
+  private void pay(int requests) {
+    for (int i = 0; i < requests; i++) {
+      send(1, Caller.Role.WORKER, PAYMENT.toBuilder().setId(100 + i).build());
+    }
   }
 
   private void send(int copies, Caller.Role role, Request request) {
