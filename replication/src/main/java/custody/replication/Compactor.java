@@ -14,6 +14,9 @@ final class Compactor {
   /** A follower that is catching up holds the log back until it has grown this big. */
   private static final long HOLD_BYTES = 1L << 30;
 
+  /** A start holds a stub of every entry after the rows, so their number is bounded too. */
+  private static final long ROUND_ENTRIES = 32_768;
+
   private final SegmentLog log;
   private final RowStore rows;
   private final Applier<?> applier;
@@ -34,15 +37,17 @@ final class Compactor {
     log = storage.disk().log();
     rows = storage.rows();
     this.applier = applier;
+    flushedIndex = applier.appliedIndex();
     this.threads = threads;
     this.retention = retention;
     this.spareThrough = spareThrough;
   }
 
-  /** In turn. */
+  /** On the Raft thread. */
   void tick() {
     if (!busy
         && (log.newBytes() > retention.logBytes()
+            || applier.appliedIndex() - flushedIndex > ROUND_ENTRIES
             || System.nanoTime() - beganNanos > retention.logAge().toNanos())) {
       beganNanos = System.nanoTime();
       busy = true;
@@ -53,9 +58,9 @@ final class Compactor {
   private void flush() {
     log.roll();
     if (log.bytes() == 0) {
-      threads.inTurn(() -> busy = false);
+      threads.onRaft(() -> discard(log.base().getIndex()));
     } else {
-      applier.flush(index -> threads.inTurn(() -> discard(index)));
+      applier.flush(index -> threads.onRaft(() -> discard(index)));
     }
     if (purging.compareAndSet(false, true)) {
       purgeIfDue();

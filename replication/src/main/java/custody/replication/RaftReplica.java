@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +46,6 @@ final class RaftReplica<E> implements Replica {
   private final Storage storage;
   private final SegmentLog log;
   private final Threads threads;
-  private final Executor syncer;
   private final Applier<E> applier;
   private final RowCopier copier;
   private final Compactor compactor;
@@ -56,7 +54,6 @@ final class RaftReplica<E> implements Replica {
   private final CountDownLatch succeeded = new CountDownLatch(1);
   private volatile View view;
   private volatile @Nullable Throwable failure;
-  private boolean syncing;
   private boolean retiring;
 
   RaftReplica(ReplicaConfig config, StateMachine<E> machine, Storage storage, Retention retention) {
@@ -74,7 +71,6 @@ final class RaftReplica<E> implements Replica {
               halt(cause);
               config.onFailure().accept(cause);
             });
-    syncer = threads.serial("syncer");
     applier = new Applier<>(machine, log, storage.rows(), threads);
     copier = new RowCopier(storage.rows(), applier, threads, config.dialer(), this::onAdopted);
     mesh = new Mesh(self, config.dialer(), this::step, new Inputs());
@@ -133,7 +129,8 @@ final class RaftReplica<E> implements Replica {
   @Override
   public Map<Integer, String> members() {
     var members = new TreeMap<Integer, String>();
-    view.voters.forEach(member -> members.put(member.getNumber(), member.getAddress()));
+    // While a replica is being replaced under the same number, the one that must go is shown.
+    view.voters.forEach(member -> members.putIfAbsent(member.getNumber(), member.getAddress()));
     return members;
   }
 
@@ -145,7 +142,7 @@ final class RaftReplica<E> implements Replica {
     }
     var done = new CompletableFuture<Void>();
     step(() -> raft.changeMembers(toMembers(members), done));
-    // The caller's continuations must not run in Raft's turn.
+    // The caller's continuations must not run on the Raft thread.
     return done.whenCompleteAsync((_, _) -> {}, threads.background());
   }
 
@@ -190,9 +187,9 @@ final class RaftReplica<E> implements Replica {
   }
 
   private void step(Runnable event) {
-    threads.inTurn(() -> {
+    threads.onRaft(() -> {
       event.run();
-      afterStep();
+      publish();
     });
   }
 
@@ -201,24 +198,7 @@ final class RaftReplica<E> implements Replica {
     mesh.tick();
     raft.tick();
     compactor.tick();
-    afterStep();
-  }
-
-  private void afterStep() {
-    // One sync at a time: what is appended meanwhile shares the next.
-    if (!syncing && log.synced() < log.last().getIndex()) {
-      syncing = true;
-      syncer.execute(this::sync);
-    }
     publish();
-  }
-
-  private void sync() {
-    log.sync();
-    step(() -> {
-      syncing = false;
-      raft.onSynced();
-    });
   }
 
   private void publish() {

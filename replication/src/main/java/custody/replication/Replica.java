@@ -40,7 +40,10 @@ public interface Replica extends AutoCloseable {
   /** The group's current members: each one's address by its number. */
   Map<Integer, String> members();
 
-  /** Changes the members, once any new ones have caught up. Only on the leader. */
+  /**
+   * Changes the members, once any new ones have caught up. Only on the leader. If it is deposed, or
+   * hands over because it is to be removed, this fails, and asking the next leader resumes it.
+   */
   CompletableFuture<Void> changeMembers(Map<Integer, String> members);
 
   /** Takes an operator's word that this replica's disk is current. */

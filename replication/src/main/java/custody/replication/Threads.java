@@ -3,12 +3,10 @@ package custody.replication;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -28,16 +26,15 @@ final class Threads {
   private final Consumer<Throwable> onFailure;
   private final AtomicBoolean stopped = new AtomicBoolean();
   private final List<ThreadPoolExecutor> pools = new CopyOnWriteArrayList<>();
-  private final Executor turns = MoreExecutors.newSequentialExecutor(Runnable::run);
-  private final ScheduledThreadPoolExecutor clock;
+  private final ScheduledThreadPoolExecutor raft;
   private final Executor background;
 
   Threads(int number, Executor loop, Consumer<Throwable> onFailure) {
     this.number = number;
     this.loop = guarded(loop);
     this.onFailure = onFailure;
-    clock = new ScheduledThreadPoolExecutor(1, named("clock"), new DiscardPolicy());
-    pools.add(clock);
+    raft = new ScheduledThreadPoolExecutor(1, named("raft"), new DiscardPolicy());
+    pools.add(raft);
     background =
         own(
             new ThreadPoolExecutor(
@@ -49,28 +46,15 @@ final class Threads {
     return loop;
   }
 
-  /**
-   * Runs a task that touches Raft or the links. Such tasks take turns, on whichever thread finds
-   * none running: waking a thread of their own would cost more than most of them do.
-   */
-  void inTurn(Runnable task) {
-    turns.execute(guard(task));
+  /** Runs a task on the thread that owns Raft and the links, and syncs the log. */
+  void onRaft(Runnable task) {
+    raft.execute(guard(task));
   }
 
-  /** Runs a task in turn, again and again. A pause of the process is not made up for. */
+  /** Repeats a task on the Raft thread. A pause or a slow sync is not made up for. */
   @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
   void repeat(Duration period, Runnable task) {
-    var due = new AtomicBoolean();
-    Runnable once =
-        () -> {
-          if (due.compareAndSet(false, true)) {
-            inTurn(() -> {
-              task.run();
-              due.set(false);
-            });
-          }
-        };
-    clock.scheduleWithFixedDelay(once, 0, period.toNanos(), NANOSECONDS);
+    raft.scheduleWithFixedDelay(guard(task), 0, period.toNanos(), NANOSECONDS);
   }
 
   /** For slow work, of which each caller bounds its own. */
@@ -107,9 +91,6 @@ final class Threads {
   }
 
   void awaitStopped(Duration limit) {
-    var lastTurn = new CountDownLatch(1);
-    turns.execute(lastTurn::countDown);
-    var _ = Uninterruptibles.awaitUninterruptibly(lastTurn, limit);
     for (var pool : pools) {
       var _ = Uninterruptibles.awaitTerminationUninterruptibly(pool, limit);
     }

@@ -226,6 +226,13 @@ final class Group implements AutoCloseable {
     write(count, 0);
   }
 
+  /** Asks each leader in turn, as a host does. */
+  void changeMembers(Map<Integer, String> members) {
+    await(
+        "the members have changed",
+        () -> leader().replica.changeMembers(members).handle((_, e) -> e == null).join());
+  }
+
   /** Waits until every running replica has exactly the committed notes, and may serve. */
   void awaitAgreement() {
     for (Node node : nodes()) {

@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import custody.replication.Group.Node;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,13 +83,13 @@ class ReplicaTest {
       group.crash(3);
       Node recruit = group.start(4, group.addresses(1, 2, 4));
       holds("a recruit does not serve", () -> !recruit.waitingFor().isEmpty());
-      group.leader().replica().changeMembers(group.addresses(1, 2, 4)).get(60, TimeUnit.SECONDS);
+      group.changeMembers(group.addresses(1, 2, 4));
       group.write(3);
 
       var five = group.addresses(1, 2, 4, 5, 6);
       group.start(5, five);
       group.start(6, five);
-      group.leader().replica().changeMembers(five).get(60, TimeUnit.SECONDS);
+      group.changeMembers(five);
       group.write(1);
       group.awaitAgreement();
 

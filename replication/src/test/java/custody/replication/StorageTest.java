@@ -32,7 +32,7 @@ class StorageTest {
       group.awaitAgreement();
       assertThat(rebuilt.book().loads).isGreaterThan(1);
 
-      group.leader().replica().changeMembers(group.addresses(3)).get();
+      group.changeMembers(group.addresses(3));
       await("it leads", () -> rebuilt.replica().status().leading());
       group.write(1);
       assertThat(rebuilt.book().notes).isEqualTo(group.committed);

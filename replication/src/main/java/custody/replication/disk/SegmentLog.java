@@ -130,7 +130,8 @@ public final class SegmentLog implements Log, AutoCloseable {
     note(record);
   }
 
-  /** Writes and syncs what has been appended, while appends and reads go on. */
+  /** Reads go on meanwhile. */
+  @Override
   public void sync() {
     write(() -> {
       List<LogRecord> batch;

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a stream open to one other replica. Silence is counted in ticks, so a pause of this process
- * is not blamed on the other. Used in turn, but for {@link #connection}.
+ * is not blamed on the other. Owned by the Raft thread, but for {@link #connection}.
  */
 final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);

@@ -28,7 +28,7 @@ public final class Mesh {
 
   private static final int VERSION = 1;
 
-  /** All but {@link #onTold} are called in turn. */
+  /** All but {@link #onTold} are called on the Raft thread. */
   public interface Listener {
     void onMessage(Member from, long startId, Message message);
 
@@ -47,17 +47,20 @@ public final class Mesh {
   private final Member self;
   private final long startId = new SecureRandom().nextLong();
   private final Function<String, ManagedChannel> dialer;
-  private final Executor turns;
+  private final Executor raftThread;
   private final Listener listener;
   private final Map<Member, Link> links = new ConcurrentHashMap<>();
   private final Map<Member, Connection> callers = new ConcurrentHashMap<>();
   private volatile boolean open;
 
   public Mesh(
-      Member self, Function<String, ManagedChannel> dialer, Executor turns, Listener listener) {
+      Member self,
+      Function<String, ManagedChannel> dialer,
+      Executor raftThread,
+      Listener listener) {
     this.self = self;
     this.dialer = dialer;
-    this.turns = turns;
+    this.raftThread = raftThread;
     this.listener = listener;
   }
 
@@ -65,7 +68,7 @@ public final class Mesh {
     open = true;
   }
 
-  /** Keeps links to exactly these members. In turn. */
+  /** Keeps links to exactly these members. On the Raft thread. */
   public void linkTo(Set<Member> members) {
     links.forEach((member, link) -> {
       if (!members.contains(member)) {
@@ -82,7 +85,7 @@ public final class Mesh {
     }
   }
 
-  /** In turn. */
+  /** On the Raft thread. */
   public void tick() {
     links.values().forEach(Link::tick);
   }
@@ -93,7 +96,7 @@ public final class Mesh {
     send(link == null ? null : link.connection(), frame);
   }
 
-  /** Answers on the stream that the member's latest request came on. In turn. */
+  /** Answers on the stream that the member's latest request came on. On the Raft thread. */
   public void reply(Member to, Frame frame) {
     send(callers.get(to), frame);
   }
@@ -124,7 +127,7 @@ public final class Mesh {
   }
 
   void execute(Runnable task) {
-    turns.execute(task);
+    raftThread.execute(task);
   }
 
   void deliver(Connection from, Frame frame) {

@@ -3,130 +3,106 @@ package custody.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import custody.replication.proto.Append;
-import custody.replication.proto.Appended;
+import custody.replication.proto.Floor;
+import custody.replication.proto.Gap;
 import custody.replication.proto.LogRecord;
-import custody.replication.proto.Member;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A leader's stream of entries to one start of one follower, and what that has acknowledged. */
+/** What a leader sends to one start of one follower. The library says when, and from where. */
 final class Feed {
-  private static final int BATCH_BYTES = 512 << 10;
-
-  /** Bounds what is on the wire, and what the follower holds unsynced. */
-  private static final int WINDOW_BYTES = 8 << 20;
-
-  private record Batch(long last, long bytes) {}
+  private static final int BATCH_BYTES = 1 << 20;
 
   private final Node node;
-  private final Member follower;
-  private final Queue<Batch> inFlight = new ArrayDeque<>();
-  private long inFlightBytes;
-  private long next;
-  private long attempt;
-  private long stored;
-  private long answeredRound;
-  private long freshIndex;
-  private int silentTicks;
+  private final FollowerState progress;
+  private boolean wantsFloor;
+  private @Nullable Floor floor;
 
-  Feed(Node node, Member follower) {
+  Feed(Node node, FollowerState progress) {
     this.node = node;
-    this.follower = follower;
-    next = node.log.last().getIndex() + 1;
+    this.progress = progress;
+  }
+
+  boolean tracks(FollowerState other) {
+    return progress.equals(other);
   }
 
   long stored() {
-    return stored;
+    return progress.matchIndex();
   }
 
-  long answeredRound() {
-    return answeredRound;
+  long heardMillis() {
+    return progress.responseTimestamp();
   }
 
-  int silentTicks() {
-    return silentTicks;
+  void onHeard(long nowMillis) {
+    progress.responseReceived(-1, nowMillis);
   }
 
-  /** Whether the follower is at most one window behind, and has stored the entry. */
-  boolean hasCaughtUp(long index) {
-    return stored >= index && next > node.log.last().getIndex();
+  /** The library never doubts an acknowledgement, but a new start may have lost its disk. */
+  void forget() {
+    progress.matchIndex(0);
+    progress.nextIndex(node.log.last().getIndex() + 1);
+    progress.resetRequestBackoff();
   }
 
-  boolean hasFreshEntry() {
-    return freshIndex != 0;
+  /** Whether this is the follower's first request for a floor. */
+  boolean wantFloor() {
+    boolean first = !wantsFloor;
+    wantsFloor = true;
+    return first;
   }
 
-  /** R11, way 2: names the entry that will be the follower's floor once it is committed. */
-  void setFreshEntry(long index) {
-    freshIndex = index;
+  void offer(Floor fresh) {
+    floor = fresh;
+    progress.resetRequestBackoff();
   }
 
-  void tick() {
-    silentTicks++;
-  }
-
-  void onHeard() {
-    silentTicks = 0;
-  }
-
-  void onAppended(Appended reply) {
-    onHeard();
-    answeredRound = Math.max(answeredRound, reply.getRound());
-    stored = Math.max(stored, reply.getStored());
-    if (reply.hasGap() && reply.getGap().getAttempt() == attempt) {
-      attempt++;
-      next = node.nearest(reply.getGap().getNearest()) + 1;
+  /**
+   * The library steps back one entry for each refusal. This moves it, and the refusal, to one step
+   * from where the logs may agree.
+   */
+  Gap skipBack(Gap gap) {
+    if (gap.getRefused() != progress.nextIndex()) {
+      return gap;
     }
-    next = Math.max(next, stored + 1);
-    inFlight.removeIf(batch -> batch.last <= stored || batch.last >= next);
-    inFlightBytes = inFlight.stream().mapToLong(Batch::bytes).sum();
+    progress.nextIndex(Math.max(node.nearest(gap.getNearest()), stored()) + 2);
+    return gap.toBuilder().setRefused(progress.nextIndex()).build();
   }
 
-  /** Sends the entries that the window allows, and says whether there were any. */
-  boolean sendEntries(long round) {
-    long last = node.log.last().getIndex();
-    long first = next;
-    while (next <= last && inFlightBytes < WINDOW_BYTES && !isCompacted()) {
-      Append.Builder append = header(round);
-      long bytes = 0;
-      while (next <= last && bytes < BATCH_BYTES) {
-        LogRecord record = requireNonNull(node.log.read(next++));
-        append.addRecords(record);
-        bytes += record.getSerializedSize();
-      }
-      inFlight.add(new Batch(next - 1, bytes));
-      inFlightBytes += bytes;
-      send(append);
+  Append.Builder encode(AppendEntriesRequest request) {
+    List<LogEntry> entries = request.getLogEntries();
+    return through(entries.isEmpty() ? 0 : entries.getLast().getIndex())
+        .setReadRound(request.getQuerySequenceNumber())
+        .setSequence(request.getFlowControlSequenceNumber());
+  }
+
+  /** The log on disk reaches further back than the library's, and rows travel apart. */
+  Append.Builder encode(InstallSnapshotRequest request) {
+    return through(stored() == 0 && progress.nextIndex() > 1 ? 0 : request.getSnapshotIndex())
+        .setReadRound(request.getQuerySequenceNumber())
+        .setSequence(request.getFlowControlSequenceNumber());
+  }
+
+  private Append.Builder through(long last) {
+    Append.Builder append = Append.newBuilder();
+    if (floor != null && stored() == 0) {
+      append.setFresh(floor);
     }
-    return next > first;
-  }
-
-  /** Sends the round and the commit index, with any entries that are due. */
-  void announce(long round) {
-    if (!sendEntries(round)) {
-      send(header(round));
+    long next = progress.nextIndex();
+    if (next <= node.log.base().getIndex()) {
+      return append.setPrevious(node.log.base()).setCompacted(true);
     }
-  }
-
-  private boolean isCompacted() {
-    return next <= node.log.base().getIndex();
-  }
-
-  private Append.Builder header(long round) {
-    Append.Builder append =
-        Append.newBuilder()
-            .setPrevious(isCompacted() ? node.log.base() : node.log.positionAt(next - 1))
-            .setCompacted(isCompacted())
-            .setCommitted(node.committed())
-            .setRound(round)
-            .setAttempt(attempt);
-    if (stored < freshIndex && freshIndex <= node.committed()) {
-      append.getFreshBuilder().setTerm(node.term()).setIndex(freshIndex);
+    append.setPrevious(node.log.positionAt(next - 1));
+    for (long bytes = 0; next <= last && bytes < BATCH_BYTES; next++) {
+      LogRecord record = requireNonNull(node.log.read(next));
+      append.addRecords(record);
+      bytes += record.getSerializedSize();
     }
     return append;
-  }
-
-  private void send(Append.Builder append) {
-    node.host.request(follower, node.message().setAppend(append).build());
   }
 }

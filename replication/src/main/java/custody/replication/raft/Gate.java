@@ -2,6 +2,7 @@ package custody.replication.raft;
 
 import static java.util.stream.Collectors.joining;
 
+import custody.replication.proto.Floor;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
@@ -18,6 +19,7 @@ final class Gate {
   private static final int RESURVEY_TICKS = 20;
 
   private final Node node;
+  private final Runnable onFloor;
   private @Nullable Position floor;
   private @Nullable Survey survey;
   private long round;
@@ -25,7 +27,8 @@ final class Gate {
   private boolean vouched;
   private boolean open;
 
-  Gate(Node node) {
+  Gate(Node node, Runnable onFloor) {
+    this.onFloor = onFloor;
     this.node = node;
   }
 
@@ -67,7 +70,7 @@ final class Gate {
   }
 
   /** A blank replica with nothing to catch up on may not belong to the group, so it leads none. */
-  void onSynced() {
+  void openIfCaughtUp() {
     open =
         open
             || (mayVoteFor(node.log.positionAt(node.log.synced())) && (vouched || !node.isBlank()));
@@ -82,7 +85,7 @@ final class Gate {
     Message question = node.message().setSurvey(round).build();
     survey.missing().forEach(member -> node.host.request(member, question));
     if (survey.missing().isEmpty() && !survey.mostAreBlank()) {
-      take(survey.highestTerm(), survey.highestPosition());
+      take(survey.floor());
     }
   }
 
@@ -96,9 +99,9 @@ final class Gate {
   }
 
   /** Way 2. With no floor this replica acknowledges nothing, so the majority did not count it. */
-  void onFreshEntry(Position committed) {
+  void onFreshEntry(Floor committed) {
     if (floor == null) {
-      take(committed.getTerm(), committed);
+      take(committed);
     }
   }
 
@@ -106,11 +109,10 @@ final class Gate {
   void vouch() {
     if (!open) {
       vouched = true;
-      if (floor == null && survey != null) {
-        take(Math.max(node.term(), survey.highestTerm()), survey.highestPosition());
-      } else {
-        take(node.term(), Position.getDefaultInstance());
-      }
+      take(
+          floor == null && survey != null
+              ? survey.floor()
+              : Floor.newBuilder().setFounders(node.founders()).build());
     }
   }
 
@@ -135,14 +137,16 @@ final class Gate {
         + ", or a leader elected without it, or an operator to vouch for its disk";
   }
 
-  private void take(long term, Position position) {
-    if (node.term() <= term) {
+  private void take(Floor next) {
+    node.learnFounders(next.getFounders());
+    if (node.term() <= next.getTerm()) {
       // It may have voted in that term before, so the vote goes to the one who cannot use it.
-      node.vote(term, node.self);
+      node.vote(next.getTerm(), node.self);
     }
-    floor = position;
+    floor = next.getPosition();
     survey = null;
     stuckTicks = 0;
-    onSynced();
+    openIfCaughtUp();
+    onFloor.run();
   }
 }

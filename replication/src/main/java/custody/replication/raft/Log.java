@@ -6,7 +6,7 @@ import custody.replication.proto.Position;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The entries. An append is durable once {@link #synced} covers it; other changes, on return. */
+/** The entries. An append is durable after {@link #sync}; other changes, on return. */
 public interface Log {
   /** The entry before the first. The rows on disk hold everything up to it. */
   Position base();
@@ -25,6 +25,8 @@ public interface Log {
   List<Membership> membershipsAfter(long index);
 
   void append(LogRecord record);
+
+  void sync();
 
   void truncateFrom(long index);
 

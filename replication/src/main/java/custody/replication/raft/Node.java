@@ -10,10 +10,9 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/**
- * What a replica knows in every role: its term, its log, how much is committed, and the members.
- */
+/** What a replica knows, whether or not the library is running. */
 final class Node {
   static final Comparator<Position> POSITIONS =
       Comparator.comparingLong(Position::getTerm).thenComparingLong(Position::getIndex);
@@ -24,6 +23,7 @@ final class Node {
   private final Store store;
   private final Membership configured;
   private long committed;
+  private @Nullable Membership committedMembership;
 
   Node(Member self, Set<Member> configured, Store store, Host host) {
     this.self = self;
@@ -37,17 +37,24 @@ final class Node {
     return store.state().getTerm();
   }
 
-  /** Moves to a later term, with its vote unspent. */
-  void enter(long term) {
-    store.save(store.state().toBuilder().setTerm(term).clearVotedFor().build());
+  @Nullable Member votedFor() {
+    return store.state().hasVotedFor() ? store.state().getVotedFor() : null;
   }
 
-  boolean isFreeToVoteFor(Member candidate) {
-    return !store.state().hasVotedFor() || store.state().getVotedFor().equals(candidate);
+  void vote(long term, @Nullable Member candidate) {
+    var state = store.state().toBuilder().setTerm(term).clearVotedFor();
+    store.save((candidate == null ? state : state.setVotedFor(candidate)).build());
   }
 
-  void vote(long term, Member candidate) {
-    store.save(store.state().toBuilder().setTerm(term).setVotedFor(candidate).build());
+  Membership founders() {
+    return store.state().hasFounders() ? store.state().getFounders() : configured;
+  }
+
+  /** An empty log cannot say who began the group, so the replica takes another's word. */
+  void learnFounders(Membership founders) {
+    if (log.last().getIndex() == 0) {
+      store.save(store.state().toBuilder().setFounders(founders).build());
+    }
   }
 
   Message.Builder message() {
@@ -58,31 +65,43 @@ final class Node {
     return committed;
   }
 
+  /** The membership as of the last entry that this start knows to be committed. */
+  Membership committedMembership() {
+    return committedMembership == null ? founders() : committedMembership;
+  }
+
   void commit(long index) {
     if (index > committed) {
-      for (Membership membership : unsettled()) {
+      for (Membership membership : log.membershipsAfter(committedMembership().getIndex())) {
         if (membership.getIndex() <= index) {
-          settle(membership);
+          committedMembership = membership;
         }
       }
+      settle(committedMembership());
       committed = index;
       host.onCommitted(index);
     }
   }
 
-  /** Brings the log in line with rows that hold the snapshot. */
+  /** Brings the term and the log in line with rows that hold the snapshot. */
   void restore(Snapshot snapshot) {
     Position position = snapshot.getPosition();
-    settle(snapshot.getMembership());
-    if (position.getIndex() > committed && !log.holds(position)) {
+    if (position.getIndex() <= committed) {
+      return;
+    }
+    if (position.getTerm() > term()) {
+      vote(position.getTerm(), null);
+    }
+    if (!log.holds(position)) {
       log.restartAfter(position);
     }
+    committedMembership = snapshot.hasMembership() ? snapshot.getMembership() : null;
     commit(position.getIndex());
   }
 
-  /** The newest membership known to be committed. */
+  /** The newest membership that any start of this replica knew to be committed. */
   Membership settled() {
-    return store.state().hasSettled() ? store.state().getSettled() : configured;
+    return store.state().hasSettled() ? store.state().getSettled() : founders();
   }
 
   /** The membership in force, which is the newest in the log, committed or not. */
@@ -91,10 +110,9 @@ final class Node {
     return unsettled.isEmpty() ? settled() : unsettled.getLast();
   }
 
-  /** All whose word may still count. */
+  /** All whose vote may still count. */
   Set<Member> everyone() {
     var everyone = new LinkedHashSet<>(settled().getVotersList());
-    everyone.addAll(settled().getFormerVotersList());
     unsettled().forEach(membership -> everyone.addAll(membership.getVotersList()));
     return everyone;
   }
@@ -119,6 +137,7 @@ final class Node {
         .setBlank(isBlank())
         .setSettledIndex(settled().getIndex())
         .addAllMembers(everyone())
+        .setFounders(founders())
         .build();
   }
 
@@ -128,7 +147,7 @@ final class Node {
 
   /** Stored, so that a survey after a restart does not wait for a member that has been removed. */
   private void settle(Membership membership) {
-    if (membership.getIndex() > settled().getIndex()) {
+    if (!store.state().hasSettled() || membership.getIndex() > settled().getIndex()) {
       store.save(store.state().toBuilder().setSettled(membership).build());
     }
   }

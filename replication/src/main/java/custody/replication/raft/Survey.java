@@ -1,5 +1,6 @@
 package custody.replication.raft;
 
+import custody.replication.proto.Floor;
 import custody.replication.proto.Member;
 import custody.replication.proto.Position;
 import custody.replication.proto.Standing;
@@ -9,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Way 1 to a floor: every other replica's standing, twice, with no restart between its answers.
@@ -85,12 +88,17 @@ final class Survey {
     return 2 * (blank + (own.getBlank() && members.contains(self) ? 1 : 0)) > members.size();
   }
 
-  long highestTerm() {
-    return highestTerm;
-  }
-
-  Position highestPosition() {
-    return longest.getLast();
+  /** The highest that the voters have answered so far. A learner's log could elect nobody. */
+  Floor floor() {
+    Position highest =
+        Stream.concat(first.values().stream(), answers.values().stream())
+            .map(answer -> answer.standing.getLast())
+            .reduce(own.getLast(), BinaryOperator.maxBy(Node.POSITIONS));
+    return Floor.newBuilder()
+        .setTerm(highestTerm)
+        .setPosition(highest)
+        .setFounders(longest.getFounders())
+        .build();
   }
 
   private void beginRound(Map<Member, Answer> completedFirst) {

@@ -1,6 +1,7 @@
 /**
- * Raft, with trial votes, joint membership changes and R11. Nothing here has a thread, clock,
- * socket or file, so tests run it from a seed. Start at {@link custody.replication.raft.Raft}.
+ * MicroRaft, fitted to this module's log and links, and put behind the gate of R11. Nothing here
+ * has a thread, clock, socket or file, so tests run it from a seed. Start at {@link
+ * custody.replication.raft.Raft}.
  */
 @NullMarked
 package custody.replication.raft;

@@ -36,7 +36,8 @@ final class MemoryStore implements Store, Log {
     return copy;
   }
 
-  void sync() {
+  @Override
+  public void sync() {
     synced = last().getIndex();
   }
 

@@ -85,7 +85,6 @@ class RaftSimulationTest {
     private void work(Run run) {
       switch (random.nextInt(20)) {
         case 0, 1 -> run.raft.tick();
-        case 2, 3 -> run.sync();
         case 4 -> run.propose();
         case 5 -> run.read(() -> world.seen.add("read"));
         case 6 -> run.link(any(world.runs()));

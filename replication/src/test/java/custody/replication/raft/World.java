@@ -132,12 +132,14 @@ final class World {
 
   void await(String what, BooleanSupplier condition) {
     for (int ticks = 0; !condition.getAsBoolean(); ticks++) {
-      assertThat(ticks).as("ticks until " + what).isLessThan(50 * ELECTION_TICKS);
+      assertThat(ticks)
+          .as(() -> "ticks until " + what + ", among " + runs())
+          .isLessThan(50 * ELECTION_TICKS);
       pass(1);
     }
   }
 
-  /** Lets time pass, with prompt disks and a prompt network. */
+  /** Lets time pass, with a prompt network. */
   void pass(int ticks) {
     for (int i = 0; i < ticks; i++) {
       for (Run run : runs()) {
@@ -150,13 +152,6 @@ final class World {
   }
 
   void settle() {
-    do {
-      deliverAll();
-      runs().forEach(Run::sync);
-    } while (!packets.isEmpty());
-  }
-
-  void deliverAll() {
     while (!packets.isEmpty()) {
       deliver(packets.removeFirst());
     }
@@ -168,10 +163,7 @@ final class World {
     Run to = packet.to;
     Message message = packet.message;
     boolean reply =
-        message.hasAppended()
-            || message.hasVote()
-            || message.hasStanding()
-            || message.hasOutdated();
+        message.hasAppended() || message.hasVote() || message.hasStanding() || message.hasWaiting();
     Run known = (reply ? to.callees : to.callers).get(from.self);
     if (to.equals(find(to.number))
         && !cut.test(packet)
@@ -234,11 +226,6 @@ final class World {
       }
     }
 
-    void sync() {
-      disk.sync();
-      raft.onSynced();
-    }
-
     void compact() {
       disk.rows = applied;
       disk.discardThrough(appliedIndex());
@@ -271,6 +258,9 @@ final class World {
       if (message.getAppended().hasGap()) {
         seen.add("gap");
       }
+      assertThat(message.getAppended().getStored())
+          .as("only what is synced is acknowledged")
+          .isLessThanOrEqualTo(disk.synced());
       send(callers.get(to), message);
     }
 
@@ -304,6 +294,29 @@ final class World {
     @Override
     public void copyRows(Member source) {
       copySource = source.getNumber();
+    }
+
+    @Override
+    public String toString() {
+      return "%n%d: term %d, log %d:%d..%d:%d, applied %d, voters %s, later %s, leads %s, waits for '%s'"
+          .formatted(
+              number,
+              raft.term(),
+              disk.base().getTerm(),
+              disk.base().getIndex(),
+              disk.last().getTerm(),
+              disk.last().getIndex(),
+              appliedIndex(),
+              numbers(raft.voters()),
+              disk.membershipsAfter(disk.state().getSettled().getIndex()).stream()
+                  .map(later -> numbers(later.getVotersList()))
+                  .toList(),
+              leads(),
+              raft.waitingFor());
+    }
+
+    private static List<Integer> numbers(List<Member> members) {
+      return members.stream().map(Member::getNumber).toList();
     }
 
     private void send(@Nullable Run to, Message message) {

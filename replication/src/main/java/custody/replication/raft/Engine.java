@@ -1,0 +1,267 @@
+package custody.replication.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import custody.replication.proto.Append;
+import custody.replication.proto.Gap;
+import custody.replication.proto.Member;
+import custody.replication.proto.Message;
+import custody.replication.proto.Position;
+import custody.replication.raft.Entries.Payload;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.persistence.RestoredRaftState;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a MicroRaft node, begun from what is on disk. It elects, matches logs, commits and
+ * confirms reads. Calls only queue its work, and {@link #run} does it.
+ */
+final class Engine {
+  /** A leader waits this many times as long for its followers as they do for it. */
+  static final int LEADER_PATIENCE = 2;
+
+  private static final int SNAPSHOT_ENTRIES = 1024;
+
+  /** A follower must have room for all that a restarted leader does not know to be committed. */
+  private static final int UNCOMMITTED_ENTRIES = 131_072;
+
+  private final Node node;
+  private final BooleanSupplier mayCampaign;
+  private final int electionTicks;
+  private final Timers timers;
+  private final RaftNodeImpl library;
+  private @Nullable Leadership leadership;
+  private @Nullable RuntimeException failure;
+
+  /** The request that the library is answering. */
+  private Append answering = Append.getDefaultInstance();
+
+  Engine(Node node, BooleanSupplier mayCampaign, int electionTicks, Random random) {
+    this.node = node;
+    this.mayCampaign = mayCampaign;
+    this.electionTicks = electionTicks;
+    timers = new Timers(random);
+    var persistence = new Persistence(node, this::guard);
+    RestoredRaftState restored = persistence.restored();
+    var hooks = new Hooks();
+    RaftConfig config =
+        RaftConfig.newBuilder()
+            .setLeaderHeartbeatPeriodSecs(1)
+            .setLeaderHeartbeatTimeoutSecs(electionTicks / Timers.TICKS_PER_SECOND)
+            .setLeaderElectionTimeoutMillis(electionTicks * Timers.TICK_MILLIS / 2)
+            .setCommitCountToTakeSnapshot(SNAPSHOT_ENTRIES)
+            .setMaxPendingLogEntryCount(UNCOMMITTED_ENTRIES + restored.getLogEntries().size())
+            .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+            .setTransferSnapshotsFromFollowersEnabled(false)
+            .build();
+    library =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(Messages.GROUP)
+                .setRestoredState(restored)
+                .setConfig(config)
+                .setStore(persistence)
+                .setTransport(hooks)
+                .setStateMachine(hooks)
+                .setExecutor(timers)
+                .setClock(timers.clock())
+                .setRandom(random)
+                .build();
+    var _ =
+        library
+            .start()
+            .exceptionally(cause -> {
+              failure = new IllegalStateException("Raft did not start", cause);
+              return null;
+            });
+  }
+
+  @Nullable Member leader() {
+    RaftEndpoint leader = library.state().leader();
+    return leader == null ? null : Entries.member(leader);
+  }
+
+  @Nullable Leadership leadership() {
+    return leadership;
+  }
+
+  void tick() {
+    timers.age(Timers.TICK_MILLIS / (leadership == null ? 1 : LEADER_PATIENCE));
+    timers.tick();
+    if (leadership != null) {
+      leadership.tick();
+    }
+  }
+
+  void onHeard(Member member) {
+    Feed feed = leadership == null ? null : leadership.feed(member);
+    if (feed != null) {
+      feed.onHeard(timers.millis());
+    } else if (member.equals(leader())) {
+      library.leaderHeartbeatReceived();
+    }
+  }
+
+  void onHungUp(Member member) {
+    if (leadership == null && member.equals(leader())) {
+      timers.age(electionTicks * Timers.TICK_MILLIS);
+    }
+  }
+
+  void receive(Member from, Message message) {
+    Feed feed =
+        leadership == null || message.getTerm() != node.term() ? null : leadership.feed(from);
+    if (message.hasAppend() && message.getTerm() >= node.term()) {
+      answering = message.getAppend().toBuilder().clearRecords().build();
+      checkAgreement(message.getTerm(), answering);
+    } else if (feed != null && message.getAppended().hasGap()) {
+      Message.Builder moved = message.toBuilder();
+      moved.getAppendedBuilder().setGap(feed.skipBack(message.getAppended().getGap()));
+      library.handle(Messages.decode(from, moved.build()));
+      return;
+    } else if (message.getVote().getTrial() && message.getTerm() > node.term() + 1) {
+      // The library learns no term from a trial, so the best log could be refused for ever.
+      library.toFollower(Math.toIntExact(message.getTerm()));
+    }
+    library.handle(Messages.decode(from, message));
+  }
+
+  /** Does all that is queued, and throws what the disk or the host threw meanwhile. */
+  void run() {
+    for (Runnable task = () -> {}; task != null; task = timers.poll()) {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        throw failure == null ? e : failure;
+      }
+      if (failure != null) {
+        throw failure;
+      }
+      observe();
+    }
+    answering = Append.getDefaultInstance();
+  }
+
+  void stop() {
+    if (leadership != null) {
+      leadership.end();
+      leadership = null;
+    }
+  }
+
+  private void observe() {
+    long committed = library.state().commitIndex();
+    if (leadership != null && !leadership.isCurrent()) {
+      stop();
+    }
+    node.commit(committed);
+    if (leadership != null) {
+      leadership.advance();
+    }
+  }
+
+  /** The library would pass over this, which only vouching for an old disk can bring about. */
+  private void checkAgreement(long term, Append append) {
+    Position previous = append.getPrevious();
+    long committed = node.committed();
+    boolean isCommittedHere =
+        previous.getIndex() >= node.log.base().getIndex() && previous.getIndex() <= committed;
+    checkState(
+        (!isCommittedHere || node.log.holds(previous))
+            && (committed < append.getTermStart() || node.log.termAt(committed) == term),
+        "the leader lacks entries that this replica committed, so an old disk was vouched for;"
+            + " keep a copy of this replica's data, then empty its directory");
+  }
+
+  private void send(Member to, RaftMessage message) {
+    switch (message) {
+      case AppendEntriesRequest request -> sendAppend(to, feed(to).encode(request));
+      case InstallSnapshotRequest request -> sendAppend(to, feed(to).encode(request));
+      default -> send(to, Messages.encode(message));
+    }
+  }
+
+  private void sendAppend(Member to, Append.Builder append) {
+    append.setCommitted(library.state().commitIndex());
+    append.setTermStart(requireNonNull(leadership).termStart);
+    node.host.request(to, node.message().setAppend(append).build());
+  }
+
+  private void send(Member to, Message.Builder message) {
+    if (message.hasTakeOver() || (message.hasCanvass() && mayCampaign.getAsBoolean())) {
+      node.host.request(to, message.build());
+    } else if (message.getAppended().hasGap() && answering.getCompacted()) {
+      node.host.copyRows(to);
+    } else if (message.getAppended().hasGap()) {
+      Gap.Builder gap = message.getAppendedBuilder().getGapBuilder();
+      gap.setNearest(node.log.positionAt(node.nearest(answering.getPrevious())));
+      node.host.reply(to, message.build());
+    } else if (!message.hasCanvass()) {
+      // The library would acknowledge, unsynced, entries that it appended while it led.
+      if (message.hasAppended()) {
+        node.log.sync();
+      }
+      node.host.reply(to, message.build());
+    }
+  }
+
+  private Feed feed(Member follower) {
+    return requireNonNull(requireNonNull(leadership).feed(follower));
+  }
+
+  /** The library logs some failures and goes on. After one, nothing more is stored or sent. */
+  private void guard(Runnable effect) {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      effect.run();
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  /** Entries are applied from the log, by commit index, so the library's state machine is empty. */
+  private final class Hooks implements Transport, StateMachine {
+    @Override
+    public void send(RaftEndpoint to, RaftMessage message) {
+      guard(() -> Engine.this.send(Entries.member(to), message));
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+      return true;
+    }
+
+    @Override
+    public Object getNewTermOperation() {
+      leadership = new Leadership(node, library, timers, electionTicks);
+      return new Payload(null);
+    }
+
+    @Override
+    public Object runOperation(long index, Object operation) {
+      return operation;
+    }
+
+    @Override
+    public void takeSnapshot(long index, Consumer<Object> chunks) {}
+
+    @Override
+    public void installSnapshot(long index, List<Object> chunks) {}
+  }
+}

@@ -1,0 +1,112 @@
+package custody.replication.raft;
+
+import com.google.protobuf.ByteString;
+import custody.replication.proto.LogRecord;
+import custody.replication.proto.Member;
+import custody.replication.proto.Membership;
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts entries and members between the library's types and the stored ones. */
+final class Entries {
+  static final RaftModelFactory MODEL = new DefaultRaftModelFactory();
+
+  record Peer(Member member) implements RaftEndpoint {
+    @Override
+    public Object getId() {
+      return member.getNumber() + "@" + member.getAddress();
+    }
+
+    /** A message's own hash differs between runs, and so would the order of the library's sends. */
+    @Override
+    public int hashCode() {
+      return member.getNumber();
+    }
+  }
+
+  /** The library keeps its log on the heap, so a command leaves its entry once it is stored. */
+  static final class Payload {
+    private @Nullable ByteString command;
+
+    Payload(@Nullable ByteString command) {
+      this.command = command;
+    }
+  }
+
+  private Entries() {}
+
+  static Member member(RaftEndpoint peer) {
+    return ((Peer) peer).member;
+  }
+
+  static LogEntry entry(LogRecord record) {
+    Object operation =
+        record.hasMembership()
+            ? change(record.getMembership())
+            : new Payload(record.hasCommand() ? record.getCommand() : null);
+    return MODEL
+        .createLogEntryBuilder()
+        .setIndex(record.getIndex())
+        .setTerm(Math.toIntExact(record.getTerm()))
+        .setOperation(operation)
+        .build();
+  }
+
+  /** Takes the command out of the entry. */
+  static LogRecord extract(LogEntry entry) {
+    var record = LogRecord.newBuilder().setIndex(entry.getIndex()).setTerm(entry.getTerm());
+    if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
+      Membership.Builder membership = record.getMembershipBuilder().setIndex(entry.getIndex());
+      for (RaftEndpoint peer : change.getMembers()) {
+        if (change.getVotingMembers().contains(peer)) {
+          membership.addVoters(member(peer));
+        } else {
+          membership.addLearners(member(peer));
+        }
+      }
+    } else if (entry.getOperation() instanceof Payload payload && payload.command != null) {
+      record.setCommand(payload.command);
+      payload.command = null;
+    }
+    return record.build();
+  }
+
+  static RaftGroupMembersView view(Membership membership) {
+    return MODEL
+        .createRaftGroupMembersViewBuilder()
+        .setLogIndex(membership.getIndex())
+        .setMembers(peers(all(membership)))
+        .setVotingMembers(peers(membership.getVotersList()))
+        .build();
+  }
+
+  static List<Member> all(Membership membership) {
+    return Stream.concat(membership.getVotersList().stream(), membership.getLearnersList().stream())
+        .toList();
+  }
+
+  /** Only the lists matter. Told of its own removal, even an old one, a follower would quit. */
+  static UpdateRaftGroupMembersOp change(Membership membership) {
+    RaftGroupMembersView view = view(membership);
+    return MODEL
+        .createUpdateRaftGroupMembersOpBuilder()
+        .setMembers(view.getMembers())
+        .setVotingMembers(view.getVotingMembers())
+        .setEndpoint(new Peer(membership.getVoters(0)))
+        .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
+        .build();
+  }
+
+  private static Collection<RaftEndpoint> peers(List<Member> members) {
+    return members.stream().<RaftEndpoint>map(Peer::new).toList();
+  }
+}

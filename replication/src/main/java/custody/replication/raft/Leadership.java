@@ -1,0 +1,178 @@
+package custody.replication.raft;
+
+import static java.util.Comparator.comparingLong;
+
+import com.google.protobuf.ByteString;
+import custody.replication.proto.Floor;
+import custody.replication.proto.Member;
+import custody.replication.raft.Entries.Payload;
+import custody.replication.raft.Entries.Peer;
+import io.microraft.QueryPolicy;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One term in which this replica leads. */
+final class Leadership {
+  final long term;
+
+  /** The index of the term's first entry. Once it is committed, so is all that came before. */
+  final long termStart;
+
+  private final Node node;
+  private final RaftNodeImpl library;
+  private final Timers timers;
+  private final int electionTicks;
+  private final Map<Member, Feed> feeds = new HashMap<>();
+  private @Nullable MemberChange change;
+  private boolean established;
+  private boolean leaving;
+  private boolean invited;
+  private int leavingTicks;
+
+  Leadership(Node node, RaftNodeImpl library, Timers timers, int electionTicks) {
+    this.node = node;
+    this.library = library;
+    this.timers = timers;
+    this.electionTicks = electionTicks;
+    term = node.term();
+    termStart = node.log.last().getIndex() + 1;
+  }
+
+  boolean isCurrent() {
+    return library.state().leaderState() != null && library.state().term() == term;
+  }
+
+  void end() {
+    if (change != null) {
+      change.abandon();
+    }
+    node.host.onDeposed();
+  }
+
+  /** Null for this replica, and for one that is not a member. */
+  @Nullable Feed feed(Member member) {
+    FollowerState progress = library.state().leaderState().getFollowerStateOrNull(new Peer(member));
+    if (progress == null) {
+      return null;
+    }
+    return feeds.compute(
+        member,
+        (_, feed) -> feed != null && feed.tracks(progress) ? feed : new Feed(node, progress));
+  }
+
+  /** For how many election timeouts the member has been silent. */
+  long silence(Member member) {
+    Feed feed = feed(member);
+    long millis = feed == null ? 0 : timers.millis() - feed.heardMillis();
+    return millis * Engine.LEADER_PATIENCE / (electionTicks * Timers.TICK_MILLIS);
+  }
+
+  boolean isInTouch(Member member) {
+    return silence(member) < Engine.LEADER_PATIENCE;
+  }
+
+  long stored(Member member) {
+    Feed feed = feed(member);
+    return feed == null ? node.log.last().getIndex() : feed.stored();
+  }
+
+  void propose(ByteString command) {
+    if (!leaving) {
+      orStepDown(library.replicate(new Payload(command)), () -> {});
+    }
+  }
+
+  void afterBarrier(Runnable passed) {
+    var read = new Payload(null);
+    orStepDown(
+        library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()), passed);
+  }
+
+  void changeMembers(Set<Member> target, CompletableFuture<Void> done) {
+    if (change == null || change.isOver()) {
+      change = new MemberChange(node, library, this, target, done);
+    } else {
+      done.completeExceptionally(
+          new IllegalStateException("another change of members is under way; wait for it"));
+    }
+  }
+
+  /** Takes no more proposals, and hands over once those taken are committed. */
+  void leave() {
+    leaving = true;
+  }
+
+  void tick() {
+    if (leaving && ++leavingTicks > electionTicks) {
+      library.toFollower(library.state().term());
+    }
+  }
+
+  void onStarted(Member member) {
+    feeds.remove(member);
+    Feed feed = feed(member);
+    if (feed != null) {
+      feed.forget();
+      library.sendAppendEntriesRequest(new Peer(member));
+    }
+  }
+
+  /** R11, way 2. */
+  void onWaiting(Member member) {
+    Feed feed = feed(member);
+    if (feed != null && !leaving && feed.wantFloor()) {
+      var fresh = Messages.position(term, node.log.last().getIndex() + 1);
+      var floor = Floor.newBuilder().setTerm(term).setPosition(fresh).setFounders(node.founders());
+      orStepDown(library.replicate(new Payload(null)), () -> feed.offer(floor.build()));
+    }
+  }
+
+  /** Acts on what the library's last step brought about. */
+  void advance() {
+    if (node.committed() < termStart) {
+      return;
+    }
+    if (!established) {
+      established = true;
+      node.host.onLeading(term);
+    }
+    if (change != null && !leaving) {
+      change.advance();
+    }
+    if (leaving) {
+      inviteHeir();
+    }
+  }
+
+  private void inviteHeir() {
+    long last = node.log.last().getIndex();
+    if (!invited && node.committed() == last) {
+      node.membership().getVotersList().stream()
+          .filter(voter -> !voter.equals(node.self) && stored(voter) == last)
+          .min(comparingLong(this::silence))
+          .ifPresent(heir -> {
+            invited = true;
+            var _ = library.transferLeadership(new Peer(heir));
+          });
+    }
+  }
+
+  /** The library may refuse a request and lead on, but callers count on none being skipped. */
+  private void orStepDown(CompletableFuture<?> request, Runnable done) {
+    var _ =
+        request.whenComplete((_, refusal) ->
+            timers.execute(() -> {
+              if (isCurrent() && refusal == null) {
+                done.run();
+              } else if (isCurrent()) {
+                library.toFollower(library.state().term());
+              }
+            }));
+  }
+}
