@@ -12,11 +12,17 @@ import java.util.logging.LogManager;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the logs of SLF4J and of gRPC, through the JDK's own logger, to standard error. */
 public final class Logging {
   private static final Map<String, Level> LEVELS =
       Map.of("error", Level.SEVERE, "warn", Level.WARNING, "info", Level.INFO, "debug", Level.FINE);
+
+  /**
+   * MicroRaft narrates every retry. Held here, since the JDK forgets a logger that nobody holds.
+   */
+  private static @Nullable Logger raft;
 
   private Logging() {}
 
@@ -57,6 +63,8 @@ public final class Logging {
     Logger root = Logger.getLogger("");
     Arrays.stream(root.getHandlers()).forEach(root::removeHandler);
     root.setLevel(LEVELS.getOrDefault(System.getenv().getOrDefault("CUSTODY_LOG", ""), usual));
+    raft = Logger.getLogger("io.microraft");
+    raft.setLevel(root.getLevel().equals(Level.FINE) ? Level.INFO : Level.SEVERE);
     var handler = new ConsoleHandler();
     handler.setLevel(Level.ALL);
     handler.setFormatter(

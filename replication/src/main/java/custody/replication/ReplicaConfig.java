@@ -15,6 +15,7 @@ import java.util.function.Function;
  * @param dialer opens a new authenticated channel to an address
  * @param loop the one thread that owns the state machine
  * @param cacheBytes the memory that the database may use for rows that it has read
+ * @param purge whether to rewrite the rows' files daily, so that deleted values leave the disk
  * @param onFailure told when the disk or the state machine fails; the replica has stopped acting
  */
 public record ReplicaConfig(
@@ -25,4 +26,5 @@ public record ReplicaConfig(
     Executor loop,
     Duration electionTimeout,
     long cacheBytes,
+    boolean purge,
     Consumer<Throwable> onFailure) {}

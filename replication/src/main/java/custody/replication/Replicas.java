@@ -15,7 +15,7 @@ public final class Replicas {
    * @throws UncheckedIOException if the directory is in use, unreadable or of another format
    */
   public static <E> Replica open(ReplicaConfig config, StateMachine<E> machine) {
-    return open(config, machine, Retention.DEFAULT);
+    return open(config, machine, config.purge() ? Retention.DEFAULT : Retention.WITHOUT_PURGE);
   }
 
   static <E> Replica open(ReplicaConfig config, StateMachine<E> machine, Retention retention) {

@@ -1,6 +1,7 @@
 package custody.replication;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 
 /**
  * How long old bytes stay on disk.
@@ -12,4 +13,6 @@ import java.time.Duration;
 record Retention(long logBytes, Duration logAge, Duration purgeAge) {
   static final Retention DEFAULT =
       new Retention(32 << 20, Duration.ofMinutes(1), Duration.ofDays(1));
+  static final Retention WITHOUT_PURGE =
+      new Retention(DEFAULT.logBytes, DEFAULT.logAge, ChronoUnit.FOREVER.getDuration());
 }

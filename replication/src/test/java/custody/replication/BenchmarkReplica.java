@@ -59,6 +59,7 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
                 Executors.newSingleThreadExecutor(),
                 Duration.ofMillis(400),
                 32 << 20,
+                /* purge= */ true,
                 failure -> System.err.println("the replica failed: " + failure)));
     NettyServerBuilder.forAddress(at(args[number + 1]))
         .directExecutor()

@@ -121,6 +121,7 @@ final class Group implements AutoCloseable {
             loop,
             ELECTION_TIMEOUT,
             8 << 20,
+            /* purge= */ true,
             failures::add);
     Replica replica = Replicas.open(config, book, retention);
     Server server =

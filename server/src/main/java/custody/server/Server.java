@@ -100,6 +100,7 @@ public final class Server implements AutoCloseable {
             loop,
             Duration.ofMillis(Setting.ELECTION_TIMEOUT_MS.in(settings)),
             (long) Setting.CACHE_MIB.in(settings) << 20,
+            /* purge= */ !site.equals(Caller.SINK),
             failure::complete);
     var seat =
         new Seat(
