@@ -166,6 +166,10 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- Each runs a cluster of 15 processes or so: one at a time on a small machine. -->
           <forkCount>0.16C</forkCount>
+          <environmentVariables>
+            <!-- Halves the CPU that these short-lived processes use. -->
+            <CUSTODY_JAVA_OPTS>-XX:TieredStopAtLevel=1</CUSTODY_JAVA_OPTS>
+          </environmentVariables>
           <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>
             <custody.root>${project.basedir}/..</custody.root>

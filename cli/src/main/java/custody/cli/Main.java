@@ -89,6 +89,9 @@ public final class Main {
   /** Runs one command, and returns its exit code. */
   static int run(String... args) {
     // Picocli reflects on each command that it is given, which takes longer than running one.
+    if (List.of(args).equals(List.of("--version"))) {
+      return with(List.of()).execute(args);
+    }
     List<Class<?>> named =
         COMMANDS.stream().filter(c -> args.length > 0 && nameOf(c).equals(args[0])).toList();
     return with(named.isEmpty() ? COMMANDS : named).execute(args);

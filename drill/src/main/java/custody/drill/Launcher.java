@@ -32,4 +32,11 @@ public record Launcher(Path java, List<String> jvmFlags, String mainClass) {
     Path java = Path.of(System.getProperty("java.home"), "bin", "java");
     return new Launcher(java, List.copyOf(flags), "custody.cli.Main");
   }
+
+  /** For processes that end before the JVM's optimizing compiler would repay its cost. */
+  public Launcher shortLived() {
+    var flags = new ArrayList<>(jvmFlags);
+    flags.add("-XX:TieredStopAtLevel=1");
+    return new Launcher(java, List.copyOf(flags), mainClass);
+  }
 }

@@ -21,7 +21,8 @@ public final class DemoCommand implements Runnable {
   @Override
   public void run() {
     Path directory = temporaryDirectory();
-    try (var cluster = LocalCluster.create(directory, Demo.PLAN, Launcher.likeThisProcess());
+    try (var cluster =
+            LocalCluster.create(directory, Demo.PLAN, Launcher.likeThisProcess().shortLived());
         var network = new Network(cluster.federation(), Map.of(), Set.of(), 0)) {
       // A hook runs on Ctrl-C too.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> erase(cluster)));

@@ -48,6 +48,8 @@ public record Custody(Path launcher, Path directory) {
       builder.environment().keySet().removeIf(name -> name.equals("CUSTODY_HOME"));
       if (equals(in(directory))) {
         builder.environment().put("CUSTODY_LIB", ROOT.toRealPath() + "/cli/target/lib");
+      } else {
+        builder.environment().remove("CUSTODY_JAVA_OPTS");
       }
       Process process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
       process.getOutputStream().close();
