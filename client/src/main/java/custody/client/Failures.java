@@ -2,6 +2,7 @@ package custody.client;
 
 import com.google.common.base.Throwables;
 import io.grpc.Status;
+import java.net.ConnectException;
 import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 
@@ -24,6 +25,9 @@ final class Failures {
     if (root instanceof SSLException && String.valueOf(root.getMessage()).contains("ALERT")) {
       return Status.UNAUTHENTICATED.withDescription(
           "it does not trust our certificate: renew that, or tell the site of its issuer");
+    }
+    if (root instanceof ConnectException && String.valueOf(root.getMessage()).contains("refused")) {
+      return status.withDescription("connection refused");
     }
     return status.withDescription(
         root.getMessage() == null ? "connection closed" : root.getMessage());

@@ -117,15 +117,7 @@ final class Locator {
   }
 
   private CompletableFuture<JobInfo> ask(String zone, String job) {
-    return client
-        .zone(zone)
-        .job(job)
-        .exceptionallyCompose(failure ->
-            Status.fromThrowable(failure).getCode() == Status.Code.NOT_FOUND
-                    && client.directory().site(zone) != null
-                ? CompletableFuture.completedFuture(
-                    JobInfo.newBuilder().setStatus(JobInfo.Status.DEPARTED).build())
-                : CompletableFuture.failedFuture(failure));
+    return client.zone(zone).job(job);
   }
 
   private static CustodyException unknown(String job) {

@@ -106,7 +106,7 @@ public final class HttpFront implements AutoCloseable {
       // On every request, since a connection can outlive the trust in its certificate.
       Caller caller = directory.trust().identify(exchange.getSSLSession());
       return switch (exchange.getRequestURI().getPath()) {
-        case "/healthz", "/custody.v1.Replica/GetReplica" -> Response.json(backend.replica());
+        case "/healthz" -> Response.json(backend.replica());
         case "/readyz" -> readiness(backend.replica());
         case "/metrics" -> Metrics.scrape(caller, backend, credentials);
         default -> calls.answer(caller, exchange);
