@@ -18,10 +18,10 @@ export function flowMap(zones, flows) {
   const fastest = Math.max(1, ...flows.map((flow) => flow.perMinute));
   const fullest = Math.max(1, ...zones.map((site) => Number(site.zone?.held ?? 0)));
   const largest = Math.min(20, (0.85 * Math.PI * RADIUS) / zones.length);
-  const drawn = flows
-    .filter((flow) => zones.some((zone) => zone.name === flow.to))
-    .sort((a, b) => b.perMinute - a.perMinute)
-    .slice(0, MAX_FLOWS)
+  const known = flows.filter((flow) => zones.some((zone) => zone.name === flow.to));
+  const busiest = known.filter((flow) => !flow.silent).sort((a, b) => b.perMinute - a.perMinute);
+  const drawn = [busiest, known.filter((flow) => flow.silent)]
+    .flatMap((some) => some.slice(0, MAX_FLOWS))
     // A steady order lets each chord keep its element, and so its animation.
     .sort((a, b) => `${a.from} ${a.to}`.localeCompare(`${b.from} ${b.to}`));
   return svg(

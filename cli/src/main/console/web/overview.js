@@ -10,7 +10,7 @@ export function overview(now, past) {
   const zones = now.sites.filter((site) => site.name !== "sink");
   const legend =
     now.flows.length > MAX_FLOWS
-      ? `the busiest ${count(MAX_FLOWS)} links`
+      ? `the busiest ${count(MAX_FLOWS)}; red is a silent link`
       : "width is rate; red is a silent link";
   return [
     figures(now, past, zones),
@@ -27,7 +27,7 @@ function figures(now, past, zones) {
   const down = replicas.filter((replica) => !serves(replica)).length;
   const silent = zones.filter((site) => site.problem).length;
   const running = `${count(sum(zones.map((site) => site.zone?.running)))} running`;
-  const held = silent ? `without ${count(silent)} unanswering` : running;
+  const held = silent ? `in the ${count(zones.length - silent)} zones that answer` : running;
   const slow = now.worstP99Ms > HANDOFF_PROMISE_MS;
   return html(
     "section",

@@ -53,7 +53,7 @@ function policy({ policy }) {
   const rules = Object.entries({ enter: policy?.enter, leave: policy?.leave, stay: policy?.stay });
   return table(
     ["To", "A job must satisfy"],
-    rules.map(([name, rule]) => [name, rule ? html("code", {}, rule) : "nothing"]),
+    rules.map(([name, rule]) => [name, rule ? html("code", {}, rule) : "no rule"]),
   );
 }
 

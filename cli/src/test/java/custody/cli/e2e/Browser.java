@@ -1,0 +1,99 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.logging.Level;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Headless Chromium, from the PATH. */
+final class Browser implements AutoCloseable {
+  final ChromeDriver driver;
+
+  Browser() {
+    var options =
+        new ChromeOptions()
+            .setBinary(onPath("chromium"))
+            .addArguments(
+                "--headless",
+                "--window-size=1440,1080",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--no-proxy-server",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox");
+    }
+    // Given both programs, Selenium downloads nothing.
+    var service = new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver"));
+    driver = new ChromeDriver(service.build(), options);
+  }
+
+  /** The text of everything that matches. */
+  List<String> texts(String selector) {
+    Object texts =
+        driver.executeScript(
+            "return [...document.querySelectorAll(arguments[0])].map(it => it.textContent)",
+            selector);
+    return texts instanceof List<?> list ? list.stream().map(String::valueOf).toList() : List.of();
+  }
+
+  void awaitText(String selector, String... phrases) {
+    eventually(() -> assertThat(String.join("\n", texts(selector))).contains(phrases));
+  }
+
+  void click(String linkText) {
+    driver.findElement(By.linkText(linkText)).click();
+  }
+
+  void trace(String job) {
+    var input = driver.findElement(By.name("job"));
+    input.clear();
+    input.sendKeys(job, Keys.ENTER);
+  }
+
+  /** Uncaught exceptions, refused requests and breaches of the content policy. */
+  List<String> errors() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .filter(it -> it.getLevel().equals(Level.SEVERE))
+        .map(LogEntry::getMessage)
+        .toList();
+  }
+
+  void screenshot(String name) throws IOException {
+    Path directory = Files.createDirectories(Custody.ROOT.resolve("cli/target/screenshots"));
+    Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+
+  private static File onPath(String program) {
+    return Splitter.on(File.pathSeparator)
+        .splitToStream(System.getenv().getOrDefault("PATH", ""))
+        .map(directory -> new File(directory, program))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseThrow(() -> new AssertionError(program + " is not on the PATH"));
+  }
+}

@@ -1,0 +1,163 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainPlan;
+import custody.api.MoveReply;
+import custody.client.CustodyClient;
+import custody.drill.Node;
+import custody.drill.job.SettlementJob;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The console in a real browser, on a real cluster. Screenshots go to target/screenshots. */
+@Tag("chromium")
+class ConsoleIT {
+  private static final String MARKUP = "<img src=x onerror=alert(1)>&amp;\"#?+%41";
+
+  // A long silence keeps z01 sealing towards a zone that the test has just paused.
+  @AutoClose private static final Cluster CLUSTER = Cluster.up("--set=silent_after_ms=600000");
+
+  @AutoClose private final CustodyClient client = CLUSTER.client();
+  @AutoClose private final Browser browser = new Browser();
+
+  @AutoClose
+  private final Custody.Running console =
+      CLUSTER
+          .custody()
+          .start("console", "--no-browser", "--timeout=5s", "--credentials=.custody/z01/auditor");
+
+  private String link;
+
+  @BeforeEach
+  void readLink() {
+    link = linkOf(console);
+  }
+
+  static String linkOf(Custody.Running console) {
+    eventually(() -> assertThat(console.out()).contains("Ctrl-C"));
+    return Pattern.compile("http\\S+")
+        .matcher(console.out())
+        .results()
+        .findFirst()
+        .orElseThrow()
+        .group();
+  }
+
+  @Test
+  void strangersSeeNothing() {
+    URI address = URI.create(link);
+    assertThat(address.getHost()).isEqualTo("127.0.0.1");
+    for (String page :
+        List.of("/", "/#key=guess", "/api/overview", "/api/lineage?job", "/api/key")) {
+      browser.driver.get(address.resolve(page).toString());
+      browser.awaitText("body", "Open the link");
+      assertThat(browser.driver.getPageSource()).doesNotContain("z01");
+    }
+    CLUSTER.run("console", "--no-browser", "--port", address.getPort()).exits(2).says("--port");
+
+    browser.driver.get(link);
+    browser.awaitText(".sites", "z01");
+    assertThat(browser.driver.getCurrentUrl()).doesNotContain("key");
+    browser.driver.navigate().refresh();
+    browser.awaitText(".sites", "z01");
+    console.close();
+    browser.awaitText("#notice", "The console has stopped");
+  }
+
+  @Test
+  void showsFlowsADrainAndADeadReplicaAsTheyHappen() throws Exception {
+    browser.driver.get(link);
+    browser.awaitText(".figures", "12 / 12");
+    IntStream.range(0, 60).forEach(i -> create("z01", "drained-" + i, Map.of("desk", "fx")));
+    var plan = DrainPlan.newBuilder().setId("d").putLabels("desk", "fx").setPerMinute(300);
+    await(client.zone("z01").startDrain(plan.setReason(MARKUP).build()));
+    browser.awaitText(".flow title", "z01 → z0");
+    browser.awaitText(".drain", MARKUP, "60 of 60 moved", "finished");
+    assertThat(browser.texts(".sites tbody tr")).anyMatch(row -> row.matches("z01.*\\d m?s.*"));
+    browser.screenshot("overview");
+
+    try (var processes = CLUSTER.processes()) {
+      processes.kill(Node.replica("z02", 2));
+      browser.awaitText("main", "11 / 12", "degraded");
+      browser.driver.get(URI.create(link).resolve("/#site=z02").toString());
+      browser.awaitText(".replicas", "down", "leader");
+      browser.screenshot("zone");
+    } finally {
+      CLUSTER.ok("up");
+    }
+    assertThat(browser.texts("main img")).isEmpty();
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  @Test
+  void aSilentZoneShowsAsAnUnsettledTransferAndAnIncompleteLineage() throws Exception {
+    browser.driver.get(link);
+    // Both ends of a hop keep its records, but only z03 has the Create.
+    create("z03", MARKUP, Map.of());
+    move(MARKUP, "z01", MARKUP);
+    try (var processes = CLUSTER.processes()) {
+      List<Node> replicas = processes.nodes("z03").stream().filter(Node::isReplica).toList();
+      replicas.forEach(processes::pause);
+      var stuck = client.move(MARKUP, "z03", "");
+      try {
+        browser.awaitText(".transfers", MARKUP, "z01 → z03");
+        browser.awaitText(".sites", "no answer");
+        browser.screenshot("silent-zone");
+        browser.click(MARKUP);
+        browser.awaitText(".verdict", "Incomplete", "z03");
+      } finally {
+        replicas.forEach(processes::resume);
+      }
+      assertThat(await(stuck).getOutcome()).isEqualTo(MoveReply.Outcome.DONE);
+    }
+    browser.trace(MARKUP);
+    browser.awaitText(".verdict", "Verified", "Hops: 2.");
+    assertThat(browser.texts("h1 bdi, .timeline bdi"))
+        .filteredOn(MARKUP::equals)
+        .hasSizeGreaterThan(1);
+    assertThat(browser.texts("main img")).isEmpty();
+    browser.trace("never created");
+    browser.awaitText(".verdict", "Not found");
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  @Test
+  void aLongLineageIsVerifiedWholeAndDrawnAPageAtATime() throws Exception {
+    create("z01", "traveller", Map.of("desk", "rates"));
+    for (int hop = 1; hop <= 100; hop++) {
+      move("traveller", "z0" + (hop % 3 + 1), "hop " + hop);
+    }
+    browser.driver.get(link);
+    browser.awaitText(".sites", "z01");
+    browser.trace("traveller");
+    browser.awaitText(".verdict", "Verified", "Hops: 100.");
+    browser.awaitText(".timeline", "hop 100");
+    assertThat(browser.texts(".timeline tbody tr")).hasSize(50);
+    browser.screenshot("lineage");
+    browser.click("First");
+    browser.awaitText(".timeline tbody tr:last-child", "create", "z01/operator/operator");
+    browser.click("Later");
+    browser.awaitText("nav", "records 50 to 99");
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  private void create(String zone, String job, Map<String, String> labels) {
+    var state = SettlementJob.initialState(job, 64, 1000);
+    assertThat(await(client.create(zone, job, SettlementJob.KIND, labels, state)).getCreated())
+        .isTrue();
+  }
+
+  private void move(String job, String to, String reason) {
+    assertThat(await(client.move(job, to, reason)).getOutcome()).isEqualTo(MoveReply.Outcome.DONE);
+  }
+}
