@@ -3,6 +3,7 @@ package custody.server;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import custody.api.Calls;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
@@ -29,16 +30,9 @@ final class UnaryCalls {
   @SuppressWarnings("unchecked") // A reply's field has the type that the method returns.
   private static <I, O> void bind(
       ServerServiceDefinition.Builder definition, MethodDescriptor<I, O> method, Seat seat) {
-    var input =
-        ((ProtoMethodDescriptorSupplier) requireNonNull(method.getSchemaDescriptor()))
-            .getMethodDescriptor()
-            .getInputType();
-    FieldDescriptor call =
-        Request.getDescriptor().getOneofs().getFirst().getFields().stream()
-            .filter(field -> field.getMessageType().equals(input))
-            .findFirst()
-            .orElseThrow();
-    FieldDescriptor result = Reply.getDescriptor().findFieldByNumber(call.getNumber());
+    var schema = (ProtoMethodDescriptorSupplier) requireNonNull(method.getSchemaDescriptor());
+    FieldDescriptor call = Calls.requestField(schema.getMethodDescriptor());
+    FieldDescriptor result = Calls.replyField(call);
     definition.addMethod(
         method,
         ServerCalls.asyncUnaryCall((request, observer) -> {

@@ -8,6 +8,7 @@ import custody.api.CreateJobRequest;
 import custody.api.GetJobRequest;
 import custody.api.ListJobsRequest;
 import custody.api.Request;
+import custody.api.Requests;
 import custody.api.ZoneGrpc;
 import custody.transport.ProtoJson;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** Times a session, unary gRPC and HTTP/JSON side by side. It runs only when named. */
 class ApiBenchmark {
+  private static final int BATCH = 1000;
   private static final Duration WARM_UP = Duration.ofSeconds(4);
   private static final Duration MEASURED = Duration.ofSeconds(3);
 
@@ -67,6 +69,15 @@ class ApiBenchmark {
           Request.newBuilder().setCreateJob(create),
           create,
           () -> stub.createJob(create));
+      var batch =
+          Requests.newBuilder()
+              .addAllRequests(
+                  Collections.nCopies(BATCH, Request.newBuilder().setGetJob(get).build()));
+      Callable<?> http = post(holder, "Session/Open", batch.build());
+      var _ = callsIn(WARM_UP, 1, http);
+      System.out.printf(
+          "| GetJob | a batch of %d | | | %,d/s |%n",
+          BATCH, BATCH * callsIn(MEASURED, 1, http) / MEASURED.toSeconds());
     }
   }
 
@@ -79,15 +90,7 @@ class ApiBenchmark {
       Callable<?> unary)
       throws Exception {
     Request request = builder.build();
-    String json = ProtoJson.print(arguments);
-    Callable<?> http =
-        () -> {
-          var response = holder.post("custody.v1.Zone/" + method, json);
-          if (response.statusCode() != 200) {
-            throw new AssertionError(response.body());
-          }
-          return response;
-        };
+    Callable<?> http = post(holder, "Zone/" + method, arguments);
     var row = new StringBuilder("| %s | %d |".formatted(method, callers));
     for (Callable<?> way :
         List.<Callable<?>>of(() -> await(holder.client.call("z01", request)), unary, http)) {
@@ -95,6 +98,17 @@ class ApiBenchmark {
       row.append(" %,d/s |".formatted(callsIn(MEASURED, callers, way) / MEASURED.toSeconds()));
     }
     System.out.println(row);
+  }
+
+  private static Callable<?> post(Holder holder, String method, Message arguments) {
+    String json = ProtoJson.print(arguments);
+    return () -> {
+      var response = holder.post("custody.v1." + method, json);
+      if (response.statusCode() != 200 || response.body().contains("refusal")) {
+        throw new AssertionError(response.body());
+      }
+      return response;
+    };
   }
 
   private static long callsIn(Duration period, int callers, Callable<?> call) throws Exception {

@@ -7,8 +7,6 @@ import static io.grpc.Status.Code.UNIMPLEMENTED;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import com.sun.net.httpserver.HttpExchange;
 import custody.api.Caller;
@@ -16,9 +14,11 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.transport.Addresses;
 import custody.transport.Listener;
-import custody.transport.ProtoJson;
 import io.grpc.Status;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
@@ -36,6 +36,7 @@ final class JsonCalls {
   private static final int CHUNK_BYTES = 64 << 10;
 
   private final Backend backend;
+  private final Map<String, Endpoint> endpoints = Endpoint.byPath();
   private final Semaphore room = new Semaphore(BYTES_IN_FLIGHT);
 
   JsonCalls(Backend backend) {
@@ -44,8 +45,8 @@ final class JsonCalls {
 
   Response answer(Caller caller, HttpExchange exchange) throws IOException, InterruptedException {
     String path = exchange.getRequestURI().getPath();
-    var call = Routes.callAt(path);
-    if (call == null) {
+    Endpoint endpoint = endpoints.get(path);
+    if (endpoint == null) {
       return Response.error(UNIMPLEMENTED, "no such call: try POST /custody.v1.Zone/GetZone");
     }
     if (!exchange.getRequestMethod().equals("POST")) {
@@ -62,7 +63,7 @@ final class JsonCalls {
       while (true) {
         byte[] chunk = exchange.getRequestBody().readNBytes(CHUNK_BYTES);
         if (chunk.length == 0) {
-          return call(caller, path, call, body);
+          return call(caller, path, endpoint, body);
         }
         if (body.size() + chunk.length > BODY_BYTES) {
           return Response.error(
@@ -79,16 +80,19 @@ final class JsonCalls {
     }
   }
 
-  private Response call(Caller caller, String path, FieldDescriptor call, ByteString body)
+  private Response call(Caller caller, String path, Endpoint endpoint, ByteString body)
       throws InterruptedException {
-    Request request;
+    if (!body.isValidUtf8()) {
+      return Response.error(INVALID_ARGUMENT, "the body is not UTF-8: encode it so");
+    }
+    List<Request> requests;
     try {
-      request = parse(call, body);
+      requests = endpoint.parse(body.isEmpty() ? "{}" : body.toStringUtf8());
     } catch (IllegalArgumentException e) {
       return Response.error(INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
     try {
-      return resultOf(backend.call(caller, request).get(ANSWER_SECONDS, SECONDS), call);
+      return endpoint.answer(callAll(caller, requests));
     } catch (TimeoutException e) {
       return Response.error(
           DEADLINE_EXCEEDED,
@@ -103,23 +107,10 @@ final class JsonCalls {
     }
   }
 
-  private static Request parse(FieldDescriptor call, ByteString body) {
-    if (!body.isValidUtf8()) {
-      throw new IllegalArgumentException("the body is not UTF-8: encode it so");
-    }
-    var request = Request.newBuilder();
-    var arguments = request.newBuilderForField(call);
-    ProtoJson.merge(body.isEmpty() ? "{}" : body.toStringUtf8(), arguments);
-    return request.setField(call, arguments.build()).build();
-  }
-
-  private static Response resultOf(Reply reply, FieldDescriptor call) {
-    if (reply.hasRefusal()) {
-      var refusal = reply.getRefusal();
-      return Response.error(
-          Status.fromCodeValue(refusal.getCodeValue()).getCode(), refusal.getMessage());
-    }
-    return Response.json(
-        (Message) reply.getField(Reply.getDescriptor().findFieldByNumber(call.getNumber())));
+  private List<Reply> callAll(Caller caller, List<Request> requests)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    var answers = requests.stream().map(request -> backend.call(caller, request)).toList();
+    CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new)).get(ANSWER_SECONDS, SECONDS);
+    return answers.stream().map(CompletableFuture::join).toList();
   }
 }

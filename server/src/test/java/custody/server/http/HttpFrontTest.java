@@ -53,6 +53,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class HttpFrontTest implements Backend {
   private static final String CREATE = "/custody.v1.Zone/CreateJob";
+  private static final String BATCH = "/custody.v1.Session/Open";
   private static final Path ALERTS = Path.of("../deploy/alerts.yml");
 
   private record Call(Caller caller, Request request) {}
@@ -143,6 +144,12 @@ class HttpFrontTest implements Backend {
     assertRefused(post(CREATE, "{\"job\":" + "[".repeat(100_000)), 400, "nest");
     assertRefused(post(CREATE, stateOf(7 << 20)), 413, "8 MiB");
     assertRefused(post("/custody.v1.Zone/Nothing", "{}"), 404, "no such call");
+    assertRefused(
+        post(BATCH, "{\"requests\":[{\"get_job\":{}},{\"list_jobs\":{}}]}"), 400, "a batch");
+    assertRefused(
+        post(BATCH, "{\"requests\":[" + "{\"move\":{}},".repeat(1000) + "{\"move\":{}}]}"),
+        400,
+        "1000");
     assertRefused(get(operator, CREATE), 405, "POST");
     assertRefused(send(operator, at(CREATE).POST(BodyPublishers.ofString("{}"))), 415, "json");
     assertRefused(send(operator, json(CREATE, new byte[] {'{', (byte) 0xff, '}'})), 400, "UTF-8");

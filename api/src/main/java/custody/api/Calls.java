@@ -1,0 +1,22 @@
+package custody.api;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.MethodDescriptor;
+
+/**
+ * Where each method of the Zone and Sink services goes in a {@link Request} and a {@link Reply}.
+ */
+public final class Calls {
+  private Calls() {}
+
+  public static FieldDescriptor requestField(MethodDescriptor method) {
+    return Request.getDescriptor().getOneofs().getFirst().getFields().stream()
+        .filter(field -> field.getMessageType().equals(method.getInputType()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public static FieldDescriptor replyField(FieldDescriptor requestField) {
+    return Reply.getDescriptor().findFieldByNumber(requestField.getNumber());
+  }
+}
