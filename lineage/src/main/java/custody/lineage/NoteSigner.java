@@ -59,7 +59,8 @@ public final class NoteSigner {
       return UnsafeByteOperations.unsafeWrap(signer.sign());
     } catch (GeneralSecurityException e) {
       signer = null;
-      throw new IllegalStateException("cannot sign with the key " + verifierKey.name(), e);
+      throw new IllegalStateException(
+          "cannot sign with the key " + verifierKey.name() + ": " + e.getMessage(), e);
     }
   }
 }
