@@ -171,6 +171,10 @@
             <CUSTODY_JAVA_OPTS>-XX:TieredStopAtLevel=1</CUSTODY_JAVA_OPTS>
           </environmentVariables>
           <skipITs>${skipTests}</skipITs>
+          <!-- SoftHSM finds its tokens only through the environment. -->
+          <environmentVariables>
+            <SOFTHSM2_CONF>${project.build.directory}/softhsm2.conf</SOFTHSM2_CONF>
+          </environmentVariables>
           <systemPropertyVariables>
             <custody.root>${project.basedir}/..</custody.root>
             <custody.version>${project.version}</custody.version>
