@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.core.log.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ProposalsTest {
@@ -62,6 +63,23 @@ class ProposalsTest {
     host.nowMs += 1000;
     proposals.flush();
     assertThat(host.proposed).hasSize(1);
+  }
+
+  @Test
+  void anUrgentCommandOvertakesABulkBacklogAndResultsStillFindTheirOwners() {
+    String megabyte = "x".repeat(1 << 20);
+    for (int i = 0; i < 20; i++) {
+      proposals.submitBulk(command(megabyte), result -> heard.add("bulk:" + result));
+    }
+    proposals.flush();
+    int ahead = host.proposed.size();
+
+    proposals.submit(command("urgent"), result -> heard.add("urgent:" + result));
+    proposals.flush();
+
+    assertThat(host.proposed.get(ahead).getCommands(0).getReclaim()).isEqualTo("urgent");
+    IntStream.rangeClosed(0, ahead).forEach(entry -> proposals.onApplied(List.of("" + entry)));
+    assertThat(heard).startsWith("bulk:0").endsWith("urgent:" + ahead);
   }
 
   @Test
