@@ -239,8 +239,12 @@ public final class SinkState {
       return Written.Result.OUT_OF_ORDER;
     }
     Payment paid = ledger.payment(write.getJob(), write.getStep());
-    return paid.getEffectsList().equals(write.getEffectsList())
+    if (!paid.getEffectsList().equals(write.getEffectsList())) {
+      return Written.Result.CONFLICT;
+    }
+    // A worker that took an earlier epoch's payment for its own would sleep instead of resuming.
+    return paid.getEpoch() == write.getEpoch()
         ? Written.Result.REPEATED
-        : Written.Result.CONFLICT;
+        : Written.Result.OUT_OF_ORDER;
   }
 }

@@ -114,7 +114,7 @@ abstract class LedgerConformance {
     assertThat(calls.write(z2, step(admit, 2))).containsExactly(STALE);
 
     assertThat(advance(z2, admit)).isEqualTo(TAKEN);
-    assertThat(calls.write(z2, step(admit, 1), step(admit, 2))).containsExactly(REPEATED, PAID);
+    assertThat(calls.write(z2, step(admit, 1), step(admit, 2))).containsExactly(OUT_OF_ORDER, PAID);
     assertThat(advance(z2, z2.after(admit, RETIRE, ""))).isEqualTo(TAKEN);
     assertThat(calls.write(z2, step(admit, 3))).containsExactly(STALE);
     assertThat(calls.info().getStaleRejected()).isEqualTo(8);
