@@ -85,9 +85,8 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
         PeersGrpc.getLinkMethod(),
         PeerAnswer.getDefaultInstance(),
         (caller, _, answers) -> {
-          ZoneLeader leader = zone.wiring().leader();
           zone.wiring().onCalledBy(caller);
-          return call -> leader.onPeerCall(caller.site(), call, answers);
+          return zone.wiring().peerStreams().open(caller.site(), answers);
         });
   }
 

@@ -42,6 +42,7 @@ final class ZoneWiring implements ZoneHost, AutoCloseable {
   private final Dialer dialer;
   private final Siblings siblings;
   private final ZoneLeader leader;
+  private final PeerStreams peerStreams;
   private final LeaderStream<Requests, Replies> sink;
   private final Map<String, Map<Lane, LeaderStream<PeerCall, PeerAnswer>>> peers = new HashMap<>();
 
@@ -56,12 +57,17 @@ final class ZoneWiring implements ZoneHost, AutoCloseable {
     this.dialer = dialer;
     this.siblings = siblings;
     this.leader = newLeader.apply(this);
+    this.peerStreams = new PeerStreams(leader::onPeerCall);
     this.sink =
         dial(
             Caller.SINK,
             SessionGrpc.getOpenMethod(),
             leader::onSinkConnected,
             replies -> () -> replies.getRepliesList().forEach(leader::onSinkReply));
+  }
+
+  PeerStreams peerStreams() {
+    return peerStreams;
   }
 
   ZoneLeader leader() {

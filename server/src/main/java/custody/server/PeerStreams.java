@@ -1,0 +1,53 @@
+package custody.server;
+
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The streams that other zones have open to this leader. Used on the loop.
+ *
+ * <p>A sender replaces a stream that is slow to answer, and sends everything again. If the verdicts
+ * owed to the old stream were dropped, a busy zone would work off one copy of its backlog after
+ * another and never be heard. So they go down that zone's newest stream.
+ */
+final class PeerStreams {
+  interface Receiver {
+    void onCall(String zone, PeerCall call, Consumer<PeerAnswer> reply);
+  }
+
+  private final Receiver receiver;
+  private final Map<String, List<Consumer<PeerAnswer>>> byZone = new HashMap<>();
+
+  PeerStreams(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  Inbound.Handler<PeerCall> open(String zone, Consumer<PeerAnswer> stream) {
+    List<Consumer<PeerAnswer>> open = byZone.computeIfAbsent(zone, _ -> new ArrayList<>());
+    open.add(stream);
+    Consumer<PeerAnswer> reply =
+        answer -> {
+          if (open.contains(stream)) {
+            stream.accept(answer);
+          } else if (answer.hasVerdicts() && !open.isEmpty()) {
+            open.getLast().accept(answer);
+          }
+        };
+    return new Inbound.Handler<>() {
+      @Override
+      public void onMessage(PeerCall call) {
+        receiver.onCall(zone, call, reply);
+      }
+
+      @Override
+      public void onClosed() {
+        open.remove(stream);
+      }
+    };
+  }
+}
