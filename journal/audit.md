@@ -1,0 +1,46 @@
+# Auditing a federation that keeps moving
+
+**Problem.** An audit must check 2 million jobs in five minutes, with no snapshot of the whole federation to
+read: nothing coordinates zones. Lists read at different times show a moving job in two zones or in none, and a
+false alarm is nearly as bad as a missed fault.
+
+## Order in place of a snapshot
+
+The sink's head is read first. A zone commits and certifies a record before the sink hears of it, so everything up
+to that head already exists and never changes. Chains are traced back from it by their hashes, and later records
+are ignored. A job whose holder does not match is looked at again, sink first and then zones; in that order a zone
+may be ahead of the head but never behind it. Pausing moves, or retrying until two reads agree, was not needed.
+
+That reasoning missed one case, found by reading what a zone answers. A zone that has retired a job still lists it
+as waiting until the sink's reply arrives (R6), and the audit took that for a holder of a retired job.
+`AuditIT` now has the case, beside zones made to lie in each way that the audit should catch.
+
+## Cost
+
+Jobs go by in pages of 1,000, 16 pages at a time, so memory does not grow with the federation. Each record names
+the other end of its hop, so a page asks only the zones on its chains, once each. A zone answers with one bundle
+under one certificate: two signature checks for hundreds of records. A site that fails to answer is given up on for the
+whole audit, so a dead zone costs one wait and not 2,000.
+
+`EvidenceBenchmark 8 2000000`, three runs each, with start-up, on 32 cores under a load average of 50 to 70:
+
+| Command | Work | Time |
+| --- | --- | --- |
+| `audit` | 8 zones, 2,000,001 jobs, 3,002,001 records | 33 to 35 s |
+| `audit --zone z01` | 312,501 of those jobs | 54 to 57 s |
+| `lineage export` | 1,000 hops, 1.8 MB | 2.6 to 3.0 s |
+| `verify` | That export | 1.0 to 1.2 s |
+
+One zone is slower than all, which was a surprise. It learns which jobs were ever there by asking that zone about
+every id, so one leader's thread does 2 million lookups. Reading the zone's tree instead would be quicker, but would
+miss exactly the records that the zone has lost.
+
+These runs had no link delay. The sink's pages are read one after another, so each 10 ms of round trip to the sink
+adds 20 s for 2 million jobs: audit from near the sink.
+
+## The start of `verify`
+
+Under that load an empty command takes 0.8 s, loading the native Ed25519 library 0.3 s, and 2,001 records 0.2 s. The
+JDK's own Ed25519 saved 0.3 s with five zones' signatures to check, but it is 15 times slower for each, and an export
+made of peers' copies has thousands. So the library stays, and loads while the federation file is read. Compiling with
+C1 alone cut the CPU time by a third and the wait not at all.
