@@ -32,6 +32,7 @@ final class Faults {
         this::killWorker,
         this::pauseWorker,
         this::cutOffWorker,
+        this::slowWorker,
         () -> withWorker(SimulatedWorker::redial));
   }
 
@@ -85,14 +86,15 @@ final class Faults {
   }
 
   private void deposeLeader() {
-    depose(
-        anySite(),
-        old -> {
-          int frozenMs = dice.percent(50) ? duration() : 0;
-          old.loop().pause();
-          later(frozenMs, old.loop()::resume);
-          later(frozenMs + dice.spread(10, 5000), old.loop()::kill);
-        });
+    SimulatedSite<?> site = anySite();
+    site.onNextProposal(() -> depose(site, this::linger));
+  }
+
+  private void linger(Term deposed) {
+    int frozenMs = dice.percent(50) ? duration() : 0;
+    deposed.loop().pause();
+    later(frozenMs, deposed.loop()::resume);
+    later(frozenMs + dice.spread(10, 5000), deposed.loop()::kill);
   }
 
   private void depose(SimulatedSite<?> site, Consumer<Term> fate) {
@@ -149,6 +151,13 @@ final class Faults {
   private void cutOffWorker() {
     withWorker(worker -> {
       worker.cutOff();
+      later(duration(), worker::resume);
+    });
+  }
+
+  private void slowWorker() {
+    withWorker(worker -> {
+      worker.setDelay(dice.spread(20, 5000));
       later(duration(), worker::resume);
     });
   }

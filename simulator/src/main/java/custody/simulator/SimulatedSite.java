@@ -110,26 +110,27 @@ abstract class SimulatedSite<T extends Term> {
 
   /** Sends a request, and returns its reply if neither is lost. */
   void call(String from, Caller caller, Request request, Consumer<Reply> onReply) {
+    Consumer<Reply> sendBack =
+        reply -> world.network.send(name, from, reply, () -> onReply.accept(reply));
     world.network.send(
-        from,
-        name,
-        request,
-        () ->
-            deliver(term -> {
-              world.answers.onRequest(request);
-              term.leader()
-                  .onRequest(
-                      caller,
-                      request,
-                      reply -> {
-                        if (applying) {
-                          showWrites();
-                        }
-                        world.answers.onReply(name, request, reply);
-                        onReply(reply);
-                        world.network.send(name, from, reply, () -> onReply.accept(reply));
-                      });
-            }));
+        from, name, request, () -> deliver(term -> serve(term, caller, request, sendBack)));
+  }
+
+  private void serve(T term, Caller caller, Request request, Consumer<Reply> sendBack) {
+    world.answers.onRequest(request);
+    term.leader()
+        .onRequest(
+            caller,
+            request,
+            reply -> {
+              // A leader answers while it is still applying the entry that the answer rests on.
+              if (applying) {
+                showWrites();
+              }
+              world.answers.onReply(name, request, reply);
+              onReply(reply);
+              sendBack.accept(reply);
+            });
   }
 
   /** Sees each reply as it leaves. */

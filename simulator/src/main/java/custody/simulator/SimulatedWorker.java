@@ -29,7 +29,7 @@ final class SimulatedWorker {
   private @Nullable Connection connection;
   private long nextPollMs = Long.MAX_VALUE;
   private int delayMs = 1;
-  private int stalledDials;
+  private boolean nextDialStalls;
   private boolean cutOff;
 
   SimulatedWorker(World world, SimulatedZone zone, String id) {
@@ -78,7 +78,7 @@ final class SimulatedWorker {
   /** Its stream breaks, and it gives up on the next one too, whose first message comes late. */
   void redial() {
     world.trace.note("%s redials twice", id);
-    stalledDials = 1;
+    nextDialStalls = true;
     if (connection != null) {
       connection.broken = true;
     }
@@ -99,8 +99,8 @@ final class SimulatedWorker {
     ZoneTerm term = connection == null && !cutOff ? zone.find() : null;
     if (term != null) {
       connection = new Connection(term);
-      if (stalledDials > 0) {
-        stalledDials--;
+      if (nextDialStalls) {
+        nextDialStalls = false;
         connection.stall();
       }
       core.onZoneConnected();

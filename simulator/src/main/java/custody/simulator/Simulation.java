@@ -69,13 +69,14 @@ public final class Simulation {
     world.start(dice.between(1, 2));
     var workload = new Workload(world);
     var faults = new Faults(world);
-    for (int jobs = dice.spread(1, 12); jobs > 0; jobs--) {
+    int crowding = dice.percent(5) ? 6 : 1;
+    for (int jobs = crowding * dice.spread(1, 12); jobs > 0; jobs--) {
       workload.create();
     }
     int durationMs = dice.spread(3000, 70_000);
-    scatter(dice.spread(5, 60), durationMs, List.of(workload::move));
-    scatter(dice.spread(3, 40), durationMs, someOf(workload.kinds()));
-    scatter(dice.spread(2, 30), durationMs, someOf(faults.kinds()));
+    scatter(crowding * dice.spread(5, 60), durationMs, List.of(workload::move));
+    scatter(crowding * dice.spread(3, 40), durationMs, someOf(workload.kinds()));
+    scatter(crowding * dice.spread(2, 30), durationMs, someOf(faults.kinds()));
     if (dice.percent(10)) {
       scatter(1, durationMs, List.of(faults::restoreFromBackup));
     }
