@@ -47,6 +47,11 @@ final class CsvRows {
 
   private static void read(
       long line, List<@Nullable String> names, List<String> cells, RowSink sink) {
+    if (cells.size() == 1 && names.size() > 1) {
+      sink.problem(
+          line, "it has no separator, so it may be a note. Remove it, or add its other cells");
+      return;
+    }
     Map<String, String> row = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {
       String name = i < names.size() ? names.get(i) : "";
@@ -98,7 +103,7 @@ final class CsvRows {
       linesBefore++;
     }
     throw new IllegalArgumentException(
-        "found no header with a column \"%s\". Start the file with one, such as: %s"
+        "found no header with a column \"%s\". Start the file with one, such as: %s. JSON must have one object on each line, and nothing else"
             .formatted(columns.key(), String.join(",", columns.known().subList(0, 2))));
   }
 

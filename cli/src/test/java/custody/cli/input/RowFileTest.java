@@ -69,7 +69,9 @@ class RowFileTest {
       quoteCharacter = '\'',
       value = {
         "''                            | found no header",
-        "'a,z01'                       | found no header",
+        "'job,zone\na,z01\n1 row in all' | line 3: it has no separator",
+        "'[{\"job\":\"a\"}]' | one object on each line",
+        "'a,z01'                        | found no header",
         "'job,zoen\na,z01'             | unknown column \"zoen\"",
         "'job,zone,Zone\na,z01,z02'    | two columns \"zone\"",
         "'job,zone\n\"a,z01\nb,z02'    | line 2: a quoted cell does not end",
