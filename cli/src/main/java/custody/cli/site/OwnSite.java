@@ -60,17 +60,26 @@ final class OwnSite {
   void tellItself(CustodyClient client) {
     Site site = description();
     List<Member> members = inForce(client).getReplicasList();
-    for (SiteStatus.Replica replica : SiteStatus.askReplicas(client, site)) {
-      if (replica.info() == null
-          && members.stream().noneMatch(it -> it.getNumber() == replica.number())) {
-        throw Failure.failed(
-            "replica %d is to join %s, but %s. Start it and run `custody replica apply %s`, or remove it",
-            replica.number(), name, replica.obstacle(), name);
-      }
-    }
+    awaitClear(() ->
+        SiteStatus.askReplicas(client, newcomers(members)).stream()
+            .filter(replica -> replica.info() == null)
+            .findFirst()
+            .map(replica ->
+                "replica %d is to join %s, but %s. Start it and run `custody replica apply %s`, or remove it."
+                    .formatted(replica.number(), name, replica.obstacle(), name)));
     var _ = await(Announcement.tell(client, name, site));
     var _ = Federations.add(connection.home().federationPath(), List.of(site));
     client.directory().learn(site);
+  }
+
+  /** The description, with only the replicas that are not among these members. */
+  Site newcomers(List<Member> members) {
+    Site site = description();
+    return site.toBuilder()
+        .clearReplicas()
+        .addAllReplicas(
+            site.getReplicasList().stream().filter(it -> !members.contains(it)).toList())
+        .build();
   }
 
   Announcement tellOthers(CustodyClient client) {

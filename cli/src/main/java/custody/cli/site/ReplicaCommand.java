@@ -87,14 +87,9 @@ public final class ReplicaCommand {
       List<Member> before = own.inForce(client).getReplicasList();
       own.tellItself(client);
       Site site = own.description();
-      Site newcomers =
-          site.toBuilder()
-              .clearReplicas()
-              .addAllReplicas(
-                  site.getReplicasList().stream().filter(it -> !before.contains(it)).toList())
-              .build();
+
       own.awaitClear(() ->
-          SiteStatus.askReplicas(client, newcomers).stream()
+          SiteStatus.askReplicas(client, own.newcomers(before)).stream()
               .filter(replica -> !replica.serves())
               .findFirst()
               .map(replica ->

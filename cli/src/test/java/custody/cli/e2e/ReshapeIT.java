@@ -49,11 +49,13 @@ class ReshapeIT {
       cluster.run("replica", "remove", site, dead.number()).exits(2).says("replica add");
 
       cluster.ok("replica", "add", site, processes.freeAddress()).says("replica-4");
-      cluster.run("replica", "apply", site).exits(1).says("replica 4", "Start it");
+      cluster
+          .run("replica", "apply", site, "--timeout", "15s")
+          .exits(1)
+          .says("replica 4", "Start it");
       cluster.serve(command, site + "/replica-4");
-      eventually(
-          () -> assertThat(cluster.run("status", site).out()).doesNotContain("replica 4 is down"));
-      cluster.ok("replica", "remove", site, dead.number());
+
+      cluster.ok("replica", "remove", site, dead.number(), "--timeout", "2m");
       eventually(() -> cluster.ok("status"));
 
       // The site now needs the newcomer to commit and to sign.
@@ -68,8 +70,8 @@ class ReshapeIT {
       cluster.ok("replica", "add", "z02", processes.freeAddress(), processes.freeAddress());
       cluster.serve("node", "z02/replica-4");
       cluster.serve("node", "z02/replica-5");
-      eventually(() -> assertThat(cluster.run("status", "z02").out()).doesNotContain("is down"));
-      cluster.ok("replica", "apply", "z02").says("1, 2, 3, 4, 5");
+
+      cluster.ok("replica", "apply", "z02", "--timeout", "2m").says("1, 2, 3, 4, 5");
       eventually(() -> cluster.ok("status").says("5 of 5"));
 
       processes.kill(Node.replica("z02", 1));
