@@ -12,6 +12,7 @@ import custody.cli.job.MoveCommand;
 import custody.cli.local.DemoCommand;
 import custody.cli.local.DownCommand;
 import custody.cli.local.UpCommand;
+import custody.cli.output.StandardOutput;
 import custody.cli.process.ReplicaProcess;
 import custody.cli.process.WorkerCommand;
 import custody.cli.site.FederationCommand;
@@ -83,7 +84,9 @@ public final class Main {
 
   public static void main(String[] args) {
     Logging.forPeople();
-    System.exit(args.length == 0 ? run("--help") : run(args));
+    int exitCode = args.length == 0 ? run("--help") : run(args);
+    StandardOutput.exitIfBroken();
+    System.exit(exitCode);
   }
 
   /** Runs one command, and returns its exit code. */

@@ -14,7 +14,9 @@ public final class Text {
   /** Spells out the characters with which a user's text could drive a terminal or fake a line. */
   public static String printable(String text) {
     var safe = new StringBuilder(text.length());
-    for (int c : text.codePoints().toArray()) {
+    for (int i = 0; i < text.length(); ) {
+      int c = text.codePointAt(i);
+      i += Character.charCount(c);
       if (Character.isISOControl(c) || Character.getType(c) == Character.FORMAT) {
         safe.append("\\u%04x".formatted(c));
       } else {
@@ -29,7 +31,10 @@ public final class Text {
   }
 
   public static String number(long number) {
-    return String.format(Locale.ROOT, "%,d", number);
+    // Most cells of a long table are small, and the formatter is slow.
+    return number >= 0 && number < 1000
+        ? Long.toString(number)
+        : String.format(Locale.ROOT, "%,d", number);
   }
 
   /** "1 job", "2,000 jobs". */

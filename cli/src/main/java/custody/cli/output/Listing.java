@@ -38,14 +38,14 @@ public final class Listing {
     if (json && csv) {
       throw new IllegalArgumentException("give --json or --csv, not both");
     } else if (json) {
-      source.accept(cells -> printJson(names, cells));
+      source.accept(checked(cells -> printJson(names, cells)));
     } else if (csv) {
       printCsv(names);
-      source.accept(Listing::printCsv);
+      source.accept(checked(Listing::printCsv));
     } else {
       var table = new LongTable(names);
       try {
-        source.accept(table);
+        source.accept(checked(table));
       } finally {
         table.flush();
       }
@@ -53,6 +53,14 @@ public final class Listing {
         System.err.println(ifEmpty);
       }
     }
+  }
+
+  /** A listing whose reader has gone must not go on fetching pages. */
+  private static Rows checked(Rows rows) {
+    return cells -> {
+      rows.add(cells);
+      StandardOutput.exitIfBroken();
+    };
   }
 
   private static void printJson(String[] names, Object[] cells) {

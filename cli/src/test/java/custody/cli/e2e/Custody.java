@@ -35,12 +35,29 @@ public record Custody(Path launcher, Path directory) {
     return run(args).exits(0);
   }
 
+  /** Runs a bash script, in which `custody` is this command, until a line fails. */
+  public Result script(String script) {
+    try (Running running =
+        start(
+            List.of(
+                "bash",
+                "-euxc",
+                "PATH=$0:$PATH\n" + script,
+                String.valueOf(launcher.getParent())))) {
+      return running.await();
+    }
+  }
+
   /** Starts a command, such as a server, that the test must close. */
   public Running start(Object... args) {
     var command = new ArrayList<>(List.of(launcher.toString()));
     for (Object arg : args) {
       command.add(arg.toString());
     }
+    return start(command);
+  }
+
+  private Running start(List<String> command) {
     try {
       Path out = Files.createTempFile(directory, "stdout", ".txt");
       Path err = Files.createTempFile(directory, "stderr", ".txt");

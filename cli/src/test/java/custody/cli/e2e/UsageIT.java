@@ -13,6 +13,16 @@ class UsageIT {
   }
 
   @Test
+  void outputThatCannotBeWrittenIsAFailure() {
+    Custody.in(directory).script("custody completion >/dev/full").exits(1).says("incomplete");
+  }
+
+  @Test
+  void withNoClusterItSaysHowToGetOne() {
+    Custody.in(directory).run("status").exits(2).says("custody up", "--home");
+  }
+
+  @Test
   void anUnknownCommandIsBadInput() {
     Custody.in(directory).run("hlep").exits(2).says("hlep", "custody --help");
   }
