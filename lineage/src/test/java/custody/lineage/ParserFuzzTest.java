@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -77,6 +78,7 @@ class ParserFuzzTest {
     offer(target, input);
   }
 
+  @Tag("fuzzing")
   @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
   @MethodSource("examples")
   @FuzzTest(maxDuration = "2m")
