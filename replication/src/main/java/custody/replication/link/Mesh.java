@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ public final class Mesh {
   public static final Duration TICK = Duration.ofMillis(50);
 
   private static final int VERSION = 1;
+
+  /** A leader keeps resending to a replica whose disk has stalled. Beyond this, that is dropped. */
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
 
   /** All but {@link #onTold} are called on the Raft thread. */
   public interface Listener {
@@ -51,6 +55,7 @@ public final class Mesh {
   private final Listener listener;
   private final Map<Member, Link> links = new ConcurrentHashMap<>();
   private final Map<Member, Connection> callers = new ConcurrentHashMap<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
   private volatile boolean open;
 
   public Mesh(
@@ -135,7 +140,13 @@ public final class Mesh {
       listener.onTold(from.peer(), frame.getTell());
       return;
     }
+    int bytes = frame.getSerializedSize();
+    if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+      return;
+    }
+    queuedBytes.addAndGet(bytes);
     execute(() -> {
+      queuedBytes.addAndGet(-bytes);
       if (!isCurrent(from)) {
         return;
       }

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import custody.replication.proto.Append;
-import custody.replication.proto.Gap;
+import custody.replication.proto.Appended;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
@@ -45,6 +45,8 @@ final class Engine {
   private final RaftNodeImpl library;
   private @Nullable Leadership leadership;
   private @Nullable RuntimeException failure;
+
+  private boolean answeredThisTick;
 
   /** The request that the library is answering. */
   private Append answering = Append.getDefaultInstance();
@@ -101,6 +103,7 @@ final class Engine {
   void tick() {
     timers.age(Timers.TICK_MILLIS / (leadership == null ? 1 : LEADER_PATIENCE));
     timers.tick();
+    answeredThisTick = false;
     if (leadership != null) {
       leadership.tick();
     }
@@ -201,21 +204,32 @@ final class Engine {
   }
 
   private void send(Member to, Message.Builder message) {
-    if (message.hasTakeOver() || (message.hasCanvass() && mayCampaign.getAsBoolean())) {
+    if (message.hasAppended()) {
+      answer(to, message);
+    } else if (message.hasVote()) {
+      node.host.reply(to, message.build());
+    } else if (message.hasTakeOver() || mayCampaign.getAsBoolean()) {
       node.host.request(to, message.build());
-    } else if (message.getAppended().hasGap() && answering.getCompacted()) {
-      node.host.copyRows(to);
-    } else if (message.getAppended().hasGap()) {
-      Gap.Builder gap = message.getAppendedBuilder().getGapBuilder();
-      gap.setNearest(node.log.positionAt(node.nearest(answering.getPrevious())));
-      node.host.reply(to, message.build());
-    } else if (!message.hasCanvass()) {
-      // The library would acknowledge, unsynced, entries that it appended while it led.
-      if (message.hasAppended()) {
-        node.log.sync();
-      }
-      node.host.reply(to, message.build());
     }
+  }
+
+  private void answer(Member leader, Message.Builder message) {
+    Appended.Builder answer = message.getAppendedBuilder();
+    if (answer.hasGap() && answering.getCompacted()) {
+      node.host.copyRows(leader);
+      node.host.reply(leader, message.setCopying(true).build());
+      return;
+    }
+    if (answer.hasGap()) {
+      answer.getGapBuilder().setNearest(node.log.positionAt(node.nearest(answering.getPrevious())));
+    } else if (answer.getSequence() == 0 && answeredThisTick) {
+      // The leader only announced a commit. It awaits no answer, and knows that this one lives.
+      return;
+    }
+    // The library syncs what it takes as a follower, but not always what it appended as a leader.
+    node.log.sync();
+    answeredThisTick = true;
+    node.host.reply(leader, message.build());
   }
 
   private Feed feed(Member follower) {

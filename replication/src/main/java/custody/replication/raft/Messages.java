@@ -73,7 +73,7 @@ final class Messages {
               .setLastLogTerm(term(message.getTakeOver()))
               .setLastLogIndex(message.getTakeOver().getIndex())
               .build();
-      case WAITING, SURVEY, STANDING, KIND_NOT_SET ->
+      case WAITING, COPYING, SURVEY, STANDING, KIND_NOT_SET ->
           throw new IllegalArgumentException("not the library's: " + message.getKindCase());
     };
   }

@@ -158,6 +158,7 @@ public final class Raft {
       }
       case STANDING -> gate.onStanding(from, startId, message.getStanding());
       case WAITING -> ifLeading(message.getTerm(), leadership -> leadership.onWaiting(from));
+      case COPYING -> onHeard(from);
       case APPEND -> onAppend(from, message);
       case CANVASS -> passIf(gate.mayVoteFor(message.getCanvass().getLast()), from, message);
       case TAKE_OVER -> passIf(mayCampaign(), from, message);

@@ -1,6 +1,7 @@
 package custody.replication.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import custody.replication.proto.HardState;
 import custody.replication.proto.LogRecord;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A simulated disk. */
 final class MemoryStore implements Store, Log {
   Snapshot rows = Snapshot.getDefaultInstance();
+  boolean full;
   private final NavigableMap<Long, LogRecord> records = new TreeMap<>();
   private HardState state = HardState.getDefaultInstance();
   private Position base = Position.getDefaultInstance();
@@ -38,6 +40,7 @@ final class MemoryStore implements Store, Log {
 
   @Override
   public void sync() {
+    checkState(!full, "the disk is full");
     synced = last().getIndex();
   }
 

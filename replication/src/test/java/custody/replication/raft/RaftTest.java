@@ -4,7 +4,11 @@ import static custody.replication.raft.World.ELECTION_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import custody.replication.proto.Canvass;
+import custody.replication.proto.Message;
+import custody.replication.raft.World.Packet;
 import custody.replication.raft.World.Run;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -64,6 +68,24 @@ class RaftTest {
     world.heal();
     world.pass(ELECTION_TICKS);
     assertThat(world.runs()).allMatch(run -> run.raft.term() == term);
+  }
+
+  @Test
+  void theBestLogWinsEvenIfAnotherReplicaIsTermsAhead() {
+    Run best = world.awaitLeader();
+    Run ahead = world.followers().getFirst();
+    Run lost = world.followers().getLast();
+    world.cut = packet -> packet.to().number == ahead.number && packet.message().hasAppend();
+    world.write();
+    world.crash(ahead.number);
+    MemoryStore disk = world.disk(ahead.number);
+    disk.save(disk.state().toBuilder().setTerm(best.raft.term() + 5).build());
+    world.start(ahead.number);
+    world.pass(1);
+    world.crash(lost.number);
+    world.await("it steps down", () -> !best.leads());
+    world.heal();
+    assertThat(world.awaitLeader()).isEqualTo(best);
   }
 
   @Test
@@ -137,6 +159,107 @@ class RaftTest {
   }
 
   @Test
+  void aWipedReplicaDoesNotVoteAgainInTheTermOfItsFloor() {
+    Run leader = world.awaitLeader();
+    Run rival = world.followers().getLast();
+    int number = world.followers().getFirst().number;
+    world.wipe(number);
+    Run wiped = world.start(number);
+    world.cut = packet -> packet.message().hasAppend();
+    world.runs().forEach(wiped::link);
+    world.settle();
+
+    var canvass = Canvass.newBuilder().setLast(leader.disk.last());
+    var request = Message.newBuilder().setTerm(leader.raft.term()).setCanvass(canvass);
+    world.deliver(new Packet(rival, wiped, request.build()));
+    assertThat(world.packets.removeFirst().message().getVote().getGranted()).isFalse();
+    world.deliver(new Packet(rival, wiped, request.setTerm(leader.raft.term() + 1).build()));
+    assertThat(world.packets.removeFirst().message().getVote().getGranted()).isTrue();
+  }
+
+  @Test
+  void aReplicaShortOfItsFloorDoesNotCampaign() {
+    world.write();
+    int number = world.followers().getFirst().number;
+    world.wipe(number);
+    Run wiped = world.start(number);
+    world.cut =
+        packet -> {
+          assertThat(packet.from().equals(wiped) && packet.message().hasCanvass()).isFalse();
+          return packet.to().equals(wiped) && packet.message().hasAppend();
+        };
+    world.pass(5 * ELECTION_TICKS);
+    assertThat(wiped.raft.waitingFor()).contains("catch up");
+  }
+
+  @Test
+  void aSurveyBeginsAgainIfAnotherReplicaRestartsBetweenItsRounds() {
+    world.write();
+    world.crash(1);
+    Run asker = world.start(1);
+    world.cut =
+        packet ->
+            packet.to().equals(asker)
+                && packet.from().number == 3
+                && packet.message().getStanding().getRound() > 1;
+    world.runs().forEach(asker::link);
+    world.settle();
+    assertThat(asker.raft.waitingFor()).contains("replica 3").doesNotContain("replica 2");
+
+    world.crash(2);
+    world.crash(3);
+    world.start(3);
+    world.heal();
+    world.pass(ELECTION_TICKS);
+    assertThat(asker.raft.waitingFor()).contains("replica 2");
+  }
+
+  @Test
+  void aNewLeaderFindsAFollowersLastEntryInOneStep() {
+    Run leader = world.awaitLeader();
+    Run behind = world.followers().getFirst();
+    world.isolate(behind.number);
+    IntStream.range(0, 3000)
+        .forEach(_ -> {
+          leader.propose();
+          world.settle();
+        });
+    var gaps = new ArrayList<Packet>();
+    leader.raft.retire();
+    world.settle();
+    world.cut = packet -> packet.message().getAppended().hasGap() && !gaps.add(packet);
+    world.await("it has caught up", () -> behind.appliedIndex() == world.committed.size());
+    assertThat(gaps).hasSize(1);
+    assertThat(world.seen).doesNotContain("copy");
+  }
+
+  @Test
+  void aReplicaStopsRatherThanFollowALeaderThatLacksItsCommits() {
+    world.write();
+    MemoryStore old = world.disk(1).durablePart();
+    world.write();
+    world.write();
+    world.isolate(3);
+    for (int number : List.of(1, 2)) {
+      world.replaceDisk(number, old.durablePart());
+      world.start(number).raft.vouch();
+    }
+    world.committed.subList((int) old.last().getIndex(), world.committed.size()).clear();
+    world.await("the two elect", () -> world.run(1).leads() || world.run(2).leads());
+    world.heal();
+    assertThatThrownBy(() -> world.pass(5 * ELECTION_TICKS)).hasMessageContaining("vouched for");
+  }
+
+  @Test
+  void aFailedWriteStopsTheReplicaBeforeItAcknowledges() {
+    Run leader = world.awaitLeader();
+    world.followers().forEach(follower -> follower.disk.full = true);
+    leader.propose();
+    assertThatThrownBy(world::settle).hasMessage("the disk is full");
+    assertThat(world.packets).noneMatch(packet -> packet.message().hasAppended());
+  }
+
+  @Test
   void oneOfFiveRejoinsByAFreshEntryWhileAnotherIsDown() {
     var five = new World(1, 5);
     List<Run> followers = five.followers();
@@ -185,6 +308,23 @@ class RaftTest {
     world.pass(61 * ELECTION_TICKS);
     assertThatThrownBy(() -> done.getNow(null)).hasMessageContaining("replica 4 at r4 does not");
     assertThat(leader.raft.voters()).hasSize(3);
+  }
+
+  @Test
+  void aLeaderKeepsItsLogAndItsPatienceForARecruitThatIsCopying() {
+    Run leader = world.awaitLeader();
+    world.write();
+    leader.compact();
+    world.copiesFinish = false;
+    world.start(4);
+    var done = new CompletableFuture<Void>();
+    leader.raft.changeMembers(World.members(IntStream.of(1, 2, 3, 4)), done);
+    world.pass(100 * ELECTION_TICKS);
+    assertThat(done).isNotDone();
+    assertThat(leader.raft.spareThrough()).isZero();
+    world.copiesFinish = true;
+    world.await("the change is done", done::isDone);
+    assertThat(done).isCompleted();
   }
 
   @Test

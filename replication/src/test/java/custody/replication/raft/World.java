@@ -38,6 +38,7 @@ final class World {
   /** The rare things that have happened, so that a test can show that it reached them. */
   final Set<String> seen = new HashSet<>();
 
+  boolean copiesFinish = true;
   Predicate<Packet> cut = _ -> false;
   private final Map<Integer, MemoryStore> disks = new TreeMap<>();
   private final Map<Integer, Run> running = new TreeMap<>();
@@ -152,7 +153,8 @@ final class World {
   }
 
   void settle() {
-    while (!packets.isEmpty()) {
+    for (int delivered = 0; !packets.isEmpty(); delivered++) {
+      assertThat(delivered).as("messages before the group falls quiet").isLessThan(100_000);
       deliver(packets.removeFirst());
     }
   }
@@ -163,7 +165,11 @@ final class World {
     Run to = packet.to;
     Message message = packet.message;
     boolean reply =
-        message.hasAppended() || message.hasVote() || message.hasStanding() || message.hasWaiting();
+        message.hasAppended()
+            || message.hasVote()
+            || message.hasStanding()
+            || message.hasWaiting()
+            || message.hasCopying();
     Run known = (reply ? to.callees : to.callers).get(from.self);
     if (to.equals(find(to.number))
         && !cut.test(packet)
@@ -234,7 +240,7 @@ final class World {
     void finishCopy() {
       Run source = find(copySource);
       copySource = 0;
-      if (source != null && source.appliedIndex() > appliedIndex() && !leads()) {
+      if (copiesFinish && source != null && source.appliedIndex() > appliedIndex() && !leads()) {
         seen.add("copy");
         applied = source.applied;
         disk.rows = applied;
@@ -283,6 +289,7 @@ final class World {
     @Override
     public void onLeading(long term) {
       leadingTerm = term;
+      assertThat(applied.getPosition().getTerm()).as("earlier terms are applied").isEqualTo(term);
       assertThat(leaders.put(term, this)).as("a term has one leader").isNull();
     }
 
