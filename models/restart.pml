@@ -3,7 +3,7 @@
  *
  * A request and its answer are one step, and the asker never forgets an answer, so a vote or an
  * acknowledgement can outlive the disk of the replica that gave it. A leader sends entries before
- * its own disk has them, as JRaft's does.
+ * its own disk has them, as MicroRaft's does.
  *
  * Way 1's first round is here at its weakest: it happens just before the second, and its answers
  * are thrown away. What remains of it is that the asker begins again if a replica restarts between

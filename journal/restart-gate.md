@@ -1,0 +1,58 @@
+# The gate after a restart (R11)
+
+**Problem.** Raft assumes that a disk never forgets. With each of three libraries, this lost acknowledged entries:
+commit on A and B, kill both, wipe or roll back B, and start B and a lagging C. C wins. NATS had the same bug.
+
+| Option | Why not, or why |
+| --- | --- |
+| Give an empty disk a new identity, as etcd and Kafka do | Needs an operator, and an old copy of a disk keeps its identity and its checksums |
+| Wait for a leader's fresh entry, as Viewstamped Replication does | A site whose replicas all restart never elects again |
+| **Distrust every start; take a floor from all the others, a fresh entry or an operator** | Handles both. After a majority has been down, the site waits for all its replicas. |
+
+The rule itself was model-checked ([models.md](models.md)). The model leaves out snapshots, changes of members
+and vouching, so the real code also runs in a seeded simulation.
+
+## What building it changed
+
+- **The library does not run until there is a floor.** The floor's term and spent vote are written to disk, and
+  the node is built from that. No message needs to be filtered but votes.
+- **Way 2 needs no request.** A waiting replica first polled every member for a fresh entry. Now it answers any
+  append with "waiting". This also works for a newcomer that knows nobody who is still alive.
+- **Start ids belong to streams.** A stream joins one start of each process, and replies return on it, so no
+  message carries an id and none can be forgotten.
+- **Whom to ask is itself on the old disk.** A survey takes its members from the longest log that it hears of,
+  and begins again when they change. A committed membership is stored at once; otherwise a restart would wait for a
+  replica that had been removed.
+- **Vouching first meant "my disk is the floor".** Vouching for two wiped replicas then let them elect each other
+  while the third had everything. Now the operator's word stands in only for the replicas that have not answered.
+- **A wrong vouch must not pass in silence.** MicroRaft acknowledges anything below its commit index unread. A
+  follower now checks that the leader has what it committed, and stops if not.
+
+## What the simulation found
+
+Both were losses of progress during a change of members, and neither lost data.
+
+1. A leader appended its own removal and was cut off. It had the longest log and could not campaign, and the
+   others' floors demanded that log. 30 of 1,500 seeds hit it. A leader that must go now hands over first.
+2. A learner held an entry that every voter had lost, and a survey took its floor from it. A floor now comes
+   only from voters.
+
+The second showed in a test run and not in a loop over the same seed. Protobuf's hash codes differ between JVM
+runs, and the library keeps followers in a hash map. Members now hash by number, and seeds replay.
+
+## Can the tests fail?
+
+Each of these was taken out in turn.
+
+| Rule taken out | Scripted test | Simulation, 300 seeds |
+| --- | --- | --- |
+| Waiting for a floor | Fails | Fails by seed 2 |
+| Voting only for logs that reach it | Fails | Fails by seed 7 |
+| Campaigning only once caught up | Fails | Fails at seed 94 |
+| Taking the floor's term; spending the vote | Fails | Passes |
+| The survey's second round | Fails | Passes |
+| Committing the fresh entry first | Fails | Passes |
+| Asking again | Passes | Fails at seed 157 |
+| Forgetting a restarted follower's progress | Fails | Fails by seed 4 |
+
+Random faults alone missed three rules, so each of those has a script.
