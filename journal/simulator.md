@@ -16,7 +16,7 @@ and each bug below lay in one of those.
 | Mix of events | All kinds in every seed; or a random subset | A subset, with half of the events in bursts. With all kinds at once, cuts starve the moves that the other faults should hit. This was reasoned, not measured. |
 | Scripts | Mocks around each class; or the simulator with taps on its network | Taps. A script gets every check for nothing, and ends by requiring that all settles. |
 
-A seed has about 32 records and 26 simulated seconds, and takes about 25 ms of a core.
+A seed has about 38 records and 26 simulated seconds, and takes about 35 ms of a core.
 
 ## What it found
 
@@ -32,6 +32,14 @@ A seed has about 32 records and 26 simulated seconds, and takes about 25 ms of a
 The fifth is the case for having a simulator: a fix that looked safe, in another class, broke the
 main promise. The fourth is the case against trusting one: it found nothing until it was taught the
 fault. The fuzzer (400 seeds of 1,200 messages) found no crash.
+
+## What it missed
+
+A drill found this one. A job's last payment landed after its Seal, and its Admit reached the sink
+through a relay. The new worker sent that step again, heard REPEATED, and slept for a whole period.
+Simulated jobs had periods of at most 4 s, so the pause fitted inside the 30 s allowed. Now a fifth of
+them pay hourly, and every epoch that stands must have paid. With "Tell a new holder that an earlier
+epoch paid its step" reverted, `SETTLES` fails in 7 of 1,000 seeds.
 
 ## Wrong guesses
 

@@ -11,6 +11,7 @@ import custody.api.SinkJob;
 import custody.client.worker.Step;
 import custody.lineage.Hashes;
 import custody.lineage.Succession;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ final class Books {
     ByteString headHash = ByteString.EMPTY;
     ByteString state = ByteString.EMPTY;
     long steps;
+    long paidEpoch;
+    Duration period = Duration.ZERO;
 
     /** A zone that held it lied about its state, so only the order of its steps can be checked. */
     boolean misused;
@@ -94,7 +97,21 @@ final class Books {
         "step %d of %s was computed from a wrong state",
         payment.getStep(),
         job);
-    account.state = step instanceof Step.Continue next ? next.state() : ByteString.EMPTY;
+    account.paidEpoch = payment.getEpoch();
+    account.state = ByteString.EMPTY;
+    if (step instanceof Step.Continue next) {
+      account.state = next.state();
+      account.period = next.delay();
+    }
+  }
+
+  /** The epoch of the job's last payment. */
+  long paidEpoch(String job) {
+    return account(job).paidEpoch;
+  }
+
+  Duration period(String job) {
+    return account(job).period;
   }
 
   long steps(String job) {

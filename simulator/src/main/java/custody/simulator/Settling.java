@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Certificate;
+import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.GetRecordsRequest;
@@ -24,6 +25,7 @@ import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
 import custody.lineage.Rosters;
+import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -94,10 +96,18 @@ final class Settling {
 
   private Stream<String> notPayingSince(Map<String, Long> steps) {
     return steps.keySet().stream()
-        .filter(job ->
-            world.books.steps(job) == requireNonNull(steps.get(job))
-                && world.lineages.of(job).getLast().getType() != RecordType.RETIRE)
+        .filter(job -> world.books.steps(job) == requireNonNull(steps.get(job)) && owesAStep(job))
         .map(job -> job + " has not paid");
+  }
+
+  /** However long its period, a job steps at once in each new epoch. */
+  private boolean owesAStep(String job) {
+    CustodyRecord head = world.lineages.of(job).getLast();
+    boolean resting =
+        Succession.opensEpoch(head.getType())
+            && world.books.paidEpoch(job) == head.getEpoch()
+            && world.books.period(job).toMillis() > PROMISED_MS;
+    return head.getType() != RecordType.RETIRE && !resting;
   }
 
   private Stream<String> runningDrains() {
@@ -124,6 +134,8 @@ final class Settling {
       boolean live = head.getType() != RecordType.RETIRE;
       if (!world.books.hasTaken(job, head.getHash()) || (live && world.books.hasFinished(job))) {
         problems.add("the sink lacks the end of " + job);
+      } else if (live && world.books.paidEpoch(job) != head.getEpoch()) {
+        problems.add(job + " has not paid in epoch " + head.getEpoch());
       }
       for (SimulatedZone zone : world.zones()) {
         boolean holder = live && zone.name.equals(head.getZone());
