@@ -153,7 +153,12 @@ record Catalogue(Term term, Links links, SinkLink sink, Crew crew, Latencies lat
             .setFailed(hands.stream().mapToLong(hand -> hand.failed).sum())
             .setDisputed(state.jobs().countDisputed())
             .setUnsettled(state.otherZones().stream().mapToLong(state.transfers()::countTo).sum())
-            .setOldestUnsettledMs(state.transfers().all().mapToLong(this::ageMs).max().orElse(0))
+            .setOldestUnsettledMs(
+                state.otherZones().stream()
+                    .map(links::to)
+                    .mapToLong(Link::oldestAgeMs)
+                    .max()
+                    .orElse(0))
             .setUnconfirmed(state.jobs().countUnconfirmed())
             .setClosed(state.isClosed())
             .setSinkReachable(sink.isReachable())

@@ -75,9 +75,11 @@ final class Crew {
     return placement != null && takeAway(job, placement);
   }
 
-  void release(String job) {
+  void release(String job, boolean sealed) {
     stopping.remove(job);
-    review(job);
+    if (!sealed) {
+      review(job);
+    }
   }
 
   void onDetached(Consumer<WorkerOrders> stream) {

@@ -29,6 +29,13 @@ final class JobView {
     return answer == null ? row : Confirmations.after(row, answer);
   }
 
+  /** The highest epoch that the sink is known to have ended, given the job's logged row. */
+  long endedEpoch(String job, JobRow logged) {
+    return Math.max(
+        logged.getEndedEpoch(),
+        unlogged.getOrDefault(job, Advanced.getDefaultInstance()).getEndedEpoch());
+  }
+
   /** The sink never takes back a confirmation, so nothing need wait for the log to have it. */
   void onTaken(Advanced answer) {
     unlogged.merge(

@@ -11,11 +11,12 @@ import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class Link {
   private final Neighbour neighbour;
   private final Courier express;
   private final Courier bulk;
-  private final Map<Long, Outgoing> byLeaf = new HashMap<>();
+  private final SequencedMap<Long, Outgoing> byLeaf = new LinkedHashMap<>();
   private final SequencedSet<Outgoing> notYetReclaimed = new LinkedHashSet<>();
   private final Map<Lane, Long> pingedMs = new EnumMap<>(Lane.class);
   private boolean pingWanted;
@@ -60,6 +61,10 @@ final class Link {
 
   @Nullable Outgoing find(Transfer transfer) {
     return byLeaf.get(transfer.getLeaf());
+  }
+
+  long oldestAgeMs() {
+    return byLeaf.isEmpty() ? 0 : term.nowMs() - byLeaf.firstEntry().getValue().sealedMs;
   }
 
   void send(Transfer transfer, Lane lane) {

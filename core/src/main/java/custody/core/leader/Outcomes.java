@@ -28,8 +28,8 @@ record Outcomes(Term term, Links links) {
   }
 
   private @Nullable MoveReply outcome(String job, long epoch, String to) {
-    JobRow row = term.jobs().get(job);
-    boolean ended = row.getEndedEpoch() >= epoch;
+    JobRow row = term.state().jobs().get(job);
+    boolean ended = term.jobs().endedEpoch(job, row) >= epoch;
     if (row.getStanding() == JobRow.Standing.DISPUTED
         && (!ended || row.getHead().getEpoch() == epoch)) {
       return disputed();

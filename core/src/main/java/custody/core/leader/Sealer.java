@@ -146,7 +146,7 @@ final class Sealer {
     Consumer<Applied> onApplied =
         applied -> {
           count(move, -1);
-          crew.release(move.seal.getJob());
+          crew.release(move.seal.getJob(), applied.refusal() == null);
           end(move, applied.refusal() == null);
         };
     if (move.bigBytes == 0 && move.seal.getDrain().isEmpty()) {

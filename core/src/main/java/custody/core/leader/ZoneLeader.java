@@ -15,6 +15,7 @@ import custody.core.Committed;
 import custody.core.Inputs;
 import custody.core.Leader;
 import custody.core.Setting;
+import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
 import custody.core.zone.Applied;
 import custody.core.zone.Changes;
@@ -62,7 +63,7 @@ public final class ZoneLeader implements Leader {
     links = new Links(term);
     sink = new SinkLink(term, links);
     crew = new Crew(term);
-    advancer = new Advancer(term, sink, this::onJobNews);
+    advancer = new Advancer(term, sink, this::onSinkAnswer);
     sealer = new Sealer(term, links, crew);
     evidence = new Evidence(term);
     reception = new Reception(term, sink, evidence);
@@ -214,13 +215,18 @@ public final class ZoneLeader implements Leader {
                   }
                 });
     changed.forEach(advancer::add);
-    changed.forEach(this::onJobNews);
+    changed.forEach(crew::review);
+    changed.forEach(term.jobs()::onChanged);
     settled.forEach(term.jobs()::onChanged);
     term.proposals().onApplied(results);
   }
 
-  private void onJobNews(String job) {
-    crew.review(job);
+  private void onSinkAnswer(String job) {
+    JobRow row = term.state().jobs().active().getOrDefault(job, JobRow.getDefaultInstance());
+    if (row.getStanding() == JobRow.Standing.HELD
+        || row.getStanding() == JobRow.Standing.DISPUTED) {
+      crew.review(job);
+    }
     term.jobs().onChanged(job);
   }
 

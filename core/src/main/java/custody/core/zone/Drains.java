@@ -13,8 +13,10 @@ import custody.core.Refused;
 import custody.core.Store;
 import custody.core.log.LeaveBehind;
 import custody.core.rows.DrainRow;
+import custody.core.rows.Transfer;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -133,15 +135,15 @@ public final class Drains {
   }
 
   /** A job can be admitted after its drain gave up on it, and then is no longer left behind. */
-  void countMoved(String id, String job) {
-    if (id.isEmpty()) {
-      return;
-    }
+  void countMoved(String id, List<Transfer> admitted) {
     DrainRow row = get(id);
-    var drain = row.getInfo().toBuilder().setMoved(row.getInfo().getMoved() + 1);
-    if (drain.getLeft() > 0 && store.get(Keys.leftJob(id, job), LeftJob.parser()) != null) {
-      store.delete(Keys.leftJob(id, job));
-      drain.setLeft(drain.getLeft() - 1);
+    var drain = row.getInfo().toBuilder().setMoved(row.getInfo().getMoved() + admitted.size());
+    for (int i = 0; i < admitted.size() && drain.getLeft() > 0; i++) {
+      ByteString key = Keys.leftJob(id, admitted.get(i).getSeal().getJob());
+      if (store.get(key, LeftJob.parser()) != null) {
+        store.delete(key);
+        drain.setLeft(drain.getLeft() - 1);
+      }
     }
     put(row, drain);
   }

@@ -31,11 +31,11 @@ public final class Peers {
     put(zone, get(zone).toBuilder().setAdvert(advert.toBuilder().clearSite().clearRoster()));
   }
 
-  void countSettled(String zone, boolean admitted) {
+  void countSettled(String zone, int admitted, int returned) {
     var row = get(zone).toBuilder();
     put(
         zone,
-        admitted ? row.setAdmitted(row.getAdmitted() + 1) : row.setReturned(row.getReturned() + 1));
+        row.setAdmitted(row.getAdmitted() + admitted).setReturned(row.getReturned() + returned));
   }
 
   /**

@@ -14,7 +14,9 @@ import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The sending end of a move: seal, then settle by the receiver's verdict and nothing else (R2). */
 record Sender(ZoneState zone, Scribe scribe) {
@@ -73,6 +75,8 @@ record Sender(ZoneState zone, Scribe scribe) {
   /** A verdict with no unsettled transfer is a repeat, and changes nothing. */
   void settle(OpenBundle verdicts) {
     Archive.Copy copy = zone.archive().new Copy(verdicts);
+    var settled = new ArrayList<Transfer>();
+    var admitted = new ArrayList<Transfer>();
     for (int offset = 0; offset < verdicts.records().size(); offset++) {
       HashedRecord verdict = verdicts.records().get(offset);
       Transfer transfer = zone.transfers().decidedBy(verdict);
@@ -83,6 +87,7 @@ record Sender(ZoneState zone, Scribe scribe) {
       boolean stillAway = row.getHead().getHash().equals(transfer.getSeal().getHash());
       if (verdict.record().getType() == RecordType.ADMIT) {
         depart(transfer, row, stillAway, copy.place(offset));
+        admitted.add(transfer);
       } else if (row.getStanding() == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
         bringBack(transfer, row, verdict, copy.place(offset));
       } else if (stillAway || row.getUnconfirmedCount() == 0) {
@@ -90,8 +95,20 @@ record Sender(ZoneState zone, Scribe scribe) {
         // waits.
         zone.jobs().eraseState(transfer.getStay());
         close(transfer, RecordType.ABORT, copy.place(offset));
+      } else {
+        continue;
       }
+      settled.add(transfer);
     }
+    zone.peers()
+        .countSettled(
+            verdicts.bundle().getCertificate().getZone(),
+            admitted.size(),
+            settled.size() - admitted.size());
+    admitted.stream()
+        .filter(transfer -> !transfer.getDrain().isEmpty())
+        .collect(Collectors.groupingBy(Transfer::getDrain))
+        .forEach(zone.drains()::countMoved);
   }
 
   private void depart(Transfer transfer, JobRow row, boolean stillAway, Place admit) {
@@ -100,7 +117,7 @@ record Sender(ZoneState zone, Scribe scribe) {
       zone.jobs()
           .put(transfer.getSeal().getJob(), row.toBuilder().setStanding(Standing.DEPARTED).build());
     }
-    zone.drains().countMoved(transfer.getDrain(), transfer.getSeal().getJob());
+
     close(transfer, RecordType.ADMIT, admit);
   }
 
@@ -132,7 +149,7 @@ record Sender(ZoneState zone, Scribe scribe) {
                 .addRecords(sealPlace(transfer))
                 .addAllRecords(List.of(afterSeal)));
     zone.transfers().remove(transfer);
-    zone.peers().countSettled(seal.getPeer(), outcome == RecordType.ADMIT);
+
     scribe.changes().onSettled(transfer);
   }
 
