@@ -27,7 +27,10 @@ import custody.cli.zone.TransfersCommand;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of every Custody process. */
@@ -110,8 +113,23 @@ public final class Main {
     commands.forEach(line::addSubcommand);
     return line.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(Main::execute)
         .setParameterExceptionHandler(Errors::reportUsage)
         .setExecutionExceptionHandler((error, _, _) -> Errors.report(error));
+  }
+
+  /** Only the last command runs, so `drain --dry-run cancel` would drop its --dry-run. */
+  private static int execute(ParseResult parsed) {
+    for (ParseResult outer = parsed; outer.hasSubcommand(); outer = outer.subcommand()) {
+      boolean asksForHelp = outer.isUsageHelpRequested() || outer.isVersionHelpRequested();
+      if (!outer.matchedArgs().isEmpty() && !asksForHelp) {
+        CommandSpec inner = outer.subcommand().commandSpec();
+        throw new ParameterException(
+            inner.commandLine(),
+            "put every option and argument after `" + inner.qualifiedName() + "`");
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static String nameOf(Class<?> command) {

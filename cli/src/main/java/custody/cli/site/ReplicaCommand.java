@@ -178,7 +178,7 @@ public final class ReplicaCommand {
         .findFirst()
         .orElseThrow(() ->
             Failure.badInput(
-                "%s has no replica %d. See `custody status %s`",
-                site.getName(), number, site.getName()));
+                "%s has no replica %d. See `custody status`, or finish a change with `custody replica apply`",
+                site.getName(), number));
   }
 }

@@ -4,6 +4,7 @@ import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.CreateJobReply;
@@ -78,7 +79,8 @@ class JobsIT {
 
     assertThat(cluster.ok("job", "show", "steady", "--json").json().get("epoch").getAsLong())
         .isEqualTo(1);
-    cluster.ok("drain", "list", "z01");
+    JsonObject zone = cluster.run("status", "z01", "--json").json().getAsJsonObject("zone");
+    assertThat(zone.get("closed").getAsBoolean()).isFalse();
   }
 
   @Test

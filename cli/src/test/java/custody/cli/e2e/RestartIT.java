@@ -4,6 +4,7 @@ import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
@@ -89,7 +90,9 @@ class RestartIT {
               .says("replica 1 waits for", "replica 2 waits for", "replica 3 is down"));
 
       cluster.run("replica", "vouch", "z01", 1).exits(2).says("can be lost", "--accept-risk");
-      cluster.run("status", "z01").says("replica 1 waits for");
+      JsonObject status = cluster.run("status", "z01", "--json").exits(1).json();
+      assertThat(status.getAsJsonArray("problems").get(0).getAsString())
+          .startsWith("replica 1 waits for");
       cluster.ok("replica", "vouch", "z01", 1, "--accept-risk");
       cluster.ok("replica", "vouch", "z01", 2, "--accept-risk");
 

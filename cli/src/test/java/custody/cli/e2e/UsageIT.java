@@ -23,6 +23,14 @@ class UsageIT {
   }
 
   @Test
+  void anOptionBeforeASubcommandIsNotDropped() {
+    Custody.in(directory)
+        .run("drain", "--dry-run", "cancel", "z01")
+        .exits(2)
+        .says("after `custody drain cancel`");
+  }
+
+  @Test
   void anUnknownCommandIsBadInput() {
     Custody.in(directory).run("hlep").exits(2).says("hlep", "custody --help");
   }
