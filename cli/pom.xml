@@ -10,6 +10,8 @@
 
   <properties>
     <assembly.skipAssembly>false</assembly.skipAssembly>
+    <!-- Each end-to-end test runs 15 processes or so: one at a time on a small machine. -->
+    <e2e.forks>0.16C</e2e.forks>
   </properties>
 
   <dependencies>
@@ -164,8 +166,7 @@
           <argLine>${test.jvm.options}</argLine>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- Each runs a cluster of 15 processes or so: one at a time on a small machine. -->
-          <forkCount>0.16C</forkCount>
+          <forkCount>${e2e.forks}</forkCount>
           <environmentVariables>
             <!-- Halves the CPU that these short-lived processes use. -->
             <CUSTODY_JAVA_OPTS>-XX:TieredStopAtLevel=1</CUSTODY_JAVA_OPTS>
