@@ -1,7 +1,7 @@
 package custody.server;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
 import custody.api.Member;
@@ -24,12 +24,10 @@ import custody.transport.Dialer;
 import custody.transport.LeaderStream;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Connects one term's leader to the sink and to the other zones' leaders. Used on the loop. */
 final class ZoneWiring implements ZoneHost, AutoCloseable {
@@ -44,7 +42,8 @@ final class ZoneWiring implements ZoneHost, AutoCloseable {
   private final ZoneLeader leader;
   private final PeerStreams peerStreams;
   private final LeaderStream<Requests, Replies> sink;
-  private final Map<String, Map<Lane, LeaderStream<PeerCall, PeerAnswer>>> peers = new HashMap<>();
+  private final Table<String, Lane, LeaderStream<PeerCall, PeerAnswer>> peers =
+      HashBasedTable.create();
 
   ZoneWiring(
       Host host,
@@ -64,6 +63,7 @@ final class ZoneWiring implements ZoneHost, AutoCloseable {
             SessionGrpc.getOpenMethod(),
             leader::onSinkConnected,
             replies -> () -> replies.getRepliesList().forEach(leader::onSinkReply));
+    sink.start();
   }
 
   PeerStreams peerStreams() {
@@ -79,14 +79,14 @@ final class ZoneWiring implements ZoneHost, AutoCloseable {
     Site site = dialer.directory().site(peer.site());
     for (Member member : site == null ? List.<Member>of() : site.getReplicasList()) {
       if (peer.name().equals(Server.replicaName(member.getNumber()))) {
-        lanesTo(peer.site()).values().forEach(stream -> stream.hint(member.getAddress()));
+        laneTo(peer.site(), Lane.EXPRESS, member.getAddress());
       }
     }
   }
 
   @Override
   public boolean toPeer(String zone, Lane lane, PeerCall call) {
-    return requireNonNull(lanesTo(zone).get(lane)).send(call);
+    return laneTo(zone, lane, null).send(call);
   }
 
   @Override
@@ -122,28 +122,41 @@ final class ZoneWiring implements ZoneHost, AutoCloseable {
   @Override
   public void close() {
     sink.close();
-    peers.values().forEach(lanes -> lanes.values().forEach(LeaderStream::close));
+    peers.values().forEach(LeaderStream::close);
   }
 
-  private Map<Lane, LeaderStream<PeerCall, PeerAnswer>> lanesTo(String zone) {
-    return peers.computeIfAbsent(
-        zone,
-        _ -> {
-          var lanes = new EnumMap<Lane, LeaderStream<PeerCall, PeerAnswer>>(Lane.class);
-          for (Lane lane : Lane.values()) {
-            lanes.put(
-                lane,
-                dial(
-                    zone,
-                    PeersGrpc.getLinkMethod(),
-                    () -> leader.onPeerConnected(zone, lane),
-                    answer -> {
-                      Heard heard = Heard.of(answer);
-                      return () -> leader.onPeerAnswer(zone, lane, heard);
-                    }));
-          }
-          return lanes;
-        });
+  /** Opens the stream if need be. With no address to try, it dials every replica of the zone. */
+  private LeaderStream<PeerCall, PeerAnswer> laneTo(
+      String zone, Lane lane, @Nullable String likelyLeader) {
+    LeaderStream<PeerCall, PeerAnswer> stream = peers.get(zone, lane);
+    boolean isNew = stream == null;
+    if (stream == null) {
+      stream =
+          dial(
+              zone,
+              PeersGrpc.getLinkMethod(),
+              () -> onConnected(zone, lane),
+              answer -> {
+                Heard heard = Heard.of(answer);
+                return () -> leader.onPeerAnswer(zone, lane, heard);
+              });
+      peers.put(zone, lane, stream);
+    }
+    if (likelyLeader != null) {
+      stream.hint(likelyLeader);
+    }
+    if (isNew) {
+      stream.start();
+    }
+    return stream;
+  }
+
+  /** The bulk lane follows the express one, which spares it a search of its own. */
+  private void onConnected(String zone, Lane lane) {
+    if (lane == Lane.EXPRESS) {
+      laneTo(zone, Lane.BULK, laneTo(zone, lane, null).address());
+    }
+    leader.onPeerConnected(zone, lane);
   }
 
   /** {@code prepare} runs on a network thread, and gives the task for the loop. */
@@ -172,7 +185,6 @@ final class ZoneWiring implements ZoneHost, AutoCloseable {
               @Override
               public void onDisconnected() {}
             });
-    stream.start();
     return stream;
   }
 }
