@@ -2,7 +2,6 @@ package custody.core.leader;
 
 import custody.api.Certificate;
 import custody.api.Cosignature;
-import custody.api.RecordType;
 import custody.core.zone.ZoneState;
 import custody.lineage.Roster;
 import java.util.ArrayDeque;
@@ -68,19 +67,8 @@ final class Certifier {
     }
   }
 
-  private long throughNextSeal() {
-    long size = state.archive().tree().size();
-    for (long leaf = newest == null ? size : newest.getSize(); leaf < size; leaf++) {
-      if (state.archive().leaf(leaf) != null
-          && state.archive().record(leaf).getType() == RecordType.SEAL) {
-        return leaf + 1;
-      }
-    }
-    return size;
-  }
-
   private void ask() {
-    long size = throughNextSeal();
+    long size = state.archive().tree().size();
     long version = state.roster().version();
     if (round != null && round.getRosterVersion() == version) {
       if (host.monotonicMs() - askedMs < ASK_AGAIN_MS) {
