@@ -15,12 +15,17 @@ final class Unanswered<T> {
   private static final int SLACK_MS = 150;
   private static final int MAX_LATENCY_MS = 1000;
 
+  /** A ping is answered at once, but the big state just before it has yet to be stored. */
+  private static final int WEIGHT_STORED_PER_MS = 4096;
+
   private record Sent(long timeMs, int weight) {}
 
   private final SequencedMap<T, Sent> items = new LinkedHashMap<>();
   private long weight;
   private long newestAnsweredMs = Long.MIN_VALUE;
   private double latencyMs;
+  private long suspectBeforeMs = Long.MIN_VALUE;
+  private long suspectedMs;
 
   void add(T item, int itemWeight, long nowMs) {
     remove(item);
@@ -55,7 +60,17 @@ final class Unanswered<T> {
   }
 
   void removeLost(long nowMs, Consumer<T> lost) {
-    removeBefore(Math.min(newestAnsweredMs, nowMs - SLACK_MS - Math.round(1.5 * latencyMs)), lost);
+    long lateMs = Math.min(newestAnsweredMs, nowMs - SLACK_MS - Math.round(1.5 * latencyMs));
+    while (hasOlderThan(lateMs)) {
+      if (!hasOlderThan(suspectBeforeMs)) {
+        suspectBeforeMs = lateMs;
+        suspectedMs = nowMs;
+      }
+      if (nowMs - suspectedMs < items.firstEntry().getValue().weight() / WEIGHT_STORED_PER_MS) {
+        return;
+      }
+      removeFirst(lost);
+    }
   }
 
   /** For when the stream has been replaced. */
@@ -65,10 +80,14 @@ final class Unanswered<T> {
 
   void removeBefore(long timeMs, Consumer<T> lost) {
     while (hasOlderThan(timeMs)) {
-      T item = items.firstEntry().getKey();
-      remove(item);
-      lost.accept(item);
+      removeFirst(lost);
     }
+  }
+
+  private void removeFirst(Consumer<T> lost) {
+    T item = items.firstEntry().getKey();
+    remove(item);
+    lost.accept(item);
   }
 
   private @Nullable Sent remove(T item) {

@@ -34,4 +34,17 @@ class UnansweredTest {
     assertThat(lost).containsExactly("first");
     assertThat(sent.weight()).isEqualTo(10);
   }
+
+  @Test
+  void aBigStateThatWasSlowToArriveGetsTimeToBeStored() {
+    sent.add("big", 4 << 20, 0);
+    sent.onEcho(400, 3000);
+    sent.removeLost(3000, lost::add);
+    sent.removeLost(3500, lost::add);
+    assertThat(lost).as("the ping arrived just behind it").isEmpty();
+
+    sent.removeLost(4100, lost::add);
+
+    assertThat(lost).containsExactly("big");
+  }
 }
