@@ -1,5 +1,10 @@
 package custody.cli.e2e;
 
+import static custody.api.RecordType.ABORT;
+import static custody.api.RecordType.ADMIT;
+import static custody.api.RecordType.REASSIGN;
+import static custody.api.RecordType.RETIRE;
+import static custody.api.RecordType.RETURN;
 import static java.util.stream.Collectors.joining;
 
 import com.google.gson.JsonArray;
@@ -8,6 +13,7 @@ import com.google.gson.JsonParser;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Federation;
+import custody.api.RecordType;
 import custody.api.RetiredRoster;
 import custody.api.Site;
 import custody.client.CustodyClient;
@@ -73,8 +79,18 @@ class ExportIT {
   }
 
   @Test
+  void acceptAReturnOnlyAfterAnAbort() throws IOException {
+    var back = follow(follow(seal(), ABORT, "z03", 2), RETURN, "z02", 3);
+    var _ = follow(follow(back, REASSIGN, "z02", 4), RETIRE, "z02", 4);
+    verify(text()).forEach(result -> result.exits(0));
+
+    var _ = follow(follow(seal(), ADMIT, "z03", 3), RETURN, "z02", 4);
+    rejected(SEAL + 2, "follow");
+  }
+
+  @Test
   void rejectAChangedByte() throws IOException {
-    setSeal(seal().setReason("genuinE"));
+    put(seal().setReason("genuinE"));
     rejected(SEAL, "inclusion proof");
   }
 
@@ -147,7 +163,11 @@ class ExportIT {
   }
 
   private NoteSigner replica(int number) {
-    return SigningKeys.load(cluster.home().resolve("z02/replica-" + number)).getFirst();
+    return replica("z02", number);
+  }
+
+  private NoteSigner replica(String zone, int number) {
+    return SigningKeys.load(cluster.home().resolve(zone + "/replica-" + number)).getFirst();
   }
 
   private CustodyRecord.Builder seal() {
@@ -155,28 +175,43 @@ class ExportIT {
     return HashedRecord.parse(bytes).record().toBuilder();
   }
 
-  private void setSeal(CustodyRecord.Builder seal) {
-    records.get(SEAL).addProperty("record", Base64Text.encode(seal.build().toByteString()));
+  private void put(CustodyRecord.Builder record) {
+    lineOf(record).addProperty("record", Base64Text.encode(record.build().toByteString()));
   }
 
   /** Makes the record the only leaf of a tree, and has these keys sign that. */
-  private void forge(CustodyRecord.Builder seal, NoteSigner... signers) {
-    ByteString root = Hashes.leaf(seal.build().toByteString());
-    var note = new StringBuilder("custody/z02\n1\n" + Base64Text.encode(root) + "\n\n");
+  private void forge(CustodyRecord.Builder record, NoteSigner... signers) {
+    String zone = record.getZone();
+    ByteString root = hashOf(record);
+    var note = new StringBuilder("custody/" + zone + "\n1\n" + Base64Text.encode(root) + "\n\n");
     for (NoteSigner signer : signers) {
       String[] key = signer.verifierKey().split("\\+", 3);
       ByteString signature =
-          ByteString.fromHex(key[1]).concat(signer.signCheckpoint("z02", 1, root));
-      note.append("— ")
-          .append(key[0])
-          .append(' ')
-          .append(Base64Text.encode(signature))
-          .append('\n');
+          ByteString.fromHex(key[1]).concat(signer.signCheckpoint(zone, 1, root));
+      note.append("— %s %s\n".formatted(key[0], Base64Text.encode(signature)));
     }
-    setSeal(seal);
-    records.get(SEAL).addProperty("index", 0);
-    records.get(SEAL).add("proof", new JsonArray());
-    records.get(SEAL).addProperty("checkpoint", note.toString());
+    put(record);
+    lineOf(record).addProperty("index", 0);
+    lineOf(record).add("proof", new JsonArray());
+    lineOf(record).addProperty("checkpoint", note.toString());
+  }
+
+  /** Has a zone's own keys certify a record after this one, and makes it the head. */
+  private CustodyRecord.Builder follow(
+      CustodyRecord.Builder before, RecordType type, String zone, int epoch) {
+    var next = before.clone().setPosition(before.getPosition() + 1).setPrevious(hashOf(before));
+    next.setType(type).setZone(zone).setPeer(before.getZone()).setEpoch(epoch);
+    forge(next, replica(zone, 1), replica(zone, 2));
+    heading.getFirst().addProperty("head_hash", Base64Text.encode(hashOf(next)));
+    return next;
+  }
+
+  private JsonObject lineOf(CustodyRecord.Builder record) {
+    return records.get((int) record.getPosition());
+  }
+
+  private static ByteString hashOf(CustodyRecord.Builder record) {
+    return Hashes.leaf(record.build().toByteString());
   }
 
   private String text() {

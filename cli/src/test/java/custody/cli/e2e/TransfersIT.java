@@ -62,6 +62,8 @@ class TransfersIT {
     }
 
     custody.ok("lineage", "show", "unwelcome").says("abort", "return");
+    assertThat(custody.ok("lineage", "departures", "z01", "--csv").out().lines())
+        .anyMatch(row -> row.matches(".*,unwelcome,1,z02,ABORTED,.*enter rule.*"));
     eventually(() ->
         assertThat(client.sink().payments("unwelcome"))
             .anyMatch(it -> it.getEpoch() == 2 && it.getZone().equals("z01")));
