@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Measures how late a link delivers, and what it costs. One spinning thread both sends and
@@ -63,13 +65,14 @@ final class DelayBenchmark {
     caller.write(US_ASCII.encode("CONNECT " + address + " HTTP/1.1\r\n\r\n"));
     caller.read(ByteBuffer.allocate(100));
     callers.add(caller);
-    replica.accept().configureBlocking(false).register(callees, SelectionKey.OP_READ);
+    replica.accept().configureBlocking(false).register(callees, SelectionKey.OP_READ, ByteBuffer.allocate(MESSAGE_BYTES));
   }
 
   private void measure() throws IOException {
     long[] lateNanos = new long[PER_SECOND * SECONDS];
     var random = new Random(1);
     var message = ByteBuffer.allocateDirect(MESSAGE_BYTES);
+    var control = CompletableFuture.supplyAsync(DelayBenchmark::oversleepNanos);
     long cpuBefore = proxyCpuNanos();
     long start = System.nanoTime();
     for (int sent = 0, received = 0; received < lateNanos.length; ) {
@@ -81,18 +84,33 @@ final class DelayBenchmark {
       }
       callees.selectNow();
       for (SelectionKey key : callees.selectedKeys()) {
-        ((SocketChannel) key.channel()).read(message.clear());
-        lateNanos[received++] = System.nanoTime() - message.getLong(0) - ONE_WAY_NANOS;
+        var arriving = (ByteBuffer) key.attachment();
+        ((SocketChannel) key.channel()).read(arriving);
+        if (!arriving.hasRemaining()) {
+          lateNanos[received++] = System.nanoTime() - arriving.clear().getLong(0) - ONE_WAY_NANOS;
+        }
       }
       callees.selectedKeys().clear();
     }
-    Arrays.sort(lateNanos);
     System.out.printf(
-        "late by: p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms; proxy CPU %.2f cores%n",
-        lateNanos[lateNanos.length / 2] / 1e6,
-        lateNanos[lateNanos.length / 100 * 99] / 1e6,
-        lateNanos[lateNanos.length / 1000 * 999] / 1e6,
-        (proxyCpuNanos() - cpuBefore) / 1e9 / SECONDS);
+        "%.2f cores. Late by %s. A plain sleep is late by %s.%n",
+        (proxyCpuNanos() - cpuBefore) / 1e9 / SECONDS, spread(lateNanos), spread(control.join()));
+  }
+
+  /** What the machine's scheduler adds to any timer meanwhile. */
+  private static long[] oversleepNanos() {
+    long[] lateNanos = new long[SECONDS * 800];
+    for (int i = 0; i < lateNanos.length; i++) {
+      long due = System.nanoTime() + 1_000_000;
+      LockSupport.parkNanos(1_000_000);
+      lateNanos[i] = System.nanoTime() - due;
+    }
+    return lateNanos;
+  }
+
+  private static String spread(long[] nanos) {
+    Arrays.sort(nanos);
+    return "p50 %.2f ms, p99 %.2f ms".formatted(nanos[nanos.length / 2] / 1e6, nanos[nanos.length / 100 * 99] / 1e6);
   }
 
   private static long proxyCpuNanos() {

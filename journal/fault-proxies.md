@@ -1,0 +1,48 @@
+# Fault proxies
+
+**Problem.** A drill must delay, lose, repeat and cut the traffic between up to 41 sites on one machine,
+without root. Everything is gRPC inside mutual TLS. The target for a handoff's overhead is 25 ms, so the
+proxies' own error has to be far smaller. And they must not be kinder than a network: promise 4 is broken
+by TCP's retransmission timer, which a proxy that closes sockets never shows.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| `tc netem` and network namespaces | The most faithful, but it needs root. Its loss is repaired by TCP, so no message is ever lost or repeated. |
+| Toxiproxy | Not packaged by Debian or conda-forge. It needs a port for each caller and target, and sees only bytes. |
+| Faults inside the product's transport | Test code in the shipped path, and the sockets, TLS and heartbeats would go untested. |
+| A gRPC relay on every link | It can lose messages, but every hop pays for TLS twice more, and a cut would not stall the connection itself. |
+| **Byte tunnels everywhere, and a relay only where a scenario needs one** | Chosen. |
+
+## How it works
+
+Each process dials through an HTTP CONNECT proxy of its own, which gRPC supports. So the network knows who
+is calling with one port for each process, and the federation file keeps its real addresses. A scenario
+with no links or cuts gets no proxies, and traffic inside a site passes through one only if a replica there
+is to be isolated.
+
+**Bytes.** A tunnel delays each read by half the round trip, in order, and holds at most 6 MiB, which is Linux's default
+limit on a receive window. Dialling costs a round trip too. A cut closes nothing and says nothing. Bytes that fell into
+it wait for the next retransmission, which doubles from 200 ms as Linux's does, so an old connection can stay
+dead long after the heal, and only a product that redials recovers in time.
+
+**Messages.** Losing bytes would only break TLS. So where a scenario asks for `loss`, `duplicate` or a one-way
+cut, the tunnel ends at an impostor that holds the replica's certificate, and passes each message on 0, 1 or
+2 times with the caller's. A one-way cut has to be made there: at the level of TCP it stalls both ways,
+and could not lose only the verdict.
+
+## What it hides
+
+A tunnel acknowledges bytes at once, so there is no slow start and no congestion control: a big state crosses
+faster than on a cold, real link. HTTP/2's windows are end to end, and do count. Real loss would also
+delay all that is behind it in the connection. Both need runs on separate machines.
+
+## Its own cost
+
+`DelayBenchmark`, among the drill's tests, sends 30,000 messages a second over 3,000 connections with a
+50 ms delay, about what 40 zones do. It reports how late they arrive.
+
+PROXYFIG
