@@ -51,16 +51,22 @@ public final class SinkClient {
         HeadsReply::getJobsList);
   }
 
-  /** One job's payments, or the whole ledger if the id is empty, oldest first. */
+  /**
+   * One job's payments, or the whole ledger if the id is empty, oldest first. It ends with those
+   * made before this call, however fast more arrive.
+   */
   public Stream<Payment> payments(String job) {
+    long count = CustodyClient.await(info()).getPayments();
     var list = ListPaymentsRequest.newBuilder().setJob(job);
     return Pages.of(
-        0L,
-        after ->
-            call(
-                Request.newBuilder().setListPayments(list.setAfter(after)), Reply::getListPayments),
-        ListPaymentsReply::getNext,
-        ListPaymentsReply::getPaymentsList);
+            0L,
+            after ->
+                call(
+                    Request.newBuilder().setListPayments(list.setAfter(after)),
+                    Reply::getListPayments),
+            ListPaymentsReply::getNext,
+            ListPaymentsReply::getPaymentsList)
+        .takeWhile(payment -> payment.getSequence() <= count);
   }
 
   public CompletableFuture<SetSiteReply> setSite(Site site) {

@@ -36,6 +36,7 @@ public final class LocalPostgres implements AutoCloseable {
   public static LocalPostgres create() {
     try {
       var postgres = new LocalPostgres();
+      Runtime.getRuntime().addShutdownHook(new Thread(postgres::close));
       try {
         postgres.initialize();
         postgres.start();
@@ -124,7 +125,7 @@ public final class LocalPostgres implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() {
     try (ports;
         tether) {
       if (server != null && server.isAlive()) {
@@ -132,6 +133,8 @@ public final class LocalPostgres implements AutoCloseable {
         Signals.quit(server.toHandle());
         server.onExit().join();
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     } finally {
       Directories.delete(home);
     }

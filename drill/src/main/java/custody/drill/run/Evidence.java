@@ -5,6 +5,7 @@ import static custody.client.CustodyClient.await;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
 import custody.api.HeadsReply;
+import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.ListPaymentsReply;
 import custody.api.ListPaymentsRequest;
@@ -25,6 +26,7 @@ import custody.drill.record.RecordFiles;
 import custody.drill.scenario.JobNames;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +39,7 @@ import java.util.function.ToLongFunction;
  * and in that order each part covers all that the one before refers to.
  */
 final class Evidence {
+  private static final int PAGES_AHEAD = 8;
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -94,22 +97,28 @@ final class Evidence {
   /** Returns the sum of the last epochs in which the scenario's jobs paid. */
   private long copyLedger(MessageFile<ListPaymentsReply> file) {
     var lastEpochs = new HashMap<String, Long>();
-    var next = askForPayments(0);
-    while (true) {
-      ListPaymentsReply page = await(next).getListPayments();
-      if (page.getNext() != 0) {
-        next = askForPayments(page.getNext());
+    // Jobs may pay faster than the ledger can be read, so the copy ends at the present count.
+    long count = await(client.sink().info()).getPayments();
+    var ahead = new ArrayDeque<CompletableFuture<Reply>>();
+    for (long copied = 0; copied < count; ) {
+      for (long after = copied + (long) ahead.size() * Limits.PAGE_ITEMS;
+          after < count && ahead.size() < PAGES_AHEAD;
+          after += Limits.PAGE_ITEMS) {
+        ahead.add(askForPayments(after));
       }
+      ListPaymentsReply page = await(ahead.remove()).getListPayments();
       file.append(page);
       for (Payment payment : page.getPaymentsList()) {
         if (jobs.creator(payment.getJob()) != null) {
           lastEpochs.put(payment.getJob(), payment.getEpoch());
         }
       }
-      if (page.getNext() == 0) {
-        return lastEpochs.values().stream().mapToLong(Long::longValue).sum();
+      if (page.getNext() != copied + Limits.PAGE_ITEMS) {
+        ahead.clear();
       }
+      copied = page.getNext() == 0 ? count : page.getNext();
     }
+    return lastEpochs.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private CompletableFuture<Reply> askForPayments(long after) {

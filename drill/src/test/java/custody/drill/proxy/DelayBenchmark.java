@@ -65,7 +65,10 @@ final class DelayBenchmark {
     caller.write(US_ASCII.encode("CONNECT " + address + " HTTP/1.1\r\n\r\n"));
     caller.read(ByteBuffer.allocate(100));
     callers.add(caller);
-    replica.accept().configureBlocking(false).register(callees, SelectionKey.OP_READ, ByteBuffer.allocate(MESSAGE_BYTES));
+    replica
+        .accept()
+        .configureBlocking(false)
+        .register(callees, SelectionKey.OP_READ, ByteBuffer.allocate(MESSAGE_BYTES));
   }
 
   private void measure() throws IOException {
@@ -110,7 +113,8 @@ final class DelayBenchmark {
 
   private static String spread(long[] nanos) {
     Arrays.sort(nanos);
-    return "p50 %.2f ms, p99 %.2f ms".formatted(nanos[nanos.length / 2] / 1e6, nanos[nanos.length / 100 * 99] / 1e6);
+    return "p50 %.2f ms, p99 %.2f ms"
+        .formatted(nanos[nanos.length / 2] / 1e6, nanos[nanos.length / 100 * 99] / 1e6);
   }
 
   private static long proxyCpuNanos() {
