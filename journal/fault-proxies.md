@@ -43,6 +43,16 @@ delay all that is behind it in the connection. Both need runs on separate machin
 ## Its own cost
 
 `DelayBenchmark`, among the drill's tests, sends 30,000 messages a second over 3,000 connections with a
-50 ms delay, about what 40 zones do. It reports how late they arrive.
+50 ms delay, as a guess at 40 zones. It reports how late they arrive, beside how late a plain 1 ms sleep wakes
+meanwhile. Each row is three rounds of 10 s, on a 32-core VM that other work kept overloaded.
 
-PROXYFIG
+| Threads | Load average | Cores used | Late by: p50, ms | p99 | A plain sleep: p50 | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | 74 | 2.1 | 0.19 to 0.21 | 1.9 to 5.4 | 0.12 | 0.7 to 1.0 |
+| 8 | 129 | 1.5 to 1.8 | 0.21 to 0.25 | 5.1 to 7.0 | 0.10 | 2.4 to 2.8 |
+| 3 | 129 | 1.0 to 1.3 | 0.24 to 1.09 | 5.8 to 11.4 | 0.10 | 2.5 to 2.8 |
+
+The median is about two wake-ups, one to read and one to deliver. The aim of well under 1 ms at p99 is not
+shown: on that machine a bare sleep missed it too. The profile's top is the kernel's task switches and TCP.
+Fewer threads save a third of the CPU and queue more, so there is one for every four cores, up to eight.
+The error only ever adds to a reported latency.

@@ -62,3 +62,16 @@ could count a restored database up past the mark.
 every job. Replacing the character would alter a payment. Both stores now refuse it, and the worker checks
 first, so only that job fails. The same goes for fields that the sink does not know: dropped by SQL, they
 would turn a repeat into a conflict. Job ids are `COLLATE "C"`, to list in the embedded store's order.
+
+## Speed
+
+A statement carries a whole batch as arrays, and the rows that a batch may need are read ahead, so a
+transaction costs about ten round trips whatever its size.
+
+100,000 jobs offered 25,000 payments a second to PostgreSQL 15 on the same overloaded 32-core VM. It took
+18,500, in transactions of about 4,100 payments and 220 ms. The backend used 37 µs of CPU a payment, or 70% of its
+one core, and the sink's thread about 6 µs. Even so saturated, 100 moves a second were all done, with a p99
+of 537 ms: an advance passes the queue, but waits for the transaction under way and then its own. A payment
+takes 310 bytes with its indexes.
+
+So Halvard's 33,000 a second is beyond one connection. More would need a lock and a sequence for each range of job ids.
