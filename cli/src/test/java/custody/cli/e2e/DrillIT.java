@@ -1,0 +1,129 @@
+package custody.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.GsonBuilder;
+import custody.drill.check.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the scenarios in scenarios/ on real processes. */
+class DrillIT {
+  @TempDir Path directory;
+
+  @Test
+  void theTourMovesDrainsAuditsAndCanBeCheckedAgain() {
+    Report report = drill("tour");
+
+    assertThat(report.moves().done()).isEqualTo(3);
+    assertThat(report.moves().refused()).isEqualTo(Map.of("already_there", 1L));
+    assertThat(report.drains().getFirst().left()).as("jobs that no zone admits").isEqualTo(3);
+    assertThat(report.audits().verified()).isEqualTo(1);
+    assertThat(report.checked().jobs()).isEqualTo(506);
+    assertThat(report.checked().staleProbes()).isPositive();
+    assertThat(report.cost().signaturesPerMove()).isPositive();
+    assertThat(report(custody().ok("drill", "--check", "out", "--json"))).isEqualTo(report);
+    assertThat(ProcessHandle.allProcesses().map(it -> it.info().commandLine().orElse("")))
+        .noneMatch(command -> command.contains(directory.toString()));
+  }
+
+  @Test
+  void aJobRefusedOnArrivalReturnsAndPaysAtHome() {
+    assertThat(drill("refused-on-arrival").moves().returned()).isEqualTo(1);
+  }
+
+  @Test
+  void aJobMayComeHomeBeforeTheVerdictOnItsDeparture() {
+    assertThat(drill("home-before-the-verdict").moves().done()).isEqualTo(1);
+  }
+
+  @Test
+  void workersThatPauseDieOrAreCutOffPayNothingTwice() {
+    assertThat(drill("zombie-worker").moves().done()).isEqualTo(4);
+  }
+
+  @Test
+  void everyMoveEndsWhenEveryReplyIsLate() {
+    Report.Moves moves = drill("late-replies").moves();
+
+    assertThat(moves.failed() + moves.unsettled()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "frozen-leaders, 500",
+    "silent-destination, 2000",
+    "cut-from-the-sink, 300",
+    "everything-killed, 500",
+    "lost-disks, 400"
+  })
+  void aDrainMovesEveryJobThroughFaults(String scenario, int jobs) {
+    assertThat(drill(scenario).drains().getFirst().moved()).isEqualTo(jobs);
+  }
+
+  @Test
+  @Tag("postgresql")
+  void noPaymentIsDoubledOrLostWhenPostgresIsKilled() {
+    assertThat(drill("postgres-killed").drains().getFirst().left()).isZero();
+  }
+
+  @Test
+  void drillsAClusterThatIsAlreadyRunning() throws IOException {
+    Path scenario =
+        write(
+            """
+            {"op":"cluster","zones":2}
+            {"op":"create","zone":"z01","prefix":"j","count":50,"step_ms":200}
+            {"at_ms":0,"op":"move","job":"j1","to":"z02"}
+            """);
+    try (Cluster cluster = Cluster.up("--zones", 2)) {
+      Object[] drill = {"drill", scenario, "--cluster", cluster.home(), "--json", "--out"};
+
+      Report report = report(custody().ok(ObjectArrays.concat(drill, "first")));
+      Result again = custody().run(ObjectArrays.concat(drill, "second"));
+
+      assertThat(report.moves().done()).isEqualTo(1);
+      assertThat(report.checked().jobs()).isEqualTo(50);
+      assertThat(again.exits(1).err()).contains("already has a job", "another prefix");
+    }
+  }
+
+  @Test
+  void aBadScenarioStartsNothing() throws IOException {
+    Path scenario = write("{\"op\":\"cluster\",\"zones\":2}\n{\"op\":\"fly\"}");
+
+    assertThat(custody().run("drill", scenario, "--out", "out").exits(2).err()).contains("line 2");
+    assertThat(directory.resolve("out")).doesNotExist();
+  }
+
+  private Report drill(String scenario) {
+    Path file = Custody.ROOT.resolve("scenarios/" + scenario + ".jsonl");
+    Report report = report(custody().ok("drill", file, "--out", "out", "--json"));
+    assertThat(report.problems()).isEmpty();
+    return report;
+  }
+
+  private static Report report(Result result) {
+    return new GsonBuilder()
+        .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+        .create()
+        .fromJson(result.out(), Report.class);
+  }
+
+  private Path write(String scenario) throws IOException {
+    return Files.writeString(directory.resolve("scenario.jsonl"), scenario);
+  }
+
+  private Custody custody() {
+    return Custody.in(directory);
+  }
+}
