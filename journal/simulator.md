@@ -16,7 +16,7 @@ and each bug below lay in one of those.
 | Mix of events | All kinds in every seed; or a random subset | A subset, with half of the events in bursts. With all kinds at once, cuts starve the moves that the other faults should hit. This was reasoned, not measured. |
 | Scripts | Mocks around each class; or the simulator with taps on its network | Taps. A script gets every check for nothing, and ends by requiring that all settles. |
 
-A seed has about 38 records and 26 simulated seconds, and takes about 35 ms of a core.
+A seed has about 38 records and 26 simulated seconds, and takes about 27 ms of a core.
 
 ## What it found
 
