@@ -12,7 +12,10 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
 import java.util.Scanner;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
@@ -22,20 +25,23 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * One process of a {@link Benchmark}. It reads loads from its input, and proposes them if it leads.
- * It times each entry to the leader's apply, and to the first follower's word that it has applied
- * it too, which is when a quorum could have signed.
+ * As a zone's leader asks for signatures, it asks the others to echo each entry that it has
+ * applied, and they do once they have applied it too.
  */
 final class BenchmarkReplica implements StateMachine<ByteString> {
   private final Replica replica;
   private final Semaphore inFlight = new Semaphore(0);
   private final Latencies committed = new Latencies();
   private final Latencies echoed = new Latencies();
-  private final int number;
+  private final Queue<ByteString> asked = new ArrayDeque<>();
+  private final List<Integer> others;
+  private ByteString applied = ByteString.copyFrom(new byte[Long.BYTES]);
+  private int asker;
   private volatile long term;
   private long lastEcho;
 
   private BenchmarkReplica(ReplicaConfig config) {
-    number = config.number();
+    others = config.members().keySet().stream().filter(n -> n != config.number()).toList();
     replica = Replicas.open(config, this);
   }
 
@@ -75,7 +81,7 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
 
   @Override
   public ByteString decode(ByteString entry) {
-    return entry.substring(0, Long.BYTES + 1);
+    return entry.substring(0, Long.BYTES);
   }
 
   @Override
@@ -83,11 +89,13 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
 
   @Override
   public void apply(ByteString stamp) {
+    applied = stamp;
     if (term == 0) {
-      replica.tell(stamp.byteAt(Long.BYTES), stamp);
+      echoIfAsked();
     } else {
-      committed.add(stamp.asReadOnlyByteBuffer().getLong());
+      committed.add(nanos(stamp));
       inFlight.release();
+      others.forEach(other -> replica.tell(other, stamp));
     }
   }
 
@@ -103,11 +111,24 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
 
   @Override
   public void onMessage(int from, ByteString stamp) {
-    long proposedNanos = stamp.asReadOnlyByteBuffer().getLong();
-    if (proposedNanos > lastEcho) {
-      lastEcho = proposedNanos;
-      echoed.add(proposedNanos);
+    if (term == 0) {
+      asker = from;
+      asked.add(stamp);
+      echoIfAsked();
+    } else if (nanos(stamp) > lastEcho) {
+      lastEcho = nanos(stamp);
+      echoed.add(lastEcho);
     }
+  }
+
+  private void echoIfAsked() {
+    while (!asked.isEmpty() && nanos(asked.element()) <= nanos(applied)) {
+      replica.tell(asker, asked.remove());
+    }
+  }
+
+  private static long nanos(ByteString stamp) {
+    return stamp.asReadOnlyByteBuffer().getLong();
   }
 
   private String run(int rate, int bytes, int seconds) throws InterruptedException {
@@ -137,7 +158,7 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
 
   private void propose(int bytes) {
     byte[] entry = new byte[bytes];
-    ByteBuffer.wrap(entry).putLong(System.nanoTime()).put((byte) number);
+    ByteBuffer.wrap(entry).putLong(System.nanoTime());
     replica.propose(term, UnsafeByteOperations.unsafeWrap(entry));
   }
 

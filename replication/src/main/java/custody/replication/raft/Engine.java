@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import custody.replication.proto.Append;
 import custody.replication.proto.Appended;
+import custody.replication.proto.Canvass;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
@@ -12,7 +13,9 @@ import custody.replication.raft.Entries.Payload;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
@@ -138,6 +141,8 @@ final class Engine {
     } else if (message.getVote().getTrial() && message.getTerm() > node.term() + 1) {
       // The library learns no term from a trial, so the best log could be refused for ever.
       library.toFollower(Math.toIntExact(message.getTerm()));
+    } else if (message.getCanvass().getTrial() && givesWayTo(from, message.getCanvass())) {
+      library.toFollower(library.state().term());
     }
     library.handle(Messages.decode(from, message));
   }
@@ -146,7 +151,11 @@ final class Engine {
   void run() {
     for (Runnable task = () -> {}; task != null; task = timers.poll()) {
       try {
-        task.run();
+        if (task instanceof LeaderElectionTimeoutTask) {
+          abandonElection();
+        } else {
+          task.run();
+        }
       } catch (RuntimeException e) {
         throw failure == null ? e : failure;
       }
@@ -162,6 +171,20 @@ final class Engine {
     if (leadership != null) {
       leadership.end();
       leadership = null;
+    }
+  }
+
+  /** Two trials that cross would both succeed and then split the vote, so one is given up. */
+  private boolean givesWayTo(Member rival, Canvass trial) {
+    int lead = Node.POSITIONS.compare(trial.getLast(), node.log.last());
+    return library.state().preCandidateState() != null
+        && (lead > 0 || (lead == 0 && rival.getNumber() < node.self.getNumber()));
+  }
+
+  /** The library would raise its term again without a trial, and so depose whoever won. */
+  private void abandonElection() {
+    if (library.state().role() == RaftRole.CANDIDATE) {
+      library.toFollower(library.state().term());
     }
   }
 
@@ -200,7 +223,12 @@ final class Engine {
   private void sendAppend(Member to, Append.Builder append) {
     append.setCommitted(library.state().commitIndex());
     append.setTermStart(requireNonNull(leadership).termStart);
-    node.host.request(to, node.message().setAppend(append).build());
+    Message request = node.message().setAppend(append).build();
+    if (feed(to).canWait(append)) {
+      node.host.offer(to, request);
+    } else {
+      node.host.request(to, request);
+    }
   }
 
   private void send(Member to, Message.Builder message) {

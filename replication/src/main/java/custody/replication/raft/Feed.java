@@ -3,6 +3,7 @@ package custody.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import custody.replication.proto.Append;
+import custody.replication.proto.AppendOrBuilder;
 import custody.replication.proto.Floor;
 import custody.replication.proto.Gap;
 import custody.replication.proto.LogRecord;
@@ -17,9 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
   private static final int BATCH_BYTES = 1 << 20;
 
+  /** Followers should apply this much while the leader does, and not after it. */
+  private static final int BULKY_BYTES = 16 << 10;
+
   private final Node node;
   private final FollowerState progress;
   private boolean wantsFloor;
+  private boolean sentBulk;
+  private int quietTicks = Timers.TICKS_PER_SECOND;
   private @Nullable Floor floor;
 
   Feed(Node node, FollowerState progress) {
@@ -41,6 +47,25 @@ final class Feed {
 
   void onHeard(long nowMillis) {
     progress.responseReceived(-1, nowMillis);
+  }
+
+  void tick() {
+    quietTicks++;
+  }
+
+  /**
+   * Whether the append is needed neither for its answer nor as a heartbeat. If it is needed, it is
+   * taken as sent.
+   */
+  boolean canWait(AppendOrBuilder append) {
+    if (append.getSequence() == 0 && quietTicks < Timers.TICKS_PER_SECOND && !sentBulk) {
+      return true;
+    }
+    quietTicks = 0;
+    sentBulk =
+        append.getRecordsList().stream().mapToLong(LogRecord::getSerializedSize).sum()
+            > BULKY_BYTES;
+    return false;
   }
 
   /** The library never doubts an acknowledgement, but a new start may have lost its disk. */

@@ -109,6 +109,7 @@ final class Leadership {
   }
 
   void tick() {
+    feeds.values().forEach(Feed::tick);
     if (leaving && ++leavingTicks > electionTicks) {
       library.toFollower(library.state().term());
     }

@@ -54,6 +54,7 @@ class RaftSimulationTest {
       this.changesMembers = changesMembers;
       replicas = changesMembers ? MAX_REPLICAS : size;
       minority = size / 2;
+      world.sendsNotices = random.nextBoolean();
       calmness = 15 << random.nextInt(5);
     }
 

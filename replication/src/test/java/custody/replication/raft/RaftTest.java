@@ -21,9 +21,19 @@ class RaftTest {
 
   @Test
   void followersLearnOfACommitWithoutWaitingForAHeartbeat() {
+    world.sendsNotices = true;
     world.awaitLeader().propose();
     world.settle();
     assertThat(world.runs()).allMatch(run -> run.appliedIndex() == 2);
+  }
+
+  @Test
+  void aNoticeThatIsNeverSentIsMadeUpForByAHeartbeat() {
+    world.awaitLeader().propose();
+    world.settle();
+    assertThat(world.followers()).allMatch(run -> run.appliedIndex() == 1);
+    world.pass(3);
+    assertThat(world.followers()).allMatch(run -> run.appliedIndex() == 2);
   }
 
   @Test
@@ -71,6 +81,19 @@ class RaftTest {
   }
 
   @Test
+  void aCandidateThatIsCutOffDoesNotKeepRaisingItsTerm() {
+    Run leader = world.awaitLeader();
+    long term = leader.raft.term();
+    world.crash(leader.number);
+    world.cut =
+        packet -> packet.message().hasCanvass() && !packet.message().getCanvass().getTrial();
+    world.await("one stands", () -> world.runs().stream().anyMatch(run -> run.raft.term() > term));
+    world.cut = _ -> true;
+    world.pass(10 * ELECTION_TICKS);
+    assertThat(world.runs()).allMatch(run -> run.raft.term() <= term + 1);
+  }
+
+  @Test
   void theBestLogWinsEvenIfAnotherReplicaIsTermsAhead() {
     Run best = world.awaitLeader();
     Run ahead = world.followers().getFirst();
@@ -90,11 +113,14 @@ class RaftTest {
 
   @Test
   void aLeaderThatHangsUpIsReplacedWellWithinTheTimeout() {
-    Run leader = world.awaitLeader();
-    world.crash(leader.number);
-    world.runs().forEach(run -> run.raft.onHungUp(leader.self));
-    world.pass(3);
-    assertThat(world.hasLeader()).isTrue();
+    for (int seed = 0; seed < 50; seed++) {
+      var group = new World(seed, 3);
+      Run leader = group.awaitLeader();
+      group.crash(leader.number);
+      group.runs().forEach(run -> run.raft.onHungUp(leader.self));
+      group.pass(3);
+      assertThat(group.hasLeader()).as("seed %s", seed).isTrue();
+    }
   }
 
   @Test

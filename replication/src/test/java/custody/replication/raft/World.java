@@ -38,6 +38,7 @@ final class World {
   /** The rare things that have happened, so that a test can show that it reached them. */
   final Set<String> seen = new HashSet<>();
 
+  boolean sendsNotices;
   boolean copiesFinish = true;
   Predicate<Packet> cut = _ -> false;
   private final Map<Integer, MemoryStore> disks = new TreeMap<>();
@@ -128,7 +129,7 @@ final class World {
           runs().forEach(Run::propose);
           return committed.size() > before;
         });
-    pass(2);
+    pass(4);
   }
 
   void await(String what, BooleanSupplier condition) {
@@ -257,6 +258,13 @@ final class World {
         seen.add("handover");
       }
       send(callees.get(to), message);
+    }
+
+    @Override
+    public void offer(Member to, Message notice) {
+      if (sendsNotices) {
+        request(to, notice);
+      }
     }
 
     @Override
