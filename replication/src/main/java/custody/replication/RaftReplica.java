@@ -50,7 +50,6 @@ final class RaftReplica<E> implements Replica {
   private final RowCopier copier;
   private final Compactor compactor;
   private final Mesh mesh;
-  private final Outbox outbox;
   private final Raft raft;
   private final CountDownLatch succeeded = new CountDownLatch(1);
   private volatile View view;
@@ -75,7 +74,6 @@ final class RaftReplica<E> implements Replica {
     applier = new Applier<>(machine, log, storage.rows(), threads);
     copier = new RowCopier(storage.rows(), applier, threads, config.dialer(), this::onAdopted);
     mesh = new Mesh(self, config.dialer(), this::step, new Inputs());
-    outbox = new Outbox(mesh::request);
     int electionTicks = (int) electionTimeout.dividedBy(Mesh.TICK);
     raft = new Raft(self, members, storage.disk(), new Outputs(), electionTicks, new Random());
     compactor = new Compactor(storage, applier, threads, retention, raft::spareThrough);
@@ -123,7 +121,7 @@ final class RaftReplica<E> implements Replica {
   public void tell(int member, ByteString message) {
     for (Member to : view.voters) {
       if (to.getNumber() == member && view.waitingFor.isEmpty()) {
-        outbox.tell(to, message);
+        mesh.request(to, Frame.newBuilder().setTell(message).build());
       }
     }
   }
@@ -269,12 +267,7 @@ final class RaftReplica<E> implements Replica {
   private final class Outputs implements Host {
     @Override
     public void request(Member to, Message message) {
-      outbox.request(to, message);
-    }
-
-    @Override
-    public void offer(Member to, Message notice) {
-      outbox.offer(to, notice);
+      mesh.request(to, Frame.newBuilder().setRaft(message).build());
     }
 
     @Override

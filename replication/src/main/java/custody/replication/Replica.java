@@ -34,10 +34,7 @@ public interface Replica extends AutoCloseable {
    */
   void afterBarrier(long term, Runnable action);
 
-  /**
-   * Sends another replica a message, which may be lost. A leader's also brings that replica word of
-   * the latest commits, for which it could otherwise wait a heartbeat.
-   */
+  /** Sends another replica a message, which may be lost. */
   void tell(int member, ByteString message);
 
   /** The group's current members: each one's address by its number. */

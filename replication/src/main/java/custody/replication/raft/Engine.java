@@ -223,11 +223,8 @@ final class Engine {
   private void sendAppend(Member to, Append.Builder append) {
     append.setCommitted(library.state().commitIndex());
     append.setTermStart(requireNonNull(leadership).termStart);
-    Message request = node.message().setAppend(append).build();
-    if (feed(to).canWait(append)) {
-      node.host.offer(to, request);
-    } else {
-      node.host.request(to, request);
+    if (feed(to).takeIfNeeded(append)) {
+      node.host.request(to, node.message().setAppend(append).build());
     }
   }
 

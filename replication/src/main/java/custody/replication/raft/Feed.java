@@ -18,13 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
   private static final int BATCH_BYTES = 1 << 20;
 
-  /** Followers should apply this much while the leader does, and not after it. */
-  private static final int BULKY_BYTES = 16 << 10;
-
   private final Node node;
   private final FollowerState progress;
   private boolean wantsFloor;
-  private boolean sentBulk;
+  private long announced;
   private int quietTicks = Timers.TICKS_PER_SECOND;
   private @Nullable Floor floor;
 
@@ -53,19 +50,17 @@ final class Feed {
     quietTicks++;
   }
 
-  /**
-   * Whether the append is needed neither for its answer nor as a heartbeat. If it is needed, it is
-   * taken as sent.
-   */
-  boolean canWait(AppendOrBuilder append) {
-    if (append.getSequence() == 0 && quietTicks < Timers.TICKS_PER_SECOND && !sentBulk) {
-      return true;
+  /** Whether to send it: a heartbeat right behind another append would only wake the follower. */
+  boolean takeIfNeeded(AppendOrBuilder append) {
+    boolean needed =
+        append.getSequence() != 0
+            || append.getCommitted() > announced
+            || quietTicks >= Timers.TICKS_PER_SECOND;
+    if (needed) {
+      quietTicks = 0;
+      announced = append.getCommitted();
     }
-    quietTicks = 0;
-    sentBulk =
-        append.getRecordsList().stream().mapToLong(LogRecord::getSerializedSize).sum()
-            > BULKY_BYTES;
-    return false;
+    return needed;
   }
 
   /** The library never doubts an acknowledgement, but a new start may have lost its disk. */

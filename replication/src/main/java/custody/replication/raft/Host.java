@@ -8,12 +8,6 @@ public interface Host {
   /** Sends a request, which may be lost. It reaches only the start last passed to onStarted. */
   void request(Member to, Message message);
 
-  /**
-   * Offers a request that only tells a follower of a commit, which its next append will do too.
-   * Send it if something depends on the follower having applied that commit.
-   */
-  void offer(Member to, Message notice);
-
   /** Sends a reply, which may be lost, to the start of that member that was last heard from. */
   void reply(Member to, Message message);
 

@@ -54,7 +54,6 @@ class RaftSimulationTest {
       this.changesMembers = changesMembers;
       replicas = changesMembers ? MAX_REPLICAS : size;
       minority = size / 2;
-      world.sendsNotices = random.nextBoolean();
       calmness = 15 << random.nextInt(5);
     }
 

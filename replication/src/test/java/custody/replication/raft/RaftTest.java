@@ -21,19 +21,9 @@ class RaftTest {
 
   @Test
   void followersLearnOfACommitWithoutWaitingForAHeartbeat() {
-    world.sendsNotices = true;
     world.awaitLeader().propose();
     world.settle();
     assertThat(world.runs()).allMatch(run -> run.appliedIndex() == 2);
-  }
-
-  @Test
-  void aNoticeThatIsNeverSentIsMadeUpForByAHeartbeat() {
-    world.awaitLeader().propose();
-    world.settle();
-    assertThat(world.followers()).allMatch(run -> run.appliedIndex() == 1);
-    world.pass(3);
-    assertThat(world.followers()).allMatch(run -> run.appliedIndex() == 2);
   }
 
   @Test

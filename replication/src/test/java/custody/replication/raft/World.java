@@ -38,7 +38,6 @@ final class World {
   /** The rare things that have happened, so that a test can show that it reached them. */
   final Set<String> seen = new HashSet<>();
 
-  boolean sendsNotices;
   boolean copiesFinish = true;
   Predicate<Packet> cut = _ -> false;
   private final Map<Integer, MemoryStore> disks = new TreeMap<>();
@@ -258,13 +257,6 @@ final class World {
         seen.add("handover");
       }
       send(callees.get(to), message);
-    }
-
-    @Override
-    public void offer(Member to, Message notice) {
-      if (sendsNotices) {
-        request(to, notice);
-      }
     }
 
     @Override
