@@ -195,7 +195,7 @@ final class RaftReplica<E> implements Replica {
 
   private void tick() {
     mesh.linkTo(raft.contacts());
-    mesh.tick();
+    mesh.tick(2 * raft.timeoutTicks());
     raft.tick();
     compactor.tick();
     publish();

@@ -42,10 +42,10 @@ final class Link {
     return current == null || current.isClosed() ? null : current;
   }
 
-  void tick() {
+  void tick(int graceTicks) {
     silentTicks = call != null && call.takeHeard() ? 0 : silentTicks + 1;
     boolean down = call == null || call.isClosed();
-    if (silentTicks >= (down ? REDIAL_TICKS : patienceTicks)) {
+    if (silentTicks >= (down ? REDIAL_TICKS : Math.max(patienceTicks, graceTicks))) {
       dial();
     } else if (call != null && silentTicks % PING_TICKS == PING_TICKS - 1) {
       call.send(Connection.PING);

@@ -90,9 +90,9 @@ public final class Mesh {
     }
   }
 
-  /** On the Raft thread. */
-  public void tick() {
-    links.values().forEach(Link::tick);
+  /** Redials silent links, but none silent for less than the grace. On the Raft thread. */
+  public void tick(int graceTicks) {
+    links.values().forEach(link -> link.tick(graceTicks));
   }
 
   /** Sends a request, or drops it if no stream is open. On any thread. */

@@ -43,21 +43,23 @@ final class Engine {
 
   private final Node node;
   private final BooleanSupplier mayCampaign;
-  private final int electionTicks;
+  private final Patience patience;
   private final Timers timers;
   private final RaftNodeImpl library;
   private @Nullable Leadership leadership;
   private @Nullable RuntimeException failure;
 
   private boolean answeredThisTick;
+  private int candidateTicks;
 
   /** The request that the library is answering. */
   private Append answering = Append.getDefaultInstance();
 
-  Engine(Node node, BooleanSupplier mayCampaign, int electionTicks, Random random) {
+  Engine(Node node, BooleanSupplier mayCampaign, Patience patience, Random random) {
     this.node = node;
     this.mayCampaign = mayCampaign;
-    this.electionTicks = electionTicks;
+    this.patience = patience;
+    int electionTicks = patience.leastTicks;
     timers = new Timers(random);
     var persistence = new Persistence(node, this::guard);
     RestoredRaftState restored = persistence.restored();
@@ -104,7 +106,13 @@ final class Engine {
   }
 
   void tick() {
-    timers.age(Timers.TICK_MILLIS / (leadership == null ? 1 : LEADER_PATIENCE));
+    // The library's timeout is fixed, so it is lengthened by slowing the clock.
+    int timeoutTicks = patience.ticks() * (leadership == null ? 1 : LEADER_PATIENCE);
+    timers.age(Math.ceilDiv(patience.leastTicks * Timers.TICK_MILLIS, timeoutTicks));
+    candidateTicks = library.state().role() == RaftRole.CANDIDATE ? candidateTicks + 1 : 0;
+    if (candidateTicks > patience.ticks() / 2) {
+      library.toFollower(library.state().term());
+    }
     timers.tick();
     answeredThisTick = false;
     if (leadership != null) {
@@ -123,11 +131,14 @@ final class Engine {
 
   void onHungUp(Member member) {
     if (leadership == null && member.equals(leader())) {
-      timers.age(electionTicks * Timers.TICK_MILLIS);
+      timers.age(patience.leastTicks * Timers.TICK_MILLIS);
     }
   }
 
   void receive(Member from, Message message) {
+    if (message.hasAppend() || message.hasAppended()) {
+      patience.onHeartbeat();
+    }
     Feed feed =
         leadership == null || message.getTerm() != node.term() ? null : leadership.feed(from);
     if (message.hasAppend() && message.getTerm() >= node.term()) {
@@ -151,9 +162,8 @@ final class Engine {
   void run() {
     for (Runnable task = () -> {}; task != null; task = timers.poll()) {
       try {
-        if (task instanceof LeaderElectionTimeoutTask) {
-          abandonElection();
-        } else {
+        // That task would raise the term again without a trial, and so depose whoever won.
+        if (!(task instanceof LeaderElectionTimeoutTask)) {
           task.run();
         }
       } catch (RuntimeException e) {
@@ -179,13 +189,6 @@ final class Engine {
     int lead = Node.POSITIONS.compare(trial.getLast(), node.log.last());
     return library.state().preCandidateState() != null
         && (lead > 0 || (lead == 0 && rival.getNumber() < node.self.getNumber()));
-  }
-
-  /** The library would raise its term again without a trial, and so depose whoever won. */
-  private void abandonElection() {
-    if (library.state().role() == RaftRole.CANDIDATE) {
-      library.toFollower(library.state().term());
-    }
   }
 
   private void observe() {
@@ -288,7 +291,7 @@ final class Engine {
 
     @Override
     public Object getNewTermOperation() {
-      leadership = new Leadership(node, library, timers, electionTicks);
+      leadership = new Leadership(node, library, timers, patience.leastTicks);
       return new Payload(null);
     }
 

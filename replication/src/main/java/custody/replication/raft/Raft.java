@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Raft {
   private final Node node;
   private final Gate gate;
-  private final int electionTicks;
+  private final Patience patience;
   private final Random random;
   private @Nullable Engine engine;
   private boolean retired;
@@ -38,7 +38,7 @@ public final class Raft {
       Random random) {
     node = new Node(self, configured, store, host);
     gate = new Gate(node, this::restartEngine);
-    this.electionTicks = electionTicks;
+    patience = new Patience(electionTicks);
     this.random = random;
   }
 
@@ -59,6 +59,11 @@ public final class Raft {
   /** The voters of the newest membership known to be committed. */
   public List<Member> voters() {
     return node.settled().getVotersList();
+  }
+
+  /** The election timeout as it now stands. */
+  public int timeoutTicks() {
+    return patience.ticks();
   }
 
   /** All to whom it may send requests. */
@@ -92,6 +97,7 @@ public final class Raft {
   }
 
   public void tick() {
+    patience.tick();
     gate.tick(leader() == null);
     drive(Engine::tick);
   }
@@ -192,7 +198,7 @@ public final class Raft {
 
   private void restartEngine() {
     stopEngine();
-    engine = new Engine(node, this::mayCampaign, electionTicks, random);
+    engine = new Engine(node, this::mayCampaign, patience, random);
     drive(_ -> {});
   }
 

@@ -131,7 +131,7 @@ class RaftSimulationTest {
         case 6, 7 -> world.heal();
         case 8 -> run.compact();
         case 9 -> run.raft.onHungUp(any(world.runs()).self);
-        case 10 -> IntStream.range(0, 2 * World.ELECTION_TICKS).forEach(_ -> run.raft.tick());
+        case 10 -> IntStream.range(0, 2 * run.raft.timeoutTicks()).forEach(_ -> run.raft.tick());
         case 11 -> {
           if (run.leads()) {
             run.raft.retire();

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each subtle race as a script. {@link World} checks the promises throughout. */
 class RaftTest {
-  private final World world = new World(1, 3);
+  private final World world = new World(1, 3).calm();
 
   @Test
   void followersLearnOfACommitWithoutWaitingForAHeartbeat() {
@@ -81,6 +81,26 @@ class RaftTest {
     world.cut = _ -> true;
     world.pass(10 * ELECTION_TICKS);
     assertThat(world.runs()).allMatch(run -> run.raft.term() <= term + 1);
+  }
+
+  @Test
+  void aStarvedGroupStopsElectingAndRegainsItsSpeedInCalm() {
+    long termAfterFirstStalls = 0;
+    for (int stall = 0; stall < 20; stall++) {
+      // Every replica runs, but for three timeouts nothing gets through.
+      for (int i = 0; i < 3 * ELECTION_TICKS; i++) {
+        world.runs().forEach(run -> run.raft.tick());
+      }
+      world.pass(5 * ELECTION_TICKS);
+      termAfterFirstStalls = stall == 2 ? world.awaitLeader().raft.term() : termAfterFirstStalls;
+    }
+    Run leader = world.awaitLeader();
+    assertThat(leader.raft.term()).isEqualTo(termAfterFirstStalls);
+
+    IntStream.range(0, 4).forEach(_ -> world.calm());
+    world.crash(leader.number);
+    world.pass(ELECTION_TICKS + 4);
+    assertThat(world.hasLeader()).isTrue();
   }
 
   @Test

@@ -54,6 +54,12 @@ final class World {
     IntStream.rangeClosed(1, size).forEach(this::start);
   }
 
+  /** Lets the election timeout shrink to its least. */
+  World calm() {
+    pass(100 * ELECTION_TICKS);
+    return this;
+  }
+
   static Set<Member> members(IntStream numbers) {
     var members = new LinkedHashSet<Member>();
     numbers.forEach(n -> members.add(Member.newBuilder().setNumber(n).setAddress("r" + n).build()));

@@ -1,0 +1,44 @@
+package custody.replication.raft;
+
+/**
+ * The election timeout. On a starved machine a live leader goes silent too, and each needless
+ * election adds load, so the timeout grows with the silences that are seen and shrinks in calm.
+ */
+final class Patience {
+  /** A process that has just started is slow, and so, often, are the others. */
+  private static final int FIRST_FACTOR = 3;
+
+  private static final int MAX_FACTOR = 10;
+
+  /** The timeout aims at this many times the longest that a heartbeat has lately been overdue. */
+  private static final int MARGIN = 5;
+
+  private static final int TICKS_TO_SHRINK_BY_ONE = 40;
+
+  final int leastTicks;
+  private int ticks;
+  private long now;
+  private long heard;
+
+  Patience(int leastTicks) {
+    this.leastTicks = leastTicks;
+    ticks = FIRST_FACTOR * leastTicks;
+  }
+
+  int ticks() {
+    return ticks;
+  }
+
+  void tick() {
+    if (++now % TICKS_TO_SHRINK_BY_ONE == 0) {
+      ticks = Math.max(leastTicks, ticks - 1);
+    }
+  }
+
+  /** One silence at most doubles the timeout, since it may have been a real failure. */
+  void onHeartbeat() {
+    long overdue = heard == 0 ? 0 : now - heard - Timers.TICKS_PER_SECOND;
+    ticks = Math.clamp(MARGIN * overdue, ticks, Math.min(2 * ticks, MAX_FACTOR * leastTicks));
+    heard = now;
+  }
+}
