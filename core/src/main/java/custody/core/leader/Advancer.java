@@ -6,11 +6,12 @@ import custody.api.Advanced;
 import custody.api.Certificate;
 import custody.api.Reply;
 import custody.core.log.Command;
-import custody.core.rows.Place;
+import custody.core.rows.JobRow;
 import custody.core.rows.Unconfirmed;
 import custody.core.zone.Archive;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,14 +45,18 @@ final class Advancer {
     this.sink = sink;
     this.onAnswered = onAnswered;
     this.retryAtMs = term.nowMs();
-    term.state()
-        .jobs()
-        .active()
-        .forEach((job, row) -> {
-          if (row.getUnconfirmedCount() > 0) {
-            again.add(job);
-          }
-        });
+    // Jobs that arrived together go together, so that each peer's bundle is opened about once.
+    term.state().jobs().active().entrySet().stream()
+        .filter(job -> job.getValue().getUnconfirmedCount() > 0)
+        .sorted(Comparator.comparingLong(job -> newestCopy(job.getValue())))
+        .forEach(job -> again.add(job.getKey()));
+  }
+
+  private static long newestCopy(JobRow row) {
+    return row.getUnconfirmedList().stream()
+        .mapToLong(it -> it.getPlace().getCopy())
+        .max()
+        .orElse(0);
   }
 
   void add(String job) {
@@ -68,9 +73,11 @@ final class Advancer {
 
   void flush() {
     Certificate certificate = term.certifier().newest();
+    long turnEndsMs = term.nowMs() + Places.TURN_MS;
     while (certificate != null
         && term.nowMs() >= pausedUntilMs
-        && sink.inFlight() < JOBS_IN_FLIGHT) {
+        && sink.inFlight() < JOBS_IN_FLIGHT
+        && term.nowMs() < turnEndsMs) {
       var batch = new Batch(certificate);
       while (!batch.isFull()
           && !fresh.isEmpty()
@@ -85,7 +92,7 @@ final class Advancer {
       }
       var advance =
           sink.emptyAdvance()
-              .addAllBundles(term.state().archive().prove(certificate, batch.places));
+              .addAllBundles(term.state().archive().prove(certificate, batch.places.all));
       if (!sink.advance(advance, batch.jobs.size(), batch)) {
         batch.onLost();
         pausedUntilMs = term.nowMs() + PAUSE_WHEN_FULL_MS;
@@ -96,7 +103,7 @@ final class Advancer {
   private final class Batch implements SinkLink.Outcome {
     final Certificate certificate;
     final List<String> jobs = new ArrayList<>();
-    final List<Place> places = new ArrayList<>();
+    final Places places = new Places();
 
     /** The hash of each job's last record here. The sink may take only the ones before it. */
     final Set<ByteString> awaited = new HashSet<>();
@@ -106,7 +113,7 @@ final class Advancer {
     }
 
     boolean isFull() {
-      return places.size() >= RECORDS_PER_CALL;
+      return places.all.size() >= RECORDS_PER_CALL || places.areTooScattered();
     }
 
     void add(String job) {

@@ -10,7 +10,6 @@ import custody.core.rows.Unconfirmed;
 import custody.core.zone.Archive;
 import custody.core.zone.ZoneState;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -53,17 +52,22 @@ final class Courier {
 
   void flush() {
     Certificate certificate = term.certifier().newest();
+    long turnEndsMs = term.nowMs() + Places.TURN_MS;
     while (certificate != null
         && term.nowMs() >= pausedUntilMs
-        && unanswered.weight() < IN_FLIGHT_BYTES) {
-      SequencedMap<Long, Outgoing> batch = takeBatch(certificate);
+        && unanswered.weight() < IN_FLIGHT_BYTES
+        && term.nowMs() < turnEndsMs) {
+      var earlier = new Places();
+      SequencedMap<Long, Outgoing> batch = takeBatch(certificate, earlier);
       if (batch.isEmpty()) {
         return;
       }
       long nowMs = term.nowMs();
       if (term.host()
           .toPeer(
-              zone, lane, PeerCall.newBuilder().setEnvelopes(pack(certificate, batch)).build())) {
+              zone,
+              lane,
+              PeerCall.newBuilder().setEnvelopes(pack(certificate, batch, earlier)).build())) {
         batch.values().forEach(outgoing -> unanswered.add(outgoing, bytes(outgoing), nowMs));
       } else {
         batch.sequencedValues().reversed().forEach(queue::addFirst);
@@ -73,43 +77,49 @@ final class Courier {
   }
 
   /** By leaf, which is the order that a bundle needs. */
-  private SequencedMap<Long, Outgoing> takeBatch(Certificate certificate) {
+  private SequencedMap<Long, Outgoing> takeBatch(Certificate certificate, Places earlier) {
     var batch = new TreeMap<Long, Outgoing>();
     int bytes = 0;
     while (bytes < BATCH_BYTES
+        && !earlier.areTooScattered()
         && !queue.isEmpty()
         && queue.element().transfer.getLeaf() < certificate.getSize()) {
       Outgoing next = queue.remove();
       if (next.verdict == null) {
         batch.put(next.transfer.getLeaf(), next);
         bytes += bytes(next);
+        addUnconfirmed(next, certificate, earlier);
       }
     }
     return batch;
   }
 
-  private Envelopes.Builder pack(Certificate certificate, SequencedMap<Long, Outgoing> batch) {
+  /** R10: the records before the Seal that the sink has yet to confirm travel with it. */
+  private void addUnconfirmed(Outgoing outgoing, Certificate certificate, Places earlier) {
+    for (Unconfirmed record : term.jobs().get(outgoing.job()).getUnconfirmedList()) {
+      Place place = record.getPlace();
+      if (record.getPosition() < outgoing.transfer.getSeal().getPosition()
+          && Archive.covers(certificate, place)) {
+        earlier.add(place);
+      }
+    }
+  }
+
+  private Envelopes.Builder pack(
+      Certificate certificate, SequencedMap<Long, Outgoing> batch, Places earlier) {
     ZoneState state = term.state();
     var envelopes = Envelopes.newBuilder().setRoster(state.roster().note());
-    var earlier = new ArrayList<Place>();
     for (Outgoing outgoing : batch.values()) {
       Transfer transfer = outgoing.transfer;
       envelopes.addParcels(
           outgoing.reclaiming
               ? Parcel.getDefaultInstance()
               : Parcel.newBuilder().setState(state.jobs().state(transfer.getStay())).build());
-      for (Unconfirmed record : term.jobs().get(outgoing.job()).getUnconfirmedList()) {
-        Place place = record.getPlace();
-        if (record.getPosition() < transfer.getSeal().getPosition()
-            && Archive.covers(certificate, place)) {
-          earlier.add(place);
-        }
-      }
     }
     long[] leaves = batch.keySet().stream().mapToLong(Long::longValue).toArray();
     return envelopes
         .setSeals(state.archive().prove(certificate, leaves))
-        .addAllUnconfirmed(state.archive().prove(certificate, earlier));
+        .addAllUnconfirmed(state.archive().prove(certificate, earlier.all));
   }
 
   private static int bytes(Outgoing outgoing) {
