@@ -26,6 +26,8 @@ final class JvmFlags {
                 "-Xmn" + youngMib + "m",
                 // Untouched pages cost nothing, and growing the heap costs a full collection.
                 "-Xms" + heapMib + "m",
+                // Page faults and TLB misses are a large share of the cost, above all in a VM.
+                "-XX:+UseTransparentHugePages",
                 // What outlives one collection is a held job, so copying it again is waste.
                 "-XX:MaxTenuringThreshold=1",
                 // Every process compiles the same code. Shallow inlining makes that 6 times

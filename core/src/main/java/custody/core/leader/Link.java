@@ -36,7 +36,6 @@ final class Link {
   private final SequencedMap<Long, Outgoing> byLeaf = new LinkedHashMap<>();
   private final SequencedSet<Outgoing> notYetReclaimed = new LinkedHashSet<>();
   private final Map<Lane, Long> pingedMs = new EnumMap<>(Lane.class);
-  private boolean pingWanted;
 
   Link(Term term, String zone) {
     this.term = term;
@@ -55,8 +54,12 @@ final class Link {
   }
 
   void afterRefresh(Runnable action) {
-    pingWanted = true;
     neighbour.afterRefresh(action);
+    ping(Lane.EXPRESS, 1);
+  }
+
+  boolean isIdle() {
+    return byLeaf.isEmpty() && !express.hasQueued() && !bulk.hasQueued();
   }
 
   @Nullable Outgoing find(Transfer transfer) {
@@ -91,7 +94,9 @@ final class Link {
 
   void onConnected(Lane lane) {
     neighbour.onHeard();
-    pingWanted = true;
+    if (lane == Lane.EXPRESS) {
+      ping(lane, 0);
+    }
     courier(lane).onConnected();
     courier(lane).unanswered().removeAll(this::resend);
   }
@@ -106,7 +111,7 @@ final class Link {
   void onVerdicts(OpenBundle verdicts) {
     if (!term.state().trust().certifies(verdicts.bundle().getCertificate())) {
       // The peer may have a new roster.
-      pingWanted = true;
+      ping(Lane.EXPRESS, BUSY_PING_MS);
       return;
     }
     neighbour.onHeard();
@@ -157,14 +162,18 @@ final class Link {
       Unanswered<Outgoing> unanswered = courier(lane).unanswered();
       unanswered.removeLost(nowMs, this::resend);
       boolean waiting = unanswered.hasOlderThan(nowMs - neighbour.roundTripMs() - BUSY_PING_MS / 2);
-      long quietMs = nowMs - pingedMs.getOrDefault(lane, nowMs - IDLE_PING_MS);
-      if ((waiting && quietMs >= BUSY_PING_MS)
-          || (lane == Lane.EXPRESS && (pingWanted || quietMs >= IDLE_PING_MS))) {
-        pingedMs.put(lane, nowMs);
-        term.host().toPeer(zone, lane, neighbour.ping());
+      if (waiting || lane == Lane.EXPRESS) {
+        ping(lane, waiting ? BUSY_PING_MS : IDLE_PING_MS);
       }
     }
-    pingWanted = false;
+  }
+
+  private void ping(Lane lane, int unlessWithinMs) {
+    long nowMs = term.nowMs();
+    if (nowMs - pingedMs.getOrDefault(lane, nowMs - unlessWithinMs) >= unlessWithinMs) {
+      pingedMs.put(lane, nowMs);
+      term.host().toPeer(zone, lane, neighbour.ping());
+    }
   }
 
   void flush() {

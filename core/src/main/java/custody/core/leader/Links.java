@@ -7,17 +7,26 @@ import custody.core.rows.Transfer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The link to every other zone. */
 final class Links {
+  private static final int TICKS_PER_ROUND = 10;
+
   private final Term term;
   private final Map<String, Link> byZone = new HashMap<>();
   private final List<Link> all = new ArrayList<>();
+
+  /** Those with unsettled transfers. The rest are seen to only now and then. */
+  private final Set<Link> busy = new LinkedHashSet<>();
+
   private int sitesKnown;
+  private int ticks;
 
   /** R4: resumes every unsettled transfer. */
   Links(Term term) {
@@ -26,7 +35,7 @@ final class Links {
         .transfers()
         .all()
         .sorted(Comparator.comparingLong(Transfer::getLeaf))
-        .forEach(transfer -> of(transfer).send(transfer, Lane.BULK));
+        .forEach(transfer -> send(transfer, Lane.BULK));
   }
 
   Link to(String zone) {
@@ -45,7 +54,13 @@ final class Links {
 
   void onSealed(Transfer transfer) {
     boolean express = transfer.getDrain().isEmpty() && !Lane.isBig(transfer.getStay());
-    of(transfer).send(transfer, express ? Lane.EXPRESS : Lane.BULK);
+    send(transfer, express ? Lane.EXPRESS : Lane.BULK);
+  }
+
+  private void send(Transfer transfer, Lane lane) {
+    Link link = of(transfer);
+    link.send(transfer, lane);
+    busy.add(link);
   }
 
   /** Whether the transfer is unsettled, though a certified Admit has been heard. */
@@ -70,10 +85,11 @@ final class Links {
       sitesKnown = term.state().trust().sites().size();
       term.state().otherZones().forEach(this::to);
     }
-    List.copyOf(all).forEach(Link::tick);
+    List.copyOf(ticks++ % TICKS_PER_ROUND == 0 ? all : busy).forEach(Link::tick);
+    busy.removeIf(Link::isIdle);
   }
 
   void flush() {
-    all.forEach(Link::flush);
+    busy.forEach(Link::flush);
   }
 }

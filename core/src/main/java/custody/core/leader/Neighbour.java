@@ -76,8 +76,15 @@ final class Neighbour {
         && advert.getVersion() > advertVersion()
         && advert.getSite().getName().equals(zone)) {
       learning = true;
-      term.proposals().submit(Command.newBuilder().setLearnAdvert(advert), _ -> learning = false);
+      term.proposals()
+          .submit(
+              Command.newBuilder().setLearnAdvert(advert),
+              _ -> {
+                learning = false;
+                endRefreshes();
+              });
     }
+    endRefreshes();
   }
 
   void onConsistency(ConsistencyReply reply) {
@@ -90,13 +97,17 @@ final class Neighbour {
 
   void tick() {
     long nowMs = term.nowMs();
-    while (!refreshes.isEmpty() && isOver(refreshes.element(), nowMs)) {
-      refreshes.remove().action().run();
-    }
+    endRefreshes();
     if (nowMs >= witnessAtMs && !isSilent() && !row().hasAlarm()) {
       witnessAtMs = nowMs + term.setting(Setting.WITNESS_EVERY_MS);
       var ask = GetConsistencyRequest.newBuilder().setOldSize(row().getWitnessed().getSize());
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setWitness(ask).build());
+    }
+  }
+
+  private void endRefreshes() {
+    while (!refreshes.isEmpty() && isOver(refreshes.element(), term.nowMs())) {
+      refreshes.remove().action().run();
     }
   }
 
