@@ -58,19 +58,21 @@ for up to 60 s after a heal. Each had a payment in flight at its Seal, and an Ad
 a peer, whose word on the last step is not believed. The new worker wrote the step again, heard `REPEATED`, took
 it for its own and slept for a period. The worker could have treated any first `REPEATED` as a reason to go on,
 but that would also hurry a job whose reply was merely lost. The sink knows which epoch paid, so it now answers
-`OUT_OF_ORDER` ("Tell a new holder that an earlier epoch paid its step").
+`OUT_OF_ORDER` ("Tell a new holder that an earlier epoch paid its step", 223018b).
 
 **Verdicts went unheard for 16 s.** On a loaded machine `timeout-race` took 19.5 s after the heal. The receiver
 wrote Aborts within a second, and the sender wrote the first Return 16 s later. The likely cause, read from the
 code and not proven: the sender replaces a stream after 700 ms of silence and resends everything, and verdicts
-owed to the old stream were dropped ("Send verdicts owed to a replaced stream down its successor").
+owed to the old stream were dropped ("Send verdicts owed to a replaced stream down its successor", bbcc55c).
 
 **A backlog made leaders deaf for good.** `chaos` at 240,000 a minute, on a machine with a load average of 150,
 left four of five zones unable to answer, minutes after the traffic had ended. Thread dumps showed each leader
 inside one flush, hashing peers' bundles. A new leader took its unconfirmed jobs in hash order, so each advance
 needed a record or two from hundreds of stored bundles, far more than the cache holds. Now such jobs go in the
 order of their bundles, a message draws on 64 at most, and a flush yields after 20 ms ("Prove a scattered
-backlog in small turns").
+backlog in small turns", 0eac9e0). Restarted on that code with 8 cores of the same busy machine, the
+collapsed cluster's disks settled every transfer, and the zones held exactly the 100,000 jobs. It took a first
+100 s of elections, a second start and about 110 s more. The old code was not given the same restarts.
 
 **Forty zones did not fit.** At bbcc55c `full-size` held the load average above 100 on 32 cores, and its 41
 sites had 1,638 elections. It had not settled 170 s after its traffic ended.
