@@ -11,6 +11,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to one replica, and the stream on it. Confined to its stream's thread. */
@@ -35,17 +36,18 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   private long writtenBytes;
   private @Nullable ClientCall<O, I> call;
   private long askedNanos = dialledNanos;
+  private boolean reached;
   private boolean answered;
   private boolean closed;
 
   Attempt(
       String address,
-      ManagedChannel channel,
+      Function<Runnable, ManagedChannel> dial,
       MethodDescriptor<O, I> method,
       Executor thread,
       Events<O, I> events) {
     this.address = address;
-    this.channel = channel;
+    this.channel = dial.apply(() -> reached = true);
     this.method = method;
     this.thread = thread;
     this.events = events;
@@ -71,6 +73,11 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   /** How long the open question has gone unanswered. */
   long waitedNanos(long now) {
     return call == null ? 0 : now - askedNanos;
+  }
+
+  /** Whether the dial has got through to the replica's machine. */
+  boolean reached() {
+    return reached;
   }
 
   /** Whether the replica has ever answered on this connection. */

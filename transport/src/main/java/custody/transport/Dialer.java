@@ -7,6 +7,7 @@ import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.ManagedChannel;
 import io.grpc.ProxiedSocketAddress;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
@@ -39,17 +40,17 @@ public final class Dialer implements AutoCloseable {
    * callbacks run on a network thread and must not block. The caller shuts it down.
    */
   public ManagedChannel dial(String site, String address) {
-    return dial(site, address, Network.LOOPS.next());
+    return dial(site, address, Network.LOOPS.next(), () -> {});
   }
 
-  ManagedChannel dial(String site, String address, EventLoop loop) {
+  ManagedChannel dial(String site, String address, EventLoop loop, Runnable onReached) {
     var target = Addresses.parse(address);
     var proxy = route.proxyFor(site.equals(credentials.caller().site()));
     var builder =
         NettyChannelBuilder.forAddress(target.getHost(), target.getPort())
             .proxyDetector(unresolved -> through(proxy, unresolved))
             .eventLoopGroup(loop)
-            .channelFactory(() -> connections.add(Network.newSocket()))
+            .channelFactory(() -> newSocket(new Reach(proxy != null, onReached)))
             .withOption(ChannelOption.ALLOCATOR, Network.BUFFERS)
             .sslContext(tlsBySite.computeIfAbsent(site, this::tls))
             .flowControlWindow(Network.WINDOW_BYTES)
@@ -86,6 +87,12 @@ public final class Dialer implements AutoCloseable {
 
   boolean isClosed() {
     return closed;
+  }
+
+  private Channel newSocket(Reach reach) {
+    Channel socket = Network.newSocket();
+    socket.pipeline().addFirst(reach);
+    return connections.add(socket);
   }
 
   private SslContext tls(String site) {

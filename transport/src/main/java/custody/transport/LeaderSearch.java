@@ -24,7 +24,9 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private static final long FIRST_DIAL_GRACE_NANOS = SECONDS.toNanos(1);
   // Four round trips of the longest link, with room to spare.
   private static final long LIFE_NANOS = SECONDS.toNanos(3);
-  // The oldest attempt at each address gets this long, so that a slow machine still connects.
+  // A dial that has got through is slow, not cut off. Another would only slow the replica further.
+  private static final long HANDSHAKE_NANOS = SECONDS.toNanos(5);
+  // The oldest attempt at each address, and any that got through, may be this slow.
   private static final long PATIENT_LIFE_NANOS = SECONDS.toNanos(20);
   private static final long ASK_AGAIN_MIN_NANOS = MILLISECONDS.toNanos(20);
   private static final long ASK_AGAIN_MAX_NANOS = MILLISECONDS.toNanos(250);
@@ -147,7 +149,9 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
 
   private boolean answering(String address, long now) {
     return attempts.stream()
-        .anyMatch(it -> it.address.equals(address) && it.answered() && fresh(it, now));
+        .filter(it -> it.address.equals(address))
+        .anyMatch(it ->
+            it.answered() ? fresh(it, now) : it.reached() && it.waitedNanos(now) < HANDSHAKE_NANOS);
   }
 
   private boolean fresh(Attempt<O, I> attempt, long now) {
@@ -159,7 +163,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
         attempts.stream()
             .noneMatch(it ->
                 it.address.equals(attempt.address) && it.dialledNanos - attempt.dialledNanos < 0);
-    return oldest ? PATIENT_LIFE_NANOS : LIFE_NANOS;
+    return oldest || attempt.reached() ? PATIENT_LIFE_NANOS : LIFE_NANOS;
   }
 
   private void closeIf(Predicate<Attempt<O, I>> useless) {

@@ -177,7 +177,8 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   }
 
   private Attempt<O, I> dial(String address) {
-    return new Attempt<>(address, dialer.dial(site, address, loop), method, loop, events);
+    return new Attempt<>(
+        address, onReached -> dialer.dial(site, address, loop, onReached), method, loop, events);
   }
 
   private static boolean isAddress(String address) {

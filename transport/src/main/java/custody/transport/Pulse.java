@@ -1,5 +1,7 @@
 package custody.transport;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import custody.transport.LeaderStream.Timing;
 
 /** Says when an accepted stream is due a heartbeat, and when its silence is suspect. */
@@ -7,12 +9,19 @@ final class Pulse {
   // A big message holds up the heartbeats behind it. Allow for a link of 1 MB/s.
   private static final long NANOS_PER_BYTE = 1000;
 
+  // Each search costs handshakes, which make a busy machine late with more answers. So a silence
+  // that proved harmless is tolerated the next time, and forgotten at a tenth of real time.
+  private static final long MAX_SLACK_NANOS = SECONDS.toNanos(4);
+  private static final int FORGETTING_RATIO = 10;
+
   private final long heartbeatNanos;
   private final long suspectNanos;
   private long quietSinceNanos;
   private long sentNanos;
   private long beatNanos;
   private long allowanceNanos;
+  private long slackNanos;
+  private long heardNanos;
   private boolean expectingAnswer;
 
   Pulse(Timing timing) {
@@ -24,11 +33,18 @@ final class Pulse {
     sentNanos = now;
     beatNanos = now;
     allowanceNanos = 0;
+    slackNanos = 0;
+    heardNanos = now;
     quietSinceNanos = now;
     heard(now);
   }
 
   void heard(long now) {
+    slackNanos =
+        nanosUntilSuspect(now) <= 0
+            ? Math.min(MAX_SLACK_NANOS, now - quietSinceNanos)
+            : Math.max(0, slackNanos - (now - heardNanos) / FORGETTING_RATIO);
+    heardNanos = now;
     allowanceNanos = Math.max(0, allowanceNanos - (now - quietSinceNanos));
     quietSinceNanos = now;
     expectingAnswer = heartbeatNanos > 0;
@@ -62,7 +78,7 @@ final class Pulse {
 
   long nanosUntilSuspect(long now) {
     return expectingAnswer
-        ? suspectNanos + allowanceNanos - (now - quietSinceNanos)
+        ? suspectNanos + allowanceNanos + slackNanos - (now - quietSinceNanos)
         : Long.MAX_VALUE;
   }
 }

@@ -15,6 +15,7 @@ import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.transport.LeaderStream.Timing;
 import io.grpc.Status;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -100,6 +101,21 @@ class LeaderStreamTest {
     var link = zone.keep(new BlackHole());
     link.delayHandshakes(4500);
     assertThat(connect(link.route(), TRUSTING).address()).isEqualTo(zone.leader);
+  }
+
+  @Test
+  void aReplicaThatIsReachedAndSlowIsLeftToFinish() throws Exception {
+    var address = Addresses.resolve(zone.addresses.getFirst());
+    try (var slow = new ServerSocket(0, 50, address.getAddress())) {
+      var site = zone.sites.get(1).toBuilder().setVersion(2).clearReplicas();
+      site.addReplicasBuilder().setNumber(1).setAddress("127.0.0.1:" + slow.getLocalPort());
+      zone.directory.learn(site.build());
+      long start = System.nanoTime();
+      open("z01/operator", "z02", Route.DIRECT, TRUSTING);
+      zone.keep(slow.accept());
+      zone.keep(slow.accept());
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(4));
+    }
   }
 
   @Test
