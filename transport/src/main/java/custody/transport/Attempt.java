@@ -9,7 +9,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import java.util.concurrent.Executor;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,34 +28,48 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   final String address;
   final long dialledNanos = System.nanoTime();
 
-  private final ManagedChannel channel;
+  private final Function<Runnable, ManagedChannel> dial;
   private final MethodDescriptor<O, I> method;
-  private final Executor thread;
+  private final EventLoop thread;
   private final Events<O, I> events;
   private final AtomicLong bufferedBytes = new AtomicLong();
+  private @Nullable ManagedChannel channel;
   private long writtenBytes;
   private @Nullable ClientCall<O, I> call;
   private long askedNanos = dialledNanos;
   private boolean reached;
   private boolean answered;
+  private long answerNanos;
   private boolean closed;
 
   Attempt(
       String address,
       Function<Runnable, ManagedChannel> dial,
       MethodDescriptor<O, I> method,
-      Executor thread,
+      EventLoop thread,
       Events<O, I> events) {
     this.address = address;
-    this.channel = dial.apply(() -> reached = true);
+    this.dial = dial;
     this.method = method;
     this.thread = thread;
     this.events = events;
   }
 
+  /** Dials and asks, when its turn comes. */
+  void start() {
+    Pacer.of(thread)
+        .add(() -> {
+          if (!closed) {
+            channel = dial.apply(() -> reached = true);
+            ask();
+          }
+          return !closed;
+        });
+  }
+
   /** Opens the stream: at first, and again after each "I do not lead". */
   void ask() {
-    if (closed) {
+    if (closed || channel == null) {
       return;
     }
     // From the root context, or the call would end with whichever call happened to cause it.
@@ -75,14 +89,14 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     return call == null ? 0 : now - askedNanos;
   }
 
-  /** Whether the dial has got through to the replica's machine. */
-  boolean reached() {
-    return reached;
+  /** Whether no cut is in its way: it has got through to the far machine, or awaits its turn. */
+  boolean unhindered() {
+    return reached || channel == null;
   }
 
-  /** Whether the replica has ever answered on this connection. */
-  boolean answered() {
-    return answered;
+  /** How long the last answer took. Zero for the first, whose time includes the handshake. */
+  long answerNanos() {
+    return answerNanos;
   }
 
   /** Makes room for a message, if the buffer is not full. Any thread may call this. */
@@ -104,7 +118,9 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   void close() {
     closed = true;
-    channel.shutdownNow();
+    if (channel != null) {
+      channel.shutdownNow();
+    }
   }
 
   private void releaseIfFlushed() {
@@ -138,6 +154,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
       if (!closed) {
         String leader = trailers.get(Listener.LEADER);
         call = null;
+        answerNanos = answered ? System.nanoTime() - askedNanos : 0;
         answered |= leader != null;
         events.onEnded(Attempt.this, status, leader);
       }

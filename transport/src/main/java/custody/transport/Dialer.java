@@ -2,6 +2,7 @@ package custody.transport;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.MoreExecutors;
+import custody.api.Caller;
 import custody.api.Limits;
 import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.ManagedChannel;
@@ -40,7 +41,9 @@ public final class Dialer implements AutoCloseable {
    * callbacks run on a network thread and must not block. The caller shuts it down.
    */
   public ManagedChannel dial(String site, String address) {
-    return dial(site, address, Network.LOOPS.next(), () -> {});
+    Caller self = credentials.caller();
+    boolean sibling = self.role() == Caller.Role.PEER && self.site().equals(site);
+    return dial(site, address, (sibling ? Network.SIBLINGS : Network.LOOPS).next(), () -> {});
   }
 
   ManagedChannel dial(String site, String address, EventLoop loop, Runnable onReached) {

@@ -25,9 +25,11 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   // Four round trips of the longest link, with room to spare.
   private static final long LIFE_NANOS = SECONDS.toNanos(3);
   // A dial that has got through is slow, not cut off. Another would only slow the replica further.
-  private static final long HANDSHAKE_NANOS = SECONDS.toNanos(5);
+  private static final long BUSY_NANOS = SECONDS.toNanos(10);
   // The oldest attempt at each address, and any that got through, may be this slow.
   private static final long PATIENT_LIFE_NANOS = SECONDS.toNanos(20);
+  // More than the round trip of the longest link.
+  private static final long SLOW_ANSWER_NANOS = MILLISECONDS.toNanos(450);
   private static final long ASK_AGAIN_MIN_NANOS = MILLISECONDS.toNanos(20);
   private static final long ASK_AGAIN_MAX_NANOS = MILLISECONDS.toNanos(250);
 
@@ -93,9 +95,13 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
     return nextRoundNanos - now;
   }
 
-  /** How long to wait before asking a follower again: briefly while an election is likely. */
-  long askAgainNanos(long now) {
-    return Math.clamp((now - beganNanos) / 25, ASK_AGAIN_MIN_NANOS, ASK_AGAIN_MAX_NANOS);
+  /**
+   * How long to wait before asking a follower again: briefly while an election is likely, and
+   * longer if it was so slow to answer that questions are part of its trouble.
+   */
+  long askAgainNanos(long now, long answerNanos) {
+    long usual = Math.clamp((now - beganNanos) / 25, ASK_AGAIN_MIN_NANOS, ASK_AGAIN_MAX_NANOS);
+    return answerNanos < SLOW_ANSWER_NANOS ? usual : Math.min(2 * answerNanos, LIFE_NANOS);
   }
 
   /** A replica has answered on this attempt, so others to its address are of no use. */
@@ -143,15 +149,14 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
     lastDialNanos.put(address, now);
     var attempt = dialer.apply(address);
     attempts.add(attempt);
-    attempt.ask();
+    attempt.start();
     return true;
   }
 
   private boolean answering(String address, long now) {
     return attempts.stream()
-        .filter(it -> it.address.equals(address))
         .anyMatch(it ->
-            it.answered() ? fresh(it, now) : it.reached() && it.waitedNanos(now) < HANDSHAKE_NANOS);
+            it.address.equals(address) && it.unhindered() && it.waitedNanos(now) < BUSY_NANOS);
   }
 
   private boolean fresh(Attempt<O, I> attempt, long now) {
@@ -163,7 +168,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
         attempts.stream()
             .noneMatch(it ->
                 it.address.equals(attempt.address) && it.dialledNanos - attempt.dialledNanos < 0);
-    return oldest || attempt.reached() ? PATIENT_LIFE_NANOS : LIFE_NANOS;
+    return oldest || attempt.unhindered() ? PATIENT_LIFE_NANOS : LIFE_NANOS;
   }
 
   private void closeIf(Predicate<Attempt<O, I>> useless) {

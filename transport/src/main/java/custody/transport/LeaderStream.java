@@ -239,7 +239,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
         disconnect();
       } else if (leader != null && search.active()) {
         search.keepOnly(attempt);
-        loop.schedule(attempt::ask, search.askAgainNanos(now), NANOSECONDS);
+        loop.schedule(attempt::ask, search.askAgainNanos(now, attempt.answerNanos()), NANOSECONDS);
       } else {
         // Never ask twice on a failed channel: that would wait out gRPC's backoff.
         search.discard(attempt);

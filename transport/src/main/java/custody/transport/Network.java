@@ -33,16 +33,22 @@ final class Network {
   // Chunks of 2^7 pages: 1 MiB, where Netty's default is 4.
   private static final int CHUNK_ORDER = 7;
 
-  static final EventLoopGroup LOOPS =
-      new MultiThreadIoEventLoopGroup(
-          THREADS,
-          new DefaultThreadFactory("network", true),
-          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  static final EventLoopGroup LOOPS = loops(THREADS, "network");
+
+  /** For a replica's dials to its siblings. No other site's handshake can hold these up. */
+  static final EventLoopGroup SIBLINGS = loops(1, "siblings");
 
   static final ByteBufAllocator BUFFERS =
       new PooledByteBufAllocator(true, 1, THREADS, PAGE_BYTES, CHUNK_ORDER, 64, 16, false);
 
   private Network() {}
+
+  private static EventLoopGroup loops(int threads, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        threads,
+        new DefaultThreadFactory(name, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
 
   static Channel newSocket() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();

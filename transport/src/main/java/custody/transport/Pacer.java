@@ -1,0 +1,63 @@
+package custody.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Starts a network thread's dials one at a time, and slowly while that thread is behind. A new
+ * leader dials every zone, and all those handshakes at once would hold up the heartbeats that keep
+ * it leader. Confined to its thread.
+ */
+final class Pacer {
+  private static final long GAP_NANOS = MILLISECONDS.toNanos(1);
+  private static final long TOLERATED_LAG_NANOS = MILLISECONDS.toNanos(20);
+  private static final long MAX_GAP_NANOS = MILLISECONDS.toNanos(1000);
+  private static final int REST_PER_LAG = 4;
+  private static final Map<EventLoop, Pacer> PACERS = new ConcurrentHashMap<>();
+
+  private final EventLoop loop;
+  private final Queue<BooleanSupplier> waiting = new ArrayDeque<>();
+  private boolean resting;
+
+  private Pacer(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  static Pacer of(EventLoop loop) {
+    return PACERS.computeIfAbsent(loop, Pacer::new);
+  }
+
+  /** The dial returns false if it is no longer wanted by its turn. */
+  void add(BooleanSupplier dial) {
+    waiting.add(dial);
+    if (!resting) {
+      next(0);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It ends by itself once nothing waits.
+  private void next(long lagNanos) {
+    resting = true;
+    boolean dialled = false;
+    try {
+      while (!dialled && !waiting.isEmpty()) {
+        dialled = waiting.remove().getAsBoolean();
+      }
+    } finally {
+      resting = dialled || !waiting.isEmpty();
+      if (resting) {
+        long gap =
+            Math.clamp(REST_PER_LAG * (lagNanos - TOLERATED_LAG_NANOS), GAP_NANOS, MAX_GAP_NANOS);
+        long due = System.nanoTime() + gap;
+        loop.schedule(() -> next(System.nanoTime() - due), gap, NANOSECONDS);
+      }
+    }
+  }
+}
