@@ -35,6 +35,30 @@ starts a search: the old stream stays until another is accepted. The search open
 connections to followers, so the winner of an election costs no handshake. The oldest attempt at each
 address is given longer, since otherwise a slow machine would never finish one.
 
+## The redial storm
+
+**Problem.** On a busy machine a 40-zone cluster was not ready after 195 s, and drove the load to 478.
+To study it, 14 zones were held to a few cores in their own network namespace, whose TCP counters
+count dials. They need about 500 connections, and opened 31,000 in 150 s.
+
+| Guess | Change | Result |
+| --- | --- | --- |
+| Slow handshakes are overlapped, and late answers start searches | Leave alone a dial that has reached its machine (`Reach`); wait longer after a false alarm (`Pulse`) | 12,600 dials, still growing. Counting by cause showed that false alarms were only 3% of what remained |
+| Followers are asked too often | Ask a slow one less often | No gain seen |
+| Elections | An election timeout of 3 s | 920 new streams, down from 3,800, and still 6,300 dials. Raft's links timed out while its own thread ran, so the network threads were seconds behind |
+| A new leader's burst of handshakes deposes it | Start dials one at a time, resting while the thread lags (`Pacer`); give Raft's dials a thread of their own | The storm ended |
+
+Side by side, 12 zones each on 4 cores of a machine at load 170 to 230, one run each:
+
+| | Dials | Leaders elected in 13 sites | Ready after |
+| --- | --- | --- | --- |
+| Before | 22,855 | 262 | 128 s |
+| With every change but the election timeout | 3,001 | 29 | 88 s |
+
+The price: a cut that falls in the middle of a handshake leaves that address to TCP for up to 10 s, and
+after a false alarm a real silence is noticed up to 4 s later. A cap on handshakes in flight was not
+built: over 340 ms links it would add seconds to every failover.
+
 ## Checked against grpc-java's source (1.85)
 
 | Assumption | Finding |
