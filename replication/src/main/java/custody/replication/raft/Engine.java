@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import custody.replication.proto.Append;
 import custody.replication.proto.Appended;
-import custody.replication.proto.Canvass;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
@@ -13,9 +12,7 @@ import custody.replication.raft.Entries.Payload;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
-import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
@@ -46,11 +43,10 @@ final class Engine {
   private final Patience patience;
   private final Timers timers;
   private final RaftNodeImpl library;
+  private final Elections elections;
   private @Nullable Leadership leadership;
   private @Nullable RuntimeException failure;
-
   private boolean answeredThisTick;
-  private int candidateTicks;
 
   /** The request that the library is answering. */
   private Append answering = Append.getDefaultInstance();
@@ -87,6 +83,7 @@ final class Engine {
                 .setClock(timers.clock())
                 .setRandom(random)
                 .build();
+    elections = new Elections(node, library, patience);
     var _ =
         library
             .start()
@@ -109,10 +106,7 @@ final class Engine {
     // The library's timeout is fixed, so it is lengthened by slowing the clock.
     int timeoutTicks = patience.ticks() * (leadership == null ? 1 : LEADER_PATIENCE);
     timers.age(Math.ceilDiv(patience.leastTicks * Timers.TICK_MILLIS, timeoutTicks));
-    candidateTicks = library.state().role() == RaftRole.CANDIDATE ? candidateTicks + 1 : 0;
-    if (candidateTicks > patience.ticks() / 2) {
-      library.toFollower(library.state().term());
-    }
+    elections.tick();
     timers.tick();
     answeredThisTick = false;
     if (leadership != null) {
@@ -139,31 +133,20 @@ final class Engine {
     if (message.hasAppend() || message.hasAppended()) {
       patience.onHeartbeat();
     }
-    Feed feed =
-        leadership == null || message.getTerm() != node.term() ? null : leadership.feed(from);
     if (message.hasAppend() && message.getTerm() >= node.term()) {
       answering = message.getAppend().toBuilder().clearRecords().build();
       checkAgreement(message.getTerm(), answering);
-    } else if (feed != null && message.getAppended().hasGap()) {
-      Message.Builder moved = message.toBuilder();
-      moved.getAppendedBuilder().setGap(feed.skipBack(message.getAppended().getGap()));
-      library.handle(Messages.decode(from, moved.build()));
-      return;
-    } else if (message.getVote().getTrial() && message.getTerm() > node.term() + 1) {
-      // The library learns no term from a trial, so the best log could be refused for ever.
-      library.toFollower(Math.toIntExact(message.getTerm()));
-    } else if (message.getCanvass().getTrial() && givesWayTo(from, message.getCanvass())) {
-      library.toFollower(library.state().term());
     }
-    library.handle(Messages.decode(from, message));
+    if (elections.admit(from, message)) {
+      library.handle(Messages.decode(from, skipBack(from, message)));
+    }
   }
 
   /** Does all that is queued, and throws what the disk or the host threw meanwhile. */
   void run() {
     for (Runnable task = () -> {}; task != null; task = timers.poll()) {
       try {
-        // That task would raise the term again without a trial, and so depose whoever won.
-        if (!(task instanceof LeaderElectionTimeoutTask)) {
+        if (!Elections.replaces(task)) {
           task.run();
         }
       } catch (RuntimeException e) {
@@ -184,11 +167,15 @@ final class Engine {
     }
   }
 
-  /** Two trials that cross would both succeed and then split the vote, so one is given up. */
-  private boolean givesWayTo(Member rival, Canvass trial) {
-    int lead = Node.POSITIONS.compare(trial.getLast(), node.log.last());
-    return library.state().preCandidateState() != null
-        && (lead > 0 || (lead == 0 && rival.getNumber() < node.self.getNumber()));
+  private Message skipBack(Member from, Message message) {
+    Feed feed =
+        leadership == null || message.getTerm() != node.term() ? null : leadership.feed(from);
+    if (feed == null || !message.getAppended().hasGap()) {
+      return message;
+    }
+    Message.Builder moved = message.toBuilder();
+    moved.getAppendedBuilder().setGap(feed.skipBack(message.getAppended().getGap()));
+    return moved.build();
   }
 
   private void observe() {
@@ -234,10 +221,12 @@ final class Engine {
   private void send(Member to, Message.Builder message) {
     if (message.hasAppended()) {
       answer(to, message);
-    } else if (message.hasVote()) {
-      node.host.reply(to, message.build());
-    } else if (message.hasTakeOver() || mayCampaign.getAsBoolean()) {
-      node.host.request(to, message.build());
+    } else if (elections.maySend(message.build())) {
+      if (message.hasVote()) {
+        node.host.reply(to, message.build());
+      } else if (message.hasTakeOver() || mayCampaign.getAsBoolean()) {
+        node.host.request(to, message.build());
+      }
     }
   }
 

@@ -104,6 +104,24 @@ class RaftTest {
   }
 
   @Test
+  void aVoterDoesNotStandAgainstItsOwnSlowCandidate() {
+    Run leader = world.awaitLeader();
+    long term = leader.raft.term();
+    world.crash(leader.number);
+    var late = new ArrayList<Packet>();
+    world.cut =
+        packet ->
+            packet.message().hasVote()
+                && !packet.message().getVote().getTrial()
+                && late.add(packet);
+    world.await("a vote is cast", () -> !late.isEmpty());
+    world.pass(3);
+    world.heal();
+    world.packets.addAll(late);
+    assertThat(world.awaitLeader().raft.term()).isEqualTo(term + 1);
+  }
+
+  @Test
   void theBestLogWinsEvenIfAnotherReplicaIsTermsAhead() {
     Run best = world.awaitLeader();
     Run ahead = world.followers().getFirst();
