@@ -44,7 +44,11 @@ final class JvmFlags {
                 "--sun-misc-unsafe-memory-access=allow"));
     if (!isSink(node) && plan.zones() > Runtime.getRuntime().availableProcessors() / 2) {
       // Each of so many zones is too idle to repay profiling and optimising its code.
-      flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1"));
+      flags.addAll(
+          List.of(
+              "-XX:TieredStopAtLevel=1",
+              "-XX:CompileThresholdScaling=0.1",
+              "-Dcustody.network.threads=1"));
     }
     if (node.isReplica()) {
       // A worker fails only the job that asked for too much.

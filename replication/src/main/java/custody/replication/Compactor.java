@@ -3,6 +3,7 @@ package custody.replication;
 import custody.replication.disk.SegmentLog;
 import custody.replication.rows.RowStore;
 import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
@@ -24,7 +25,7 @@ final class Compactor {
   private final Retention retention;
   private final LongSupplier spareThrough;
   private final AtomicBoolean purging = new AtomicBoolean();
-  private long beganNanos = System.nanoTime();
+  private long beganNanos;
   private long flushedIndex;
   private boolean busy;
 
@@ -41,6 +42,9 @@ final class Compactor {
     this.threads = threads;
     this.retention = retention;
     this.spareThrough = spareThrough;
+    // Replicas that start together must not all flush together, or a quorum's syncs stall at once.
+    beganNanos =
+        System.nanoTime() - ThreadLocalRandom.current().nextLong(retention.logAge().toNanos());
   }
 
   /** On the Raft thread. */
