@@ -52,11 +52,15 @@ function chord(flow, from, to, share) {
     "g",
     {
       class: flow.silent ? "flow silent" : "flow",
-      opacity: (0.4 + 0.6 * Math.sqrt(share)).toFixed(2),
     },
     svg("title", {}, `${flow.from} → ${flow.to}: ${label}`),
     svg("path", { d, class: "lane", "stroke-width": (1.6 * width).toFixed(1) }),
-    svg("path", { d, class: "jobs", "stroke-width": width.toFixed(1) }),
+    svg("path", {
+      d,
+      class: "jobs",
+      "stroke-opacity": (0.4 + 0.6 * Math.sqrt(share)).toFixed(2),
+      "stroke-width": width.toFixed(1),
+    }),
   );
 }
 

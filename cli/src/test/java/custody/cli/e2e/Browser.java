@@ -30,7 +30,8 @@ final class Browser implements AutoCloseable {
             .setBinary(onPath("chromium"))
             .addArguments(
                 "--headless",
-                "--window-size=1440,1080",
+                "--window-size=1440,1190",
+                "--hide-scrollbars",
                 "--disable-gpu",
                 "--disable-quic",
                 "--no-first-run",

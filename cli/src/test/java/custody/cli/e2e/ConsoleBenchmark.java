@@ -19,11 +19,13 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Times the console on 40 real zones with a job of 5,000 hops, and takes the manual's screenshot.
- * It runs only when named, and needs about 40 GB.
+ * It runs only when named, and at that size needs a machine to itself: -Dzones and -Dhops shrink
+ * it.
  */
 class ConsoleBenchmark {
-  private static final int ZONES = 40;
-  private static final int HOPS = 5000;
+  private static final int ZONES = Integer.getInteger("zones", 40);
+  private static final int HOPS = Integer.getInteger("hops", 5000);
+  private static final String DRAINED = ClusterPlan.zoneName(ZONES);
   private static final int JOBS = 20_000;
   private static final int DRAINED_JOBS = 2500;
   // The slowest of ten redraws, layout included. An event for the same address only redraws.
@@ -53,22 +55,22 @@ class ConsoleBenchmark {
         var browser = new Browser();
         var mover = Executors.newSingleThreadScheduledExecutor()) {
       populate(client);
-      var _ = mover.scheduleAtFixedRate(() -> moveOne(client), 0, 5, TimeUnit.MILLISECONDS);
       for (int hop = 1; hop <= HOPS; hop++) {
-        var reply = await(client.move("traveller", ClusterPlan.zoneName(hop % 8 + 1), "rebalance"));
+        var reply = await(client.move("traveller", ClusterPlan.zoneName(hop % 4 + 1), "rebalance"));
         assertThat(reply.getOutcome()).isEqualTo(MoveReply.Outcome.DONE);
       }
+      var _ = mover.scheduleAtFixedRate(() -> moveOne(client), 0, 5, TimeUnit.MILLISECONDS);
       browser.driver.get(ConsoleIT.linkOf(console));
-      Thread.sleep(Duration.ofSeconds(10));
+      Thread.sleep(Duration.ofSeconds(15));
       var plan =
           DrainPlan.newBuilder().setId("night").setPerMinute(3000).setReason("Storage maintenance");
-      await(client.zone("z27").startDrain(plan.build()));
-      Thread.sleep(Duration.ofSeconds(30));
+      await(client.zone(DRAINED).startDrain(plan.build()));
+      Thread.sleep(Duration.ofSeconds(25));
       browser.screenshot("console");
       report(browser, "overview");
       for (int run = 0; run < 3; run++) {
         browser.trace("traveller");
-        browser.awaitText(".verdict", "Verified", "Hops: 5,000.");
+        browser.awaitText(".verdict", "Verified", "Hops: %,d.".formatted(HOPS));
         report(browser, "lineage");
       }
       assertThat(browser.errors()).isEmpty();
@@ -87,7 +89,7 @@ class ConsoleBenchmark {
   private void populate(CustodyClient client) {
     var _ = await(create(client, "z01", "traveller"));
     IntStream.range(0, JOBS + DRAINED_JOBS)
-        .mapToObj(i -> create(client, i < JOBS ? skewedZone() : "z27", "job-" + i))
+        .mapToObj(i -> create(client, i < JOBS ? skewedZone() : DRAINED, "job-" + i))
         .toList()
         .forEach(CustodyClient::await);
   }

@@ -1,0 +1,39 @@
+# The console
+
+## Where it runs
+
+**Problem.** The console must be closed to strangers, and show every zone, though no zone trusts another
+and nothing coordinates them.
+
+| Option | Verdict |
+| --- | --- |
+| Each replica serves it, under mutual TLS | The operator must import a certificate into a browser, and a page from one zone would vouch for the others' lineages |
+| Each replica serves it, with passwords | A second kind of identity, weaker than the first |
+| `custody console` serves it on loopback, as an ordinary client | Chosen. No new trust, and lineages are checked on the operator's machine, by the code behind `custody lineage` |
+
+Loopback is shared by every user and every open page, so it needs a secret. A cookie goes to all of a
+host's ports, so the key lives in `sessionStorage` and travels in a header. That also ends forged
+requests and DNS rebinding, with no check of `Host`. The link that opens the browser shows in `ps`, so
+it holds a single-use ticket.
+
+## No framework
+
+The pages are ES modules, served as written, with JSDoc types checked by `tsc --strict`. A bundler would
+make Node a need of `./custody demo`. Nodes are built, never parsed, and Trusted Types make the browser
+refuse anything else. The one thing missed from a framework is keeping scroll, selection and animation
+across a refresh, which is `patch`, 20 lines.
+
+## Staying quick
+
+- **A dead zone must not freeze the page,** since that is when people look. Each site's reading is cached
+  and renewed in the background. `ConsoleIT` pauses a whole zone and watches the rest.
+- **40 zones have 1,560 links.** Only the 100 busiest are drawn, and keys and proofs are cut from each
+  reading. With made-up readings of 40 zones and every link busy, a refresh took 27 ms to draw (median
+  of 30). It has not been timed on 40 real zones.
+- **5,000 hops are 10,001 records.** All are verified and sent without their proofs, and 50 are drawn.
+  Pages were chosen over a virtual list, which needs rows of one height and so cuts reasons short.
+
+## A wrong guess
+
+A test paused a zone that a job had visited, and expected "Incomplete". It got "Verified", rightly: both
+ends of a hop keep its records, so only a job's Create is in one place alone.
