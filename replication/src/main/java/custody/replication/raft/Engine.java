@@ -263,6 +263,9 @@ final class Engine {
     } catch (RuntimeException e) {
       failure = e;
       throw e;
+    } catch (Error e) {
+      failure = new IllegalStateException(e);
+      throw failure;
     }
   }
 
@@ -270,7 +273,9 @@ final class Engine {
   private final class Hooks implements Transport, StateMachine {
     @Override
     public void send(RaftEndpoint to, RaftMessage message) {
-      guard(() -> Engine.this.send(Entries.member(to), message));
+      if (!to.equals(Entries.VACANT_SEAT)) {
+        guard(() -> Engine.this.send(Entries.member(to), message));
+      }
     }
 
     @Override

@@ -42,6 +42,12 @@ final class Entries {
     }
   }
 
+  /**
+   * A voter that never answers, added whenever the real ones are even in number. The library would
+   * commit on half of an even group, and half need not overlap a majority of the next membership.
+   */
+  static final Peer VACANT_SEAT = new Peer(Member.getDefaultInstance());
+
   private Entries() {}
 
   static Member member(RaftEndpoint peer) {
@@ -67,6 +73,9 @@ final class Entries {
     if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
       Membership.Builder membership = record.getMembershipBuilder().setIndex(entry.getIndex());
       for (RaftEndpoint peer : change.getMembers()) {
+        if (peer.equals(VACANT_SEAT)) {
+          continue;
+        }
         if (change.getVotingMembers().contains(peer)) {
           membership.addVoters(member(peer));
         } else {
@@ -80,7 +89,11 @@ final class Entries {
     return record.build();
   }
 
-  static RaftGroupMembersView view(Membership membership) {
+  static RaftGroupMembersView view(Membership real) {
+    Membership membership =
+        real.getVotersCount() % 2 == 0
+            ? real.toBuilder().addVoters(VACANT_SEAT.member).build()
+            : real;
     return MODEL
         .createRaftGroupMembersViewBuilder()
         .setLogIndex(membership.getIndex())

@@ -1,13 +1,9 @@
 package custody.replication.raft;
 
-import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
-import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
 import static java.util.Comparator.comparing;
 
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
-import custody.replication.raft.Entries.Peer;
-import io.microraft.MembershipChangeMode;
 import io.microraft.RaftNode;
 import java.util.List;
 import java.util.Optional;
@@ -62,12 +58,11 @@ final class MemberChange {
     if (isReached(now)) {
       done.complete(null);
     } else if (now.getLearnersCount() > 0) {
-      promote(now.getLearners(0));
+      promote(now, now.getLearners(0));
     } else if (newcomer.isPresent()) {
-      // Unlike changeMembership, this takes back a member that was once removed.
-      await(library.replicate(Entries.change(now.toBuilder().addLearners(newcomer.get()).build())));
+      step(now.toBuilder().addLearners(newcomer.get()));
     } else {
-      removeOne(now.getVotersList());
+      removeOne(now);
     }
   }
 
@@ -76,18 +71,20 @@ final class MemberChange {
         && target.equals(Set.copyOf(membership.getVotersList()));
   }
 
-  private void promote(Member learner) {
+  private void promote(Membership now, Member learner) {
+    Membership.Builder without = now.toBuilder().removeLearners(0);
     if (!target.contains(learner)) {
-      step(learner, REMOVE_MEMBER);
+      step(without);
     } else if (leadership.silence(learner) > PATIENCE) {
-      step(learner, REMOVE_MEMBER);
+      step(without);
       fail(describe(learner) + " does not answer; start it, then ask again");
     } else if (leadership.stored(learner) >= catchUpIndex && leadership.isInTouch(learner)) {
-      step(learner, ADD_OR_PROMOTE_TO_FOLLOWER);
+      step(without.addVoters(learner));
     }
   }
 
-  private void removeOne(List<Member> voters) {
+  private void removeOne(Membership now) {
+    List<Member> voters = now.getVotersList();
     List<Member> silent = target.stream().filter(member -> !leadership.isInTouch(member)).toList();
     if (2 * silent.size() >= target.size()) {
       fail(describe(silent.getFirst()) + " does not answer, and the group would need it");
@@ -97,23 +94,25 @@ final class MemberChange {
     voters.stream()
         .filter(voter -> !target.contains(voter) && !voter.equals(node.self))
         .min(comparing(leadership::isInTouch))
-        .ifPresentOrElse(voter -> step(voter, REMOVE_MEMBER), leadership::leave);
+        .ifPresentOrElse(
+            voter -> step(now.toBuilder().removeVoters(voters.indexOf(voter))), leadership::leave);
   }
 
-  private void step(Member member, MembershipChangeMode mode) {
-    await(library.changeMembership(new Peer(member), mode, node.membership().getIndex()));
-  }
-
-  private void await(CompletableFuture<?> step) {
+  /**
+   * The library's changeMembership would not move the vacant seat, or take back a removed member.
+   */
+  private void step(Membership.Builder next) {
     stepping = true;
     catchUpIndex = node.log.last().getIndex() + 1;
     var _ =
-        step.whenComplete((_, refusal) -> {
-          stepping = false;
-          if (refusal != null) {
-            fail("the change was interrupted; ask the leader again (" + refusal + ")");
-          }
-        });
+        library
+            .replicate(Entries.change(next.build()))
+            .whenComplete((_, refusal) -> {
+              stepping = false;
+              if (refusal != null) {
+                fail("the change was interrupted; ask the leader again (" + refusal + ")");
+              }
+            });
   }
 
   private void fail(String reason) {

@@ -1,7 +1,6 @@
 package custody.replication.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import custody.replication.proto.HardState;
 import custody.replication.proto.LogRecord;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A simulated disk. */
 final class MemoryStore implements Store, Log {
   Snapshot rows = Snapshot.getDefaultInstance();
-  boolean full;
+  Runnable beforeSync = () -> {};
   private final NavigableMap<Long, LogRecord> records = new TreeMap<>();
   private HardState state = HardState.getDefaultInstance();
   private Position base = Position.getDefaultInstance();
@@ -40,7 +39,7 @@ final class MemoryStore implements Store, Log {
 
   @Override
   public void sync() {
-    checkState(!full, "the disk is full");
+    beforeSync.run();
     synced = last().getIndex();
   }
 

@@ -10,6 +10,7 @@ import custody.replication.raft.World.Packet;
 import custody.replication.raft.World.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -307,7 +308,11 @@ class RaftTest {
   @Test
   void aFailedWriteStopsTheReplicaBeforeItAcknowledges() {
     Run leader = world.awaitLeader();
-    world.followers().forEach(follower -> follower.disk.full = true);
+    Runnable full =
+        () -> {
+          throw new IllegalStateException("the disk is full");
+        };
+    world.followers().forEach(follower -> follower.disk.beforeSync = full);
     leader.propose();
     assertThatThrownBy(world::settle).hasMessage("the disk is full");
     assertThat(world.packets).noneMatch(packet -> packet.message().hasAppended());
@@ -351,6 +356,62 @@ class RaftTest {
     assertThat(world.hasLeader()).isFalse();
     world.run(3).raft.vouch();
     assertThat(world.awaitLeader().number).isEqualTo(3);
+  }
+
+  /** Two of four voters need not overlap the majority of the three or five that come next. */
+  @Test
+  void anInterruptedChangeFromFourVotersLosesNoCommit() {
+    var four = new World(1, 4).calm();
+    Run changer = four.awaitLeader();
+    Run leaving = four.followers().get(0);
+    Run staying = four.followers().get(1);
+    Set<Run> pair = Set.of(leaving, staying);
+    four.isolate(changer.number);
+    changer.raft.changeMembers(
+        World.members(IntStream.rangeClosed(1, 4).filter(number -> number != leaving.number)),
+        new CompletableFuture<>());
+
+    // The fourth voter helps to elect one of the pair, and hears no more.
+    four.cut =
+        packet ->
+            packet.from().equals(changer)
+                || packet.to().equals(changer)
+                || (!pair.contains(packet.from()) && packet.message().hasCanvass())
+                || (!pair.contains(packet.to()) && packet.message().hasAppend());
+    four.pass(10 * ELECTION_TICKS);
+    assertThat(leaving.disk.last().getTerm()).isGreaterThan(changer.disk.last().getTerm());
+
+    four.cut = packet -> pair.contains(packet.from()) != pair.contains(packet.to());
+    four.pass(10 * ELECTION_TICKS);
+    assertThat(changer.raft.term()).isGreaterThan(leaving.disk.last().getTerm());
+    four.heal();
+    four.write();
+    assertThat(staying.appliedIndex()).isEqualTo(four.committed.size());
+  }
+
+  @Test
+  void twoOfFourVotersCommitNothingAndAnswerNoRead() {
+    var four = new World(1, 4).calm();
+    Run leader = four.awaitLeader();
+    four.followers().stream().limit(2).forEach(follower -> four.crash(follower.number));
+    int before = four.committed.size();
+    var answered = new AtomicBoolean();
+    leader.propose();
+    leader.read(() -> answered.set(true));
+    four.pass(ELECTION_TICKS);
+    assertThat(four.committed).hasSize(before);
+    assertThat(answered).isFalse();
+  }
+
+  @Test
+  void anErrorThatTheLibraryWouldOnlyLogStopsTheReplica() {
+    Run leader = world.awaitLeader();
+    world.followers().getFirst().disk.beforeSync =
+        () -> {
+          throw new OutOfMemoryError("no direct buffer");
+        };
+    leader.propose();
+    assertThatThrownBy(world::settle).hasRootCauseMessage("no direct buffer");
   }
 
   @Test
