@@ -7,6 +7,9 @@ public final class Limits {
   /** Any one gRPC message. */
   public static final int MESSAGE_BYTES = 16 << 20;
 
+  /** Any one request, or message from a peer. It leaves room in the log entry that will hold it. */
+  public static final int REQUEST_BYTES = 12 << 20;
+
   /** A job id, kind, request id, drain id, or label key or value. */
   public static final int NAME_CHARS = 128;
 

@@ -21,6 +21,9 @@ public final class Proposals<R> {
   private static final int ENTRY_BYTES = 128 << 10;
   private static final int BACKLOG_BYTES = 32 << 20;
 
+  /** An entry this full takes no bulk command: the two together could pass the log's limit. */
+  private static final int SHARED_BYTES = 2 << 20;
+
   /** How long an unhurried command waits for an entry to ride in. */
   private static final int LINGER_MS = 200;
 
@@ -81,7 +84,7 @@ public final class Proposals<R> {
         return;
       }
       var commands = new ArrayList<Command>();
-      ordered.takeInto(commands);
+      withBulk &= ordered.takeInto(commands) <= SHARED_BYTES;
       if (withBulk) {
         bulk.takeInto(commands);
         bulkEntriesInFlight++;
@@ -114,14 +117,16 @@ public final class Proposals<R> {
       bytes += command.getSerializedSize();
     }
 
-    void takeInto(List<Command> commands) {
-      long rest = bytes - ENTRY_BYTES;
-      while (bytes > rest && !waiting.isEmpty()) {
+    /** Returns the bytes taken. */
+    long takeInto(List<Command> commands) {
+      long before = bytes;
+      while (before - bytes < ENTRY_BYTES && !waiting.isEmpty()) {
         Proposal<R> next = waiting.remove();
         commands.add(next.command());
         proposed.add(next.applied());
         bytes -= next.command().getSerializedSize();
       }
+      return before - bytes;
     }
   }
 }

@@ -2,6 +2,7 @@ package custody.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Limits;
 import custody.core.log.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,15 @@ class ProposalsTest {
     assertThat(host.proposed.get(ahead).getCommands(0).getReclaim()).isEqualTo("urgent");
     IntStream.rangeClosed(0, ahead).forEach(entry -> proposals.onApplied(List.of("" + entry)));
     assertThat(heard).startsWith("bulk:0").endsWith("urgent:" + ahead);
+  }
+
+  @Test
+  void twoCommandsOfTheLargestSizeNeverShareAnEntry() {
+    String largest = "x".repeat(Limits.REQUEST_BYTES);
+    proposals.submit(command(largest));
+    proposals.submitBulk(command(largest), heard::add);
+    proposals.flush();
+    assertThat(host.proposed).extracting(entry -> entry.getCommandsCount()).containsExactly(1, 1);
   }
 
   @Test

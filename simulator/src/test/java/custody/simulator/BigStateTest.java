@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DrainPlan;
 import custody.api.Limits;
+import custody.api.PeerAnswer;
+import custody.api.Pong;
 import custody.api.Refusal;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +33,25 @@ class BigStateTest extends Script {
     assertThat(awaitEnd(z2, "night").getDrain().getMoved()).isEqualTo(10);
     assertThat(lost.packets())
         .allMatch(packet -> packet.body().getSerializedSize() < Limits.MESSAGE_BYTES);
+  }
+
+  @Test
+  void neitherARequestNorAPeersAnswerThatIsTooBigForTheLogIsProposed() {
+    String huge = "x".repeat(Limits.MESSAGE_BYTES - 100);
+    assertThat(
+            z1.operator
+                .drain(DrainPlan.newBuilder().setId("night").addTo(huge))
+                .await()
+                .getRefusal()
+                .getMessage())
+        .contains("at most " + Limits.REQUEST_BYTES);
+
+    var advert = z2.state().advert().toBuilder().setVersion(99);
+    advert.getPolicyBuilder().setEnter(huge);
+    z1.hearAnswer(
+        "z2", PeerAnswer.newBuilder().setPong(Pong.newBuilder().setAdvert(advert)).build());
+    seconds(1);
+    assertThat(z1.state().peers().get("z2").getAdvert().getVersion()).isLessThan(99);
   }
 
   @Test

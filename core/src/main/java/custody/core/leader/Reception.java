@@ -2,6 +2,7 @@ package custody.core.leader;
 
 import custody.api.Bundle;
 import custody.api.Envelopes;
+import custody.api.Limits;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Ping;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
 /** Answers what other zones' leaders send. */
 final class Reception {
   private static final int URGENT_BYTES = 96 << 10;
-  private static final int MAX_ENVELOPES_BYTES = 12 << 20;
+
   private static final int MAX_AWAITING_CERTIFICATE = 10_000;
   private static final int MAX_RELAYED_IN_FLIGHT = 40_000;
 
@@ -87,7 +88,7 @@ final class Reception {
     Proposals<Applied> proposals = term.proposals();
     boolean urgent = bytes <= URGENT_BYTES;
     if (!envelopes.getSeals().getCertificate().getZone().equals(zone)
-        || bytes > MAX_ENVELOPES_BYTES
+        || bytes > Limits.REQUEST_BYTES
         || term.certifier().waiting() > MAX_AWAITING_CERTIFICATE
         || (urgent ? proposals.isBacklogged() : proposals.isBulkBacklogged())) {
       return;

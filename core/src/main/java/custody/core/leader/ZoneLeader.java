@@ -3,6 +3,7 @@ package custody.core.leader;
 import custody.api.Caller;
 import custody.api.Cosignature;
 import custody.api.Federation;
+import custody.api.Limits;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Reply;
@@ -86,6 +87,7 @@ public final class ZoneLeader implements Leader {
     var answer = new Answer(request.getId(), reply);
     answer.attempt(() -> {
       Access.check(term.state().name(), caller, request.getCallCase());
+      Inputs.atMost("the request", request.getSerializedSize(), Limits.REQUEST_BYTES, "bytes");
       if (open) {
         route(caller, request, answer);
       } else {

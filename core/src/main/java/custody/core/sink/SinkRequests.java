@@ -16,14 +16,13 @@ import custody.core.log.SinkCall;
 
 /** What the sink decides about a request before it reaches the state. */
 public final class SinkRequests {
-  private static final int MAX_REQUEST_BYTES = 12 << 20;
 
   private SinkRequests() {}
 
   /** Throws {@link Refused} if the caller may not make the request, or it is past a limit. */
   public static void check(Caller caller, Request request) {
     Access.check(Caller.SINK, caller, request.getCallCase());
-    Inputs.atMost("the request", request.getSerializedSize(), MAX_REQUEST_BYTES, "bytes");
+    Inputs.atMost("the request", request.getSerializedSize(), Limits.REQUEST_BYTES, "bytes");
     Inputs.atMost("the request", request.getGetHeads().getJobsCount(), Limits.PAGE_ITEMS, "jobs");
     request.getReserve().getJobsList().forEach(job -> Inputs.name("a job's id", job));
     if (request.hasWrite()) {

@@ -1,9 +1,11 @@
 package custody.core.zone;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.Head;
+import custody.api.Limits;
 import custody.api.Policy;
 import custody.core.Refused;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,14 @@ class RulesTest {
     assertThatThrownBy(() -> Rules.check("enter", rule))
         .isInstanceOf(Refused.class)
         .hasMessageStartingWith("the enter rule must be");
+  }
+
+  /** A peer's rule is evaluated while the log is applied, where an overflow would stop the zone. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1+", "(", "!", "[", "true&&", "to.a.", "true?true:", "-"})
+  void theDeepestRuleThatFitsDoesNotOverflowTheStack(String piece) {
+    String rule = piece.repeat(Limits.RULE_CHARS / piece.length() - 4) + "1==0";
+    assertThatCode(() -> rules.allows(rule, JOB, "z1", "z2")).doesNotThrowAnyException();
   }
 
   @Test
