@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.logging.Level;
+import java.util.regex.Pattern;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -46,6 +47,16 @@ final class Browser implements AutoCloseable {
     // Given both programs, Selenium downloads nothing.
     var service = new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver"));
     driver = new ChromeDriver(service.build(), options);
+  }
+
+  static String linkOf(Custody.Running console) {
+    eventually(() -> assertThat(console.out()).contains("Ctrl-C"));
+    return Pattern.compile("http\\S+")
+        .matcher(console.out())
+        .results()
+        .findFirst()
+        .orElseThrow()
+        .group();
   }
 
   /** The text of everything that matches. */

@@ -60,7 +60,7 @@ class ConsoleBenchmark {
         assertThat(reply.getOutcome()).isEqualTo(MoveReply.Outcome.DONE);
       }
       var _ = mover.scheduleAtFixedRate(() -> moveOne(client), 0, 5, TimeUnit.MILLISECONDS);
-      browser.driver.get(ConsoleIT.linkOf(console));
+      browser.driver.get(Browser.linkOf(console));
       Thread.sleep(Duration.ofSeconds(15));
       var plan =
           DrainPlan.newBuilder().setId("night").setPerMinute(3000).setReason("Storage maintenance");

@@ -1,6 +1,5 @@
 package custody.cli.e2e;
 
-import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +11,6 @@ import custody.drill.job.SettlementJob;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,17 +38,7 @@ class ConsoleIT {
 
   @BeforeEach
   void readLink() {
-    link = linkOf(console);
-  }
-
-  static String linkOf(Custody.Running console) {
-    eventually(() -> assertThat(console.out()).contains("Ctrl-C"));
-    return Pattern.compile("http\\S+")
-        .matcher(console.out())
-        .results()
-        .findFirst()
-        .orElseThrow()
-        .group();
+    link = Browser.linkOf(console);
   }
 
   @Test
