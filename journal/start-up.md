@@ -58,7 +58,9 @@ replay or Netty's flight-recorder events each changed `job show` by less than 10
 
 ## What is left
 
-A command that talks to a cluster misses 300 ms. A timeline of its class loading shows no one cause:
+The 300 ms target is missed, and no run on an idle machine has said by how much. At a load average of
+50, the means of ten runs of `./custody` were 0.42 s for `--version`, 1.6 s for `status` and 2.2 s for
+`job show`. A timeline of class loading shows no one cause:
 
 | Part of `job show` | Share |
 | --- | --- |
