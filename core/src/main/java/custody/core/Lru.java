@@ -34,6 +34,11 @@ public final class Lru<K, V> {
     return value;
   }
 
+  public void remove(K key) {
+    V removed = entries.remove(key);
+    weight -= removed == null ? 0 : weigher.applyAsInt(removed);
+  }
+
   public void put(K key, V value) {
     V replaced = entries.put(key, value);
     weight += weigher.applyAsInt(value) - (replaced == null ? 0 : weigher.applyAsInt(replaced));

@@ -158,7 +158,7 @@ class CutLinksTest extends Script {
     awaitPacket(envelopes);
     z1.operator.abort(JOB);
     seconds(2);
-    assertThat(z2.row(JOB)).isEqualTo(JobRow.getDefaultInstance());
+    assertThat(z2.row(JOB)).isEqualTo(JobRow.newBuilder().setJudgedEpoch(1).build());
 
     envelopes.deliver();
 

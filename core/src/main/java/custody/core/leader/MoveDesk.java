@@ -133,7 +133,10 @@ final class MoveDesk {
     } else if (row.getStanding() == JobRow.Standing.RETIRED) {
       awaitRetirement(call);
     } else {
-      refuse(call, checked, whyNotHeld(row));
+      MoveReply refusal = whyNotHeld(row);
+      // If another record ended the epoch, no later leader can say otherwise.
+      boolean isFinal = end != null && refusal.getOutcome() == Outcome.EPOCH_NOT_HELD;
+      refuse(call, isFinal ? Checked.LEADERSHIP : checked, refusal);
     }
   }
 

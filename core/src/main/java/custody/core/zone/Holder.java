@@ -20,12 +20,13 @@ record Holder(ZoneState zone, Scribe scribe) {
   /** The leader has reserved the id at the sink (R8). Returns the leaf, unless it exists. */
   List<Long> create(CreateJob command) {
     String job = command.getJob();
-    if (zone.jobs().get(job).hasHead()) {
+    JobRow known = zone.jobs().get(job);
+    if (known.hasHead()) {
       return List.of();
     }
     zone.checkMayCreate(command);
     ByteString hash = Hashes.sha256(command.getState());
-    var row = JobRow.newBuilder();
+    var row = JobRow.newBuilder().setJudgedEpoch(known.getJudgedEpoch());
     Inscribed create =
         scribe.write(
             row,

@@ -3,6 +3,7 @@ package custody.core.zone;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import custody.core.Key;
+import custody.core.Lru;
 import custody.core.Store;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
@@ -12,12 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Each job's row and stored state. Only jobs that may still need work are held in memory. */
 public final class Jobs {
+  private static final int PAST_ROWS_CACHED = 20_000;
+
   private final Store store;
   private final Map<String, JobRow> active = new LinkedHashMap<>();
+  private final Lru<String, JobRow> recentlyLeft = new Lru<>(PAST_ROWS_CACHED);
   private final int[] counts = new int[Standing.values().length];
   private int unconfirmed;
 
@@ -34,15 +37,13 @@ public final class Jobs {
 
   /** The job's row, which is an empty one, of a stranger, if the zone has never heard of it. */
   public JobRow get(String job) {
-    return Objects.requireNonNullElse(find(job), JobRow.getDefaultInstance());
+    JobRow row = active.get(job);
+    return row != null ? row : recentlyLeft.get(job, this::readPast);
   }
 
-  /**
-   * Null if the zone has never heard of the job. One that it only refused may have an empty row.
-   */
-  @Nullable JobRow find(String job) {
-    JobRow row = active.get(job);
-    return row != null ? row : store.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser());
+  private JobRow readPast(String job) {
+    return Objects.requireNonNullElse(
+        store.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser()), JobRow.getDefaultInstance());
   }
 
   /**
@@ -89,8 +90,12 @@ public final class Jobs {
     }
     if (isActive) {
       count(row, 1);
+      if (replaced == null) {
+        recentlyLeft.remove(job);
+      }
       store.put(Key.of(Keys.ACTIVE_JOBS, job), row);
     } else {
+      recentlyLeft.put(job, row);
       store.delete(Key.of(Keys.ACTIVE_JOBS, job));
       store.put(Key.of(Keys.PAST_JOBS, job), row);
     }

@@ -68,10 +68,11 @@ final class Receiver {
   }
 
   private Place verdictOn(Foreign seal, Parcel parcel) {
-    JobRow row = zone.jobs().find(seal.record().record().getJob());
-    // Every verdict leaves a row, so a job without one has none stored.
-    if (row == null) {
-      return decide(seal, parcel, JobRow.getDefaultInstance());
+    CustodyRecord sealed = seal.record().record();
+    JobRow row = zone.jobs().get(sealed.getJob());
+    // The usual case, which needs no read from the disk.
+    if (sealed.getEpoch() > row.getJudgedEpoch()) {
+      return decide(seal, parcel, row.toBuilder().setJudgedEpoch(sealed.getEpoch()).build());
     }
     Episode stored = zone.store().get(Keys.verdict(seal.record()), Episode.parser());
     return stored != null ? stored.getRecords(0) : decide(seal, parcel, row);
@@ -114,6 +115,8 @@ final class Receiver {
       scribe.open(next, verdict.head(), stay);
     } else if (follows) {
       scribe.save(sealed.getJob(), next);
+    } else {
+      zone.jobs().put(sealed.getJob(), row);
     }
     return verdict.place();
   }
