@@ -46,13 +46,13 @@ Each of these was taken out in turn.
 
 | Rule taken out | Scripted test | Simulation, 300 seeds |
 | --- | --- | --- |
-| Waiting for a floor | Fails | Fails by seed 2 |
-| Voting only for logs that reach it | Fails | Fails by seed 7 |
-| Campaigning only once caught up | Fails | Fails at seed 94 |
+| Waiting for a floor | Fails | Fails |
+| Voting only for logs that reach it | Fails | Fails |
+| Campaigning only once caught up | Fails | Fails, after 120 seeds |
 | Taking the floor's term; spending the vote | Fails | Passes |
 | The survey's second round | Fails | Passes |
 | Committing the fresh entry first | Fails | Passes |
-| Asking again | Passes | Fails at seed 157 |
-| Forgetting a restarted follower's progress | Fails | Fails by seed 4 |
+| Asking again | Passes | Fails, after 150 seeds |
+| Forgetting a restarted follower's progress | Fails | Fails |
 
 Random faults alone missed three rules, so each of those has a script.
