@@ -1,0 +1,153 @@
+import { ok } from 'node:assert';
+import { api, type Certificate } from '../api.js';
+import { OPENINGS } from '../load/jobs.js';
+import { bytes, groupBy, must } from '../util.js';
+import * as formats from './formats.js';
+import { type Check, quote, rewrite, show } from './view.js';
+
+interface ExportLine {
+  job?: string;
+  head_hash?: string;
+  roster?: string;
+  record?: string;
+  index: number;
+  proof: string[];
+  checkpoint: string;
+  roster_version: number;
+}
+
+/** Checks one record's line of an export, and gives the record's hash. */
+function checkExported(line: ExportLine, rosters: formats.Roster[]): string {
+  const raw = bytes(must(line.record));
+  const record = api.CustodyRecord.deserialize(raw);
+  const roster = formats.rosterOf(rosters, record.zone, line.roster_version);
+  const { text, signers } = formats.openNote(line.checkpoint, roster.keys);
+  formats.checkQuorum(roster, signers);
+  formats.checkInForce(roster, record);
+  const size = Number(text.split('\n')[1]);
+  const hash = formats.leafHash(raw);
+  const root = formats.rootByInclusion(hash, line.index, size, line.proof.map(bytes));
+  ok(text === `custody/${record.zone}\n${size}\n${root.toString('base64')}\n`, show(record));
+  return hash.toString('base64');
+}
+
+export const lineage: Check[] = [
+  {
+    name: 'RECORDS_ARE_CERTIFIED',
+    *run({ history: { pages, federation } }) {
+      const leaves = new Set<string>();
+      for (const page of pages) {
+        const rosters = page.rosters.map((note) => formats.openRoster(note, federation.zones));
+        for (const bundle of page.bundles) {
+          const roster = formats.checkCertificate(must(bundle.certificate), rosters);
+          formats.checkBundleProof(bundle);
+          for (const [slot, raw] of bundle.records.map(bytes).entries()) {
+            formats.checkEncoding(raw);
+            formats.checkInForce(roster, api.CustodyRecord.deserialize(raw));
+            const leaf = `leaf ${bundle.indexes[slot]} of ${roster.site.name}`;
+            if (leaves.has(leaf)) yield `${leaf} was listed twice`;
+            leaves.add(leaf);
+          }
+        }
+      }
+    },
+    doctor(view) {
+      rewrite(view.links[0], { reason: 'altered' });
+    },
+  },
+  {
+    name: 'ONE_CHAIN',
+    *run(view) {
+      for (const chain of view.chains.values()) {
+        for (const [position, link] of chain.entries()) {
+          const last = chain[position - 1];
+          const fits = last
+            ? link.previous === last.hash && formats.mayFollow(chain[0], last, link)
+            : link.type === 'CREATE' && link.epoch === 1 && !link.previous;
+          if (!fits || link.position !== position) yield show(link);
+        }
+      }
+    },
+    doctor(view) {
+      const admit = view.ofType('ADMIT')[0];
+      admit.bundle.records.push(admit.bundle.records[admit.slot]);
+      rewrite(admit, { type: 'ABORT', epoch: admit.epoch - 1 });
+    },
+  },
+  {
+    name: 'ONE_HOLDER',
+    *run(view) {
+      const heads = new Map(view.history.heads.map(({ job, head }) => [job, head]));
+      const holders = groupBy(view.history.held, ({ job }) => job);
+      for (const job of new Set([...view.chains.keys(), ...heads.keys(), ...holders.keys()])) {
+        const last = view.chain(job).at(-1);
+        const held = (holders.get(job) ?? []).map(({ zone, epoch }) => `${zone} ${epoch}`).join();
+        const due = last && OPENINGS.includes(last.type) ? `${last.zone} ${last.epoch}` : '';
+        if (held !== due) yield `${job} is held by "${held}", not "${due}"`;
+        if (!last || heads.get(job)?.hash !== last.hash) yield `the sink's head of ${job}`;
+      }
+    },
+    doctor({ history: { held } }) {
+      held.push({ ...held[0], zone: 'z09' });
+    },
+  },
+  {
+    name: 'TREES_ONLY_GROW',
+    *run(view) {
+      const seen = new Map<string, Certificate>();
+      for (const call of view.answered('getConsistency')) {
+        const { oldSize, roster, proof } = call.answer;
+        const newer = must(call.answer.certificate);
+        formats.checkCertificate(newer, [
+          formats.openRoster(roster, view.history.federation.zones),
+        ]);
+        const older = seen.get(`${call.site} ${oldSize}`);
+        if (older) formats.checkConsistency(older, newer, proof);
+        const name = `${call.site} ${newer.size}`;
+        if ((seen.get(name) ?? newer).root !== newer.root) yield `a second root: ${quote(call)}`;
+        seen.set(name, newer);
+      }
+    },
+    doctor(view) {
+      must(
+        view.answered('getConsistency').find(({ answer }) => answer.proof.length),
+      ).answer.proof.pop();
+    },
+  },
+  {
+    name: 'EXPORT_VERIFIES',
+    *run(view) {
+      const { exported, federation } = view.history;
+      for (const text of exported.split(/^(?=\{"format")/m)) {
+        const [header, ...lines] = text
+          .trim()
+          .split('\n')
+          .map((line): ExportLine => JSON.parse(line));
+        const rosters = lines.flatMap(({ roster }) =>
+          roster ? formats.openRoster(roster, federation.zones) : [],
+        );
+        const hashes = lines
+          .filter((line) => line.record)
+          .map((line) => checkExported(line, rosters));
+        const chain = view.chain(header.job).map((link) => link.hash);
+        if (hashes.join() !== chain.join() || header.head_hash !== chain.at(-1)) {
+          yield `the export of ${header.job} is not its chain`;
+        }
+      }
+    },
+    doctor({ history }) {
+      history.exported = history.exported.replace(
+        /(\\n\\n)(— z\d+\/[^\\]*\\n)(— [^\\]*\\n)+/,
+        '$1$2$2',
+      );
+    },
+  },
+  {
+    name: 'AUDIT_AND_VERIFY_AGREE',
+    run: ({ history }) =>
+      history.commands.filter(({ code, expected }) => code !== expected).map(quote),
+    doctor({ history }) {
+      must(history.commands.find(({ expected }) => expected === 1)).code = 0;
+    },
+  },
+];

@@ -1,0 +1,105 @@
+import { stateHashes } from '../hash-chain.js';
+import { bytes, groupBy, must } from '../util.js';
+import { type Check, quote, rewrite, show, type View } from './view.js';
+
+const lastPayment = ({ history }: View) => must(history.ledger.at(-1));
+
+export const oneRunner: Check[] = [
+  {
+    name: 'EPOCH_HAS_ONE_PAYER',
+    *run(view) {
+      for (const paid of groupBy(view.history.ledger, (p) => `${p.job} ${p.epoch}`).values()) {
+        const { job, epoch, worker } = paid[0];
+        const zone = view.opening(job, epoch)?.zone;
+        yield* paid.filter((p) => p.zone !== zone || p.worker !== worker).map(quote);
+      }
+    },
+    doctor(view) {
+      lastPayment(view).zone = 'z09';
+    },
+  },
+  {
+    name: 'STEPS_RUN_1_2_3',
+    *run(view) {
+      yield* view.history.ledger.filter((p, index) => p.sequence !== index + 1).map(quote);
+      for (const paid of view.payments.values()) {
+        for (const [index, payment] of paid.entries()) {
+          const { epoch = 0, sequence = 0 } = paid[index - 1] ?? {};
+          const follows = payment.epoch >= epoch && payment.previousSequence === sequence;
+          if (payment.step !== index + 1 || !follows) yield quote(payment);
+        }
+      }
+    },
+    doctor(view) {
+      const last = lastPayment(view);
+      const twice = { ...last, sequence: last.sequence + 1, previousSequence: last.sequence };
+      view.history.ledger.push(twice);
+    },
+  },
+  {
+    name: 'STATE_SURVIVES',
+    *run(view) {
+      for (const { asked, answer } of view.answered('createJob')) {
+        if (!answer.created) continue;
+        const paid = view.payments.get(must(asked.job)) ?? [];
+        const hashes = stateHashes(bytes(asked.state as string), paid.length);
+        for (const payment of paid) {
+          const references = payment.effects.map((effect) => effect.reference).join();
+          if (references !== hashes[payment.step - 1]?.toString('hex')) yield quote(payment);
+        }
+        for (const link of view.chain(asked.job)) {
+          if (link.type !== 'SEAL' && link.type !== 'CREATE') continue;
+          const wasPaid = link.step === 0 || paid[link.step - 1]?.epoch <= link.epoch;
+          if (!wasPaid || link.stateHash !== hashes[link.step]?.toString('base64'))
+            yield show(link);
+        }
+      }
+    },
+    doctor(view) {
+      const seal = view.ofType('SEAL')[0];
+      rewrite(seal, { step: seal.step + 1 });
+    },
+  },
+  {
+    name: 'LEDGER_ONLY_GROWS',
+    *run(view) {
+      for (const seen of view.answered('listPayments').flatMap(({ answer }) => answer.payments)) {
+        if (quote(seen) !== quote(view.history.ledger[seen.sequence - 1] ?? {})) yield quote(seen);
+      }
+    },
+    doctor(view) {
+      view.answered('listPayments')[0].answer.payments[0].timeMs--;
+    },
+  },
+  {
+    name: 'STALE_WRITE_REJECTED',
+    *run(view) {
+      for (const call of view.history.calls) {
+        if (call.expect === 'STALE' && call.refusal) yield quote(call);
+      }
+      yield* view
+        .answered('write')
+        .filter(({ answer }) => answer.results[0]?.result !== 'STALE')
+        .map(quote);
+    },
+    doctor(view) {
+      view.answered('write')[0].answer.results[0].result = 'OUT_OF_ORDER';
+    },
+  },
+  {
+    name: 'ENDED_EPOCH_PAYS_NOTHING',
+    *run(view) {
+      const retired = view.answered('retireJob').filter(({ answer }) => answer.retired);
+      for (const call of [...view.moves('DONE', 'RETURNED'), ...retired]) {
+        const ended = 'epoch' in call.asked ? Number(call.asked.epoch) : Infinity;
+        const paid = view.payments.get(must(call.asked.job)) ?? [];
+        const late = paid.find((p) => p.epoch <= ended && p.timeMs > call.answeredAt);
+        if (late) yield `${quote(late)} after ${quote(call)}`;
+      }
+    },
+    doctor(view) {
+      const { asked, answeredAt } = must(view.moves('DONE').at(-1));
+      must(view.payments.get(must(asked.job)))[0].timeMs = answeredAt + 1;
+    },
+  },
+];

@@ -1,0 +1,83 @@
+import type { History } from '../history.js';
+import { groupBy } from '../util.js';
+import { durable } from './durable.js';
+import { lineage } from './lineage.js';
+import { oneRunner } from './one-runner.js';
+import { operating } from './operating.js';
+import { p99, settleTimes, settling, speed } from './settling.js';
+import { type Check, View } from './view.js';
+
+/** Prints each check's result, and says whether all passed. */
+export function report(history: History): boolean {
+  const view = new View(history);
+  const promises = {
+    1: oneRunner,
+    2: durable,
+    3: lineage,
+    4: settling,
+    5: history.peakHandoffsMs ? speed : [],
+    manual: operating,
+  };
+  let passed = true;
+  for (const [promise, checks] of Object.entries(promises)) {
+    for (const check of checks) {
+      const found = violations(check, view);
+      const result = found.length
+        ? `BROKEN ${found.length} times`
+        : canFail(check, history)
+          ? 'held'
+          : 'NOT TESTED: it passes a doctored record';
+      console.log(`${promise.padEnd(7)} ${check.name.padEnd(26)} ${result}`);
+      for (const violation of found.slice(0, 5)) console.log(`          ${violation}`);
+      passed &&= result === 'held';
+    }
+  }
+  printCounts(view);
+  console.log(passed ? 'PASSED, and each check caught its doctored record' : 'FAILED');
+  return passed;
+}
+
+function violations(check: Check, view: View): string[] {
+  try {
+    return [...check.run(view)];
+  } catch (error) {
+    return [String(error)];
+  }
+}
+
+/** False too if the run had nothing for the check to judge, and so nothing to doctor. */
+function canFail(check: Check, history: History): boolean {
+  const copy = structuredClone(history);
+  try {
+    check.doctor(new View(copy));
+  } catch {
+    return false;
+  }
+  return violations(check, new View(copy)).length > 0;
+}
+
+function printCounts(view: View): void {
+  const { calls, faults, ledger, peakHandoffsMs } = view.history;
+  const tally = <T>(title: string, items: T[], key: (item: T) => string) => {
+    const parts = [...groupBy(items, key)].map(([name, group]) => `${group.length} ${name}`);
+    console.log(`${items.length} ${title}: ${parts.join(', ')}`);
+  };
+  console.log();
+  tally('faults', faults, ({ what }) => what.replace(/ (z\d+|sink)\S*/g, ''));
+  tally('calls', calls, ({ name }) => name);
+  tally(
+    'refusals',
+    calls.filter(({ refusal }) => refusal),
+    ({ name, refusal }) => `${name} ${refusal?.code}`,
+  );
+  tally('moves', view.answered('move'), ({ answer }) => answer.outcome);
+  tally('records', view.links, ({ type }) => type);
+  console.log(`${ledger.length} payments by ${view.chains.size} jobs`);
+  const slowest = [...settleTimes(view).values()].reduce((a, b) => Math.max(a, b), 0);
+  console.log(`The slowest transfer took ${slowest} ms without a fault in its way`);
+  console.log(
+    peakHandoffsMs
+      ? `p99 of ${peakHandoffsMs.length} handoffs at peak: ${Math.round(p99(peakHandoffsMs))} ms`
+      : 'Promise 5 is judged only with --peak',
+  );
+}

@@ -1,0 +1,102 @@
+import {
+  type Answer,
+  api,
+  type Bundle,
+  type CallName,
+  type CustodyRecord,
+  type Payment,
+} from '../api.js';
+import type { Call, History } from '../history.js';
+import { OPENINGS } from '../load/jobs.js';
+import { bytes, groupBy, must } from '../util.js';
+import { encodeRecord, leafHash } from './formats.js';
+
+/** A record, its hash, and where in the history it came from. */
+export type Link = CustodyRecord & { hash: string; bundle: Bundle; slot: number };
+
+export type Answered<K extends CallName> = Call<K> & { answer: Answer<K>; answeredAt: number };
+
+export interface Check {
+  name: string;
+  /** Yields what is wrong. Throwing counts too. */
+  run(view: View): Iterable<string>;
+  /** Alters a true history so that this check must fail. */
+  doctor(view: View): void;
+}
+
+/** A history, indexed. It judges nothing. */
+export class View {
+  readonly links: Link[];
+  readonly chains: Map<string, Link[]>;
+  readonly payments: Map<string, Payment[]>;
+
+  constructor(readonly history: History) {
+    this.links = history.pages
+      .flatMap((page) => page.bundles)
+      .flatMap((bundle) =>
+        bundle.records.map(bytes).map((raw, slot) => ({
+          ...api.CustodyRecord.deserialize(raw),
+          hash: leafHash(raw).toString('base64'),
+          bundle,
+          slot,
+        })),
+      )
+      .sort((a, b) => a.position - b.position);
+    this.chains = groupBy(this.links, (link) => link.job);
+    this.payments = groupBy(history.ledger, (payment) => payment.job);
+  }
+
+  answered<K extends CallName>(name: K): Answered<K>[] {
+    return this.history.calls.filter(
+      (call): call is Answered<K> => call.name === name && !!call.answer,
+    );
+  }
+
+  moves(...outcomes: string[]): Answered<'move'>[] {
+    return this.answered('move').filter(({ answer }) => outcomes.includes(answer.outcome));
+  }
+
+  ofType(type: string): Link[] {
+    return this.links.filter((link) => link.type === type);
+  }
+
+  chain(job = ''): Link[] {
+    return this.chains.get(job) ?? [];
+  }
+
+  after(link: Link | undefined): Link | undefined {
+    return link && this.chain(link.job).find(({ position }) => position === link.position + 1);
+  }
+
+  opening(job: string | undefined, epoch: unknown): Link | undefined {
+    return this.chain(job).find((link) => link.epoch === epoch && OPENINGS.includes(link.type));
+  }
+
+  sealOf({ job, requestId }: Call<'move'>['asked']): Link | undefined {
+    return this.chain(job).find((link) => link.type === 'SEAL' && link.requestId === requestId);
+  }
+
+  /** The Admit or Return that ends a transfer. */
+  endOf(seal: Link | undefined): Link | undefined {
+    const verdict = this.after(seal);
+    return verdict?.type === 'ABORT' ? this.after(verdict) : verdict;
+  }
+}
+
+/** For doctors: replaces a record in the history. */
+export function rewrite(link: Link | undefined, change: Partial<CustodyRecord>): void {
+  const { hash: _, bundle, slot, ...record } = must(link, 'a record to alter');
+  bundle.records[slot] = encodeRecord({ ...record, ...change }).toString('base64');
+}
+
+/** For doctors: takes a record out of the history. */
+export function erase(link: Link | undefined): void {
+  const { bundle, slot } = must(link, 'a record to erase');
+  bundle.records.splice(slot, 1);
+}
+
+export const show = ({ job, position, type, zone, epoch }: CustodyRecord) =>
+  `${job} #${position} (${type} by ${zone}, epoch ${epoch})`;
+
+export const quote = (value: object) =>
+  JSON.stringify(value, (key, field) => (key === 'state' && field.length > 20 ? '...' : field));

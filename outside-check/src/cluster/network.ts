@@ -1,0 +1,75 @@
+import { once } from 'node:events';
+import { createServer } from 'node:http';
+import { type AddressInfo, connect, type Socket } from 'node:net';
+import type { Duplex } from 'node:stream';
+import { sleep } from '../util.js';
+
+export interface End {
+  site: string;
+  name: string;
+}
+
+export type Cut = (from: End, to: End) => boolean;
+
+/**
+ * An HTTP CONNECT proxy for each process. A cut closes nothing: as on a dark link under TCP, bytes
+ * wait, and arrive late if the connection is still there when it heals.
+ */
+export class Network {
+  readonly cuts = new Set<Cut>();
+  readonly replicas = new Map<string, End>();
+  private readonly tunnels = new Set<{ from: End; to: End; socket: Duplex }>();
+
+  constructor(private readonly roundTripMs: (a: string, b: string) => number) {}
+
+  async proxyFor(from: End): Promise<string> {
+    const server = createServer().listen(0, '127.0.0.1');
+    server.on('connect', (request, socket) => this.tunnel(from, request.url ?? '', socket));
+    await once(server, 'listening');
+    return `127.0.0.1:${(server.address() as AddressInfo).port}`;
+  }
+
+  /** Breaks the connections, so that whatever was on its way is lost. */
+  reset(which: Cut): void {
+    for (const { from, to, socket } of this.tunnels) {
+      if (which(from, to) || which(to, from)) socket.destroy();
+    }
+  }
+
+  private async tunnel(from: End, address: string, near: Duplex): Promise<void> {
+    near.on('error', () => near.destroy());
+    const to = this.replicas.get(address);
+    if (!to) return void near.destroy();
+    await this.lit(from, to);
+    await this.lit(to, from);
+    if (near.destroyed) return;
+    const far: Socket = connect({ host: '127.0.0.1', port: +address.split(':')[1], noDelay: true });
+    const tunnel = { from, to, socket: near };
+    this.tunnels.add(tunnel);
+    near.on('close', () => this.tunnels.delete(tunnel));
+    far.on('error', () => far.destroy());
+    far.on('connect', () => near.write('HTTP/1.1 200 OK\r\n\r\n'));
+    this.relay(near, far, from, to);
+    this.relay(far, near, to, from);
+  }
+
+  private relay(source: Duplex, target: Duplex, from: End, to: End): void {
+    const delay = from.site === to.site ? 0 : this.roundTripMs(from.site, to.site) / 2;
+    let inOrder = Promise.resolve();
+    const deliver = (action: () => void) => {
+      const due = Date.now() + delay;
+      inOrder = inOrder.then(async () => {
+        if (due > Date.now()) await sleep(due - Date.now());
+        await this.lit(from, to);
+        action();
+      });
+    };
+    source.on('data', (chunk) => deliver(() => target.write(chunk)));
+    source.on('end', () => source.destroy());
+    source.on('close', () => deliver(() => target.end(() => target.destroy())));
+  }
+
+  private async lit(from: End, to: End): Promise<void> {
+    while ([...this.cuts].some((cut) => cut(from, to))) await sleep(50);
+  }
+}

@@ -1,0 +1,42 @@
+import { type ChildProcess, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { closeSync, openSync } from 'node:fs';
+import { checkout } from '../api.js';
+
+export const custody = `${checkout}custody`;
+
+/** A replica or a worker, which can be stopped and started again. */
+export class Process {
+  readonly crashes: string[] = [];
+  private child?: ChildProcess;
+
+  constructor(
+    readonly site: string,
+    readonly name: string,
+    readonly dir: string,
+    private readonly args: string[],
+    private readonly log: string,
+  ) {}
+
+  start(): void {
+    const log = openSync(this.log, 'a');
+    const child = spawn(custody, this.args, { stdio: ['ignore', log, log] });
+    closeSync(log);
+    this.child = child;
+    child.on('exit', (code, signal) => {
+      if (this.child !== child) return;
+      this.crashes.push(`${this.name} ended with ${code ?? signal}; see ${this.log}`);
+      setTimeout(() => this.start(), 1000);
+    });
+  }
+
+  signal(signal: NodeJS.Signals): void {
+    this.child?.kill(signal);
+  }
+
+  async stop(signal: NodeJS.Signals = 'SIGKILL'): Promise<void> {
+    const child = this.child;
+    this.child = undefined;
+    if (child?.kill(signal)) await once(child, 'exit');
+  }
+}

@@ -1,0 +1,112 @@
+import { existsSync, readFileSync, writeFileSync } from 'node:fs';
+import type { Answer, JobInfo, Payment, SinkJob } from '../api.js';
+import type { Client } from '../cluster/client.js';
+import { type Cluster, ZONES } from '../cluster/cluster.js';
+import type { CommandRun, Evidence } from '../history.js';
+import { say, sleep, until } from '../util.js';
+
+/** Waits until the zones say that all is quiet. Whether they are right is for the checks. */
+export async function settle(client: Client): Promise<void> {
+  const isQuiet = async (zone: string) => {
+    const { held, running, unsettled, unconfirmed } = await client.read(zone, 'getZone', {});
+    return held === running && unsettled === 0 && unconfirmed === 0;
+  };
+  let quietPolls = 0;
+  await until('the zones to settle', async () => {
+    quietPolls = (await Promise.all(ZONES.map(isQuiet))).every(Boolean) ? quietPolls + 1 : 0;
+    return quietPolls > 20;
+  }).catch((error) => say(error.message));
+}
+
+export async function collect(cluster: Cluster, client: Client, jobs: string[]): Promise<Evidence> {
+  const at = Date.now();
+  await awaitPayments(client);
+  const [pages, held] = await Promise.all([
+    Promise.all(ZONES.map((zone) => recordsOf(client, zone))),
+    Promise.all(ZONES.map((zone) => jobsOf(client, zone))),
+  ]);
+  return {
+    at,
+    pages: pages.flat(),
+    held: held.flat(),
+    heads: await heads(client),
+    ledger: await ledger(client),
+    federation: cluster.federation(),
+    ...(await audit(cluster, jobs.slice(0, 20))),
+  };
+}
+
+/** Gives each job 30 s to pay twice more, so that one payment was surely made after now. */
+async function awaitPayments(client: Client): Promise<void> {
+  const before = new Map((await heads(client)).map(({ job, lastStep }) => [job, lastStep]));
+  const owes = ({ job, head, lastStep }: SinkJob) =>
+    head && head.type !== 'RETIRE' && lastStep < (before.get(job) ?? 0) + 2;
+  const deadline = Date.now() + 30_000;
+  while (Date.now() < deadline && (await heads(client)).some(owes)) await sleep(500);
+}
+
+async function recordsOf(client: Client, zone: string): Promise<Answer<'listRecords'>[]> {
+  const pages = [];
+  for (let fromIndex = 0; ; ) {
+    const page = await client.read(zone, 'listRecords', { fromIndex });
+    pages.push(page);
+    fromIndex = page.nextIndex;
+    if (fromIndex >= page.size) return pages;
+  }
+}
+
+async function paged<Cursor, Item>(
+  first: Cursor,
+  fetch: (after: Cursor) => Promise<[Item[], Cursor]>,
+): Promise<Item[]> {
+  const items: Item[] = [];
+  let after = first;
+  do {
+    const [page, next] = await fetch(after);
+    items.push(...page);
+    after = next;
+  } while (after);
+  return items;
+}
+
+const jobsOf = (client: Client, zone: string) =>
+  paged<string, JobInfo>('', (after) =>
+    client.read(zone, 'listJobs', { after }).then((page) => [page.jobs, page.next]),
+  );
+
+const heads = (client: Client) =>
+  paged<string, SinkJob>('', (after) =>
+    client.read('sink', 'listHeads', { after }).then((page) => [page.jobs, page.next]),
+  );
+
+const ledger = (client: Client) =>
+  paged<number, Payment>(0, (after) =>
+    client.read('sink', 'listPayments', { after }).then((page) => [page.payments, page.next]),
+  );
+
+/** Runs an auditor's commands, on the cluster and on an export that is whole, altered and cut. */
+async function audit(cluster: Cluster, jobs: string[]) {
+  const commands: CommandRun[] = [];
+  const run = async (what: string, expected: number, ...args: string[]) => {
+    commands.push({ what, expected, ...(await cluster.command(...args)) });
+  };
+  const file = `${cluster.dir}/export.jsonl`;
+  await run('export', 0, 'lineage', 'export', ...jobs, '--out', file);
+  const exported = existsSync(file) ? readFileSync(file, 'utf8') : '';
+  const verify = (what: string, expected: number, text: string) => {
+    writeFileSync(`${cluster.home}/${what}.jsonl`, text);
+    return run(`verify ${what}`, expected, 'verify', `${cluster.home}/${what}.jsonl`);
+  };
+  await Promise.all([
+    run('audit', 0, 'audit'),
+    verify('whole', 0, exported),
+    verify(
+      'misplaced',
+      1,
+      exported.replace(/"index":(\d+)/, (_, index) => `"index":${+index + 1}`),
+    ),
+    verify('beheaded', 1, exported.replace(/^\{"record".*\n/m, '')),
+    verify('undersigned', 1, exported.replace(/(\\n\\n— z\d+\/[^\\]*\\n)(— [^\\]*\\n)+/, '$1')),
+  ]);
+  return { exported, commands };
+}

@@ -1,0 +1,123 @@
+import { randomInt } from 'node:crypto';
+import { cp, mkdir, rm } from 'node:fs/promises';
+import { type Cluster, SITES, ZONES } from '../cluster/cluster.js';
+import type { Cut } from '../cluster/network.js';
+import type { Process } from '../cluster/process.js';
+import type { Fault } from '../history.js';
+import { chance, pick, say, shuffled, sleep } from '../util.js';
+
+export type Action = () => Promise<unknown>;
+
+/** Past the default timeouts for leaders and workers. */
+const aWhile = () => sleep(randomInt(3500, 6000));
+
+/** Each fault returns once it has healed, so a site never lacks more than one disk. */
+export class Faults {
+  readonly record: Fault[] = [];
+
+  constructor(private readonly cluster: Cluster) {}
+
+  /** Keeps a copy of each disk, as a crash would leave it, to roll back to. */
+  async backUp(): Promise<void> {
+    for (const replica of this.cluster.replicas) {
+      replica.signal('SIGSTOP');
+      await sleep(50);
+      await cp(`${replica.dir}/data`, `${replica.dir}.backup`, { recursive: true });
+      replica.signal('SIGCONT');
+    }
+  }
+
+  ofReplicas(sites: string[]): Action[] {
+    const harms: Record<string, (leader: Process) => Promise<void>> = {
+      kill: (leader) => this.restart([leader]),
+      stop: (leader) => this.restart([leader], 'SIGTERM'),
+      pause: (leader) => this.pause(leader),
+      isolate: (leader) => this.cut((from, to) => [from.name, to.name].includes(leader.name)),
+      wipe: (leader) => this.replaceDisk(leader, (data) => mkdir(data)),
+      'roll back': (leader) =>
+        this.replaceDisk(leader, (data) => cp(`${leader.dir}.backup`, data, { recursive: true })),
+      'kill the site, and wipe': async (leader) => {
+        const others = this.cluster.replicasOf(leader.site).filter((other) => other !== leader);
+        await Promise.all([this.restart(others), this.replaceDisk(leader, (data) => mkdir(data))]);
+      },
+    };
+    return Object.entries(harms).map(([what, harm]) => async () => {
+      const leader = await this.cluster.leader(pick(sites));
+      await this.during(`${what} leader ${leader.name}`, [leader.site], () => harm(leader));
+      await this.cluster.ready(this.cluster.replicasOf(leader.site));
+    });
+  }
+
+  ofWorkers(): Action[] {
+    const harms: Record<string, (worker: Process) => Promise<void>> = {
+      kill: (worker) => this.restart([worker]),
+      pause: (worker) => this.pause(worker),
+      'cut from its zone': (worker) =>
+        this.cut((from, to) => from.site === to.site && [from.name, to.name].includes(worker.name)),
+    };
+    return Object.entries(harms).map(([what, harm]) => () => {
+      const worker = pick(this.cluster.workers);
+      return this.during(`${what} ${worker.name}`, [worker.name], () => harm(worker));
+    });
+  }
+
+  ofLinks(): Action[] {
+    return [
+      () => this.cutLink(shuffled(ZONES), true, aWhile),
+      () => this.cutLink(shuffled(ZONES), false, aWhile),
+      () => this.cutLink([pick(ZONES), 'sink'], true, aWhile),
+      () => this.cutLink(shuffled([pick(ZONES), 'sink']), false, aWhile),
+    ];
+  }
+
+  cutLink([a, b]: string[], bothWays: boolean, lasting: Action): Promise<void> {
+    const cut: Cut = (from, to) =>
+      (from.site === a && to.site === b) || (bothWays && from.site === b && to.site === a);
+    const what = `cut ${a} ${bothWays ? '<->' : '->'} ${b}`;
+    return this.during(what, [a, b], () => this.cut(cut, lasting));
+  }
+
+  async killEverything(): Promise<void> {
+    const restarted = this.restart(this.cluster.processes);
+    await Promise.all(
+      SITES.map((site) => this.during(`kill all of ${site}`, [site], () => restarted)),
+    );
+  }
+
+  private async during(what: string, sites: string[], harm: Action): Promise<void> {
+    say(what);
+    const from = Date.now();
+    await harm();
+    this.record.push({ what, sites, from, to: Date.now() });
+  }
+
+  private async cut(cut: Cut, lasting: Action = aWhile): Promise<void> {
+    const { network } = this.cluster;
+    network.cuts.add(cut);
+    await lasting();
+    if (chance(0.3)) network.reset(cut);
+    network.cuts.delete(cut);
+  }
+
+  private async pause(process: Process): Promise<void> {
+    process.signal('SIGSTOP');
+    await aWhile();
+    process.signal('SIGCONT');
+  }
+
+  private replaceDisk(replica: Process, fill: (data: string) => Promise<unknown>): Promise<void> {
+    return this.restart([replica], 'SIGKILL', async () => {
+      await rm(`${replica.dir}/data`, { recursive: true });
+      await fill(`${replica.dir}/data`);
+    });
+  }
+
+  /** A replica's fault has healed once it listens again. */
+  private async restart(processes: Process[], signal?: NodeJS.Signals, meanwhile?: Action) {
+    await Promise.all(processes.map((process) => process.stop(signal)));
+    await Promise.all([sleep(randomInt(2000)), meanwhile?.()]);
+    for (const process of processes) process.start();
+    const replicas = processes.filter((process) => this.cluster.replicas.includes(process));
+    await this.cluster.ready(replicas, '/healthz');
+  }
+}

@@ -1,0 +1,91 @@
+import { randomUUID } from 'node:crypto';
+import type { Asked, CallName } from '../api.js';
+import type { Client } from '../cluster/client.js';
+import { type Cluster, ZONES } from '../cluster/cluster.js';
+import { pick, sleep, until } from '../util.js';
+import { another, COLOURS } from './jobs.js';
+
+/** The only rule that the check sets, so that it needs no CEL of its own. */
+export const ruleAgainst = (colour: string) => `labels.colour != "${colour}"`;
+
+/** What operators and auditors do to whole zones. */
+export class Operator {
+  private readonly treeSizes = new Map<string, number>();
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly client: Client,
+  ) {}
+
+  async restrict(zone: string, rule: 'enter' | 'leave' | 'stay'): Promise<void> {
+    const policy = { [rule]: ruleAgainst(pick(COLOURS)) };
+    const reply = await this.client.call(zone, 'setPolicy', { policy });
+    await (reply?.drain ? this.awaitDrain(zone, reply.drain) : sleep(3000));
+    await this.client.call(zone, 'setPolicy', { policy: {} });
+  }
+
+  async drain(zone: string, whole: boolean): Promise<void> {
+    const id = randomUUID();
+    const part = { labels: { colour: pick(COLOURS) }, to: [another(zone)] };
+    const plan = { id, reason: id, perMinute: 3000, ...(whole ? {} : part) };
+    await this.client.call(zone, 'startDrain', { plan });
+    await this.client.call(zone, 'updateDrain', { id, state: 'PAUSED' });
+    await this.client.call(zone, 'updateDrain', { id, state: 'RUNNING', perMinute: 6000 });
+    await this.awaitDrain(zone, id);
+    if (whole) await this.client.call(zone, 'reopen', {});
+  }
+
+  async witness(zone: string): Promise<void> {
+    const oldSize = this.treeSizes.get(zone) ?? 0;
+    const reply = await this.client.call(zone, 'getConsistency', { oldSize });
+    this.treeSizes.set(zone, reply?.certificate?.size ?? oldSize);
+  }
+
+  async readLedger(): Promise<void> {
+    const { payments } = await this.client.read('sink', 'getSink', {});
+    await this.client.call('sink', 'listPayments', { after: payments - 1, limit: 20 });
+  }
+
+  async rotateKeys(zone: string): Promise<void> {
+    const dirs = this.cluster.replicasOf(zone).map((replica) => replica.dir);
+    await this.cluster.succeed('keys', 'add-signing', ...dirs);
+    const rotate = () => this.cluster.command('keys', 'rotate-signing', zone);
+    await until(`new keys in ${zone}`, async () => (await rotate()).code === 0);
+  }
+
+  /** Calls with the wrong role or bad input, each of which must be refused. */
+  async blunder(job: string): Promise<void> {
+    const [zone, other] = ZONES;
+    const refuse = <K extends CallName>(expect: string, name: K, asked: Asked<K>, as?: string) =>
+      this.client.call(zone, name, asked, { as, expect });
+    const move = { job, to: other, epoch: 1, requestId: 'blunder' };
+    const create = { job: 'blunder', kind: 'hash-chain', requestId: 'blunder' };
+    const state = Buffer.alloc((4 << 20) + 1).toString('base64');
+    await Promise.all([
+      refuse('PERMISSION_DENIED', 'move', move, `${other}/operator`),
+      refuse('PERMISSION_DENIED', 'move', move, `${zone}/auditor`),
+      refuse('PERMISSION_DENIED', 'retireJob', { job }, `${zone}/auditor`),
+      refuse('PERMISSION_DENIED', 'createJob', create, `${other}/operator`),
+      refuse('PERMISSION_DENIED', 'setPolicy', { policy: { enter: 'false' } }, `${zone}/auditor`),
+      refuse('INVALID_ARGUMENT', 'createJob', { ...create, state }),
+      refuse('INVALID_ARGUMENT', 'createJob', { ...create, job: 'x'.repeat(129) }),
+      refuse('INVALID_ARGUMENT', 'move', { ...move, epoch: 0 }),
+      refuse('INVALID_ARGUMENT', 'setPolicy', { policy: { enter: 'labels.colour ==' } }),
+      refuse('NOT_FOUND', 'getDrain', { id: 'blunder' }),
+      this.client.call('sink', 'write', {}, { as: 'sink/operator', expect: 'PERMISSION_DENIED' }),
+      this.client.call(
+        'sink',
+        'listPayments',
+        {},
+        { as: `${zone}/auditor`, expect: 'PERMISSION_DENIED' },
+      ),
+    ]);
+  }
+
+  private async awaitDrain(zone: string, id: string): Promise<void> {
+    await until(`drain ${id} to end`, async () => {
+      const reply = await this.client.call(zone, 'getDrain', { id });
+      return reply?.drain?.state === 'FINISHED';
+    });
+  }
+}

@@ -1,0 +1,50 @@
+import { createHash, randomInt } from 'node:crypto';
+import { setTimeout as sleep } from 'node:timers/promises';
+
+export { sleep };
+
+export const chance = (probability: number) => Math.random() < probability;
+export const pick = <T>(items: readonly T[]): T => items[randomInt(items.length)];
+export const range = (count: number) => Array.from({ length: count }, (_, index) => index);
+export const bytes = (base64: string) => Buffer.from(base64, 'base64');
+
+export function sha256(...parts: (Buffer | string)[]): Buffer {
+  return parts.reduce((hash, part) => hash.update(part), createHash('sha256')).digest();
+}
+
+export function shuffled<T>(items: readonly T[]): T[] {
+  const left = [...items];
+  return items.map(() => left.splice(randomInt(left.length), 1)[0]);
+}
+
+export function groupBy<T>(items: Iterable<T>, key: (item: T) => string): Map<string, T[]> {
+  const groups = new Map<string, T[]>();
+  for (const item of items) {
+    const group = groups.get(key(item)) ?? [];
+    group.push(item);
+    groups.set(key(item), group);
+  }
+  return groups;
+}
+
+export function must<T>(value: T | null | undefined, what = 'a value'): T {
+  if (value === undefined || value === null) throw new Error(`missing ${what}`);
+  return value;
+}
+
+/** Polls until there is a truthy answer, and throws if there is none in three minutes. */
+export async function until<T>(what: string, poll: () => Promise<T | undefined | false>) {
+  const deadline = Date.now() + 180_000;
+  while (Date.now() < deadline) {
+    const answer = await poll();
+    if (answer) return answer;
+    await sleep(200);
+  }
+  throw new Error(`waited three minutes for ${what}`);
+}
+
+const began = Date.now();
+
+export function say(text: string): void {
+  console.error(`${((Date.now() - began) / 1000).toFixed(1).padStart(6)} s  ${text}`);
+}
