@@ -1,0 +1,194 @@
+package custody.server;
+
+import static custody.api.RecordType.ADMIT;
+import static custody.api.RecordType.CREATE;
+import static custody.api.RecordType.RETIRE;
+import static custody.api.RecordType.SEAL;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Certificate;
+import custody.api.CustodyRecord;
+import custody.api.DrainInfo;
+import custody.api.Federation;
+import custody.api.GetHeadsRequest;
+import custody.api.ListPaymentsRequest;
+import custody.api.Payment;
+import custody.api.RecordType;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.client.worker.Step;
+import custody.core.rows.JobRow.Standing;
+import custody.core.rows.Transfer;
+import custody.core.sink.SinkState;
+import custody.core.sink.StoredLedger;
+import custody.core.zone.Changes;
+import custody.core.zone.ZoneState;
+import custody.drill.job.SettlementJob;
+import custody.lineage.Chain;
+import custody.lineage.ExportVerifier;
+import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
+import custody.lineage.OpenBundle;
+import custody.transport.FederationFile;
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens what each release wrote. The script {@code fixtures/record} tells the story in the data.
+ */
+@ParameterizedClass
+@ValueSource(strings = "0.1.0")
+class OldDataTest {
+  private final String release;
+  private final Path home;
+  private final Map<String, Chain> exported = new HashMap<>();
+  private Federation federation = Federation.getDefaultInstance();
+
+  OldDataTest(String release, @TempDir Path home) {
+    this.release = release;
+    this.home = home;
+  }
+
+  @BeforeEach
+  void unpackAndVerifyTheExport() throws IOException {
+    try (var zip =
+            FileSystems.newFileSystem(Path.of("src/test/resources/fixtures", release + ".zip"));
+        var paths = Files.walk(zip.getPath(""))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Path copy = home.resolve(file.toString());
+        Files.createDirectories(requireNonNull(copy.getParent()));
+        Files.copy(file, copy);
+      }
+    }
+    federation = FederationFile.read(home.resolve("federation.json"));
+    try (var export = Files.newInputStream(home.resolve("export.jsonl"))) {
+      ExportVerifier.verify(export, federation, chain -> exported.put(chain.job(), chain));
+    }
+  }
+
+  @Test
+  void theExportHasEachWholeChain() {
+    assertThat(types("rover")).containsExactly(CREATE, SEAL, ADMIT, SEAL, ADMIT);
+    assertThat(types("drained")).containsExactly(CREATE, SEAL, ADMIT);
+    assertThat(types("retired")).containsExactly(CREATE, RETIRE);
+    assertThat(chain("rover").records().get(3).record().getReason()).isEqualTo("back home");
+  }
+
+  @Test
+  void eachReplicaOfTheZoneHasItsJobsItsHistoryAndItsUnsettledTransfer() throws IOException {
+    try (var site =
+        new RevivedSite<>(
+            store -> new ZoneState("z01", store),
+            (zone, entry) -> zone.apply(entry, Changes.IGNORED))) {
+      site.start(home, federation.getZones(0));
+      site.checkEachReplica(this::checkJobs);
+      site.checkEachReplica(this::checkHistory);
+    }
+    assertNothingWasSetAside();
+  }
+
+  @Test
+  void eachReplicaOfTheSinkHasTheHeadsAndEveryPayment() throws IOException {
+    try (var site =
+        new RevivedSite<>(store -> new SinkState(new StoredLedger(store)), SinkState::apply)) {
+      site.start(home, federation.getSink());
+      site.checkEachReplica(sink -> {
+        exported.forEach(
+            (job, chain) -> assertThat(row(sink, job).getHead()).isEqualTo(chain.head()));
+        assertThat(row(sink, "stranded").getHead().getType()).isEqualTo(SEAL);
+        List.of("rover", "drained", "retired", "stranded").forEach(job -> checkPayments(sink, job));
+      });
+    }
+    assertNothingWasSetAside();
+  }
+
+  private void checkJobs(ZoneState zone) {
+    assertThat(zone.jobs().get("rover").getStanding()).isEqualTo(Standing.HELD);
+    assertThat(zone.jobs().get("rover").getHead()).isEqualTo(chain("rover").head());
+    assertThat(zone.jobs().get("drained").getStanding()).isEqualTo(Standing.DEPARTED);
+    assertThat(zone.jobs().get("retired").getStanding()).isEqualTo(Standing.RETIRED);
+    assertThat(zone.jobs().get("stranded").getStanding()).isEqualTo(Standing.SEALED);
+    assertThat(zone.policy().getEnter()).isEqualTo("kind == \"settlement\"");
+    assertThat(zone.drains().get("night").getInfo().getState()).isEqualTo(DrainInfo.State.FINISHED);
+
+    assertThat(zone.transfers().all()).hasSize(1);
+    Transfer transfer = requireNonNull(zone.transfers().get("stranded", 1));
+    CustodyRecord seal = zone.archive().record(transfer.getLeaf());
+    assertThat(seal.getPeer()).isEqualTo("z02");
+    assertThat(Hashes.sha256(zone.jobs().state(transfer.getStay()))).isEqualTo(seal.getStateHash());
+  }
+
+  private void checkHistory(ZoneState zone) {
+    var tree = zone.archive().tree();
+    List<ByteString> leaves =
+        LongStream.range(1, tree.size())
+            .mapToObj(leaf -> requireNonNull(zone.archive().leaf(leaf)))
+            .toList();
+    assertThat(leaves)
+        .containsAll(
+            exported.values().stream()
+                .flatMap(chain -> chain.records().stream())
+                .filter(record -> record.record().getZone().equals("z01"))
+                .map(HashedRecord::bytes)
+                .toList());
+
+    long[] all = LongStream.range(1, tree.size()).toArray();
+    var unsigned =
+        Certificate.newBuilder()
+            .setZone("z01")
+            .setSize(tree.size())
+            .setRoot(tree.root(tree.size()));
+    assertThat(OpenBundle.open(zone.archive().prove(unsigned.build(), all)).records())
+        .hasSameSizeAs(leaves);
+
+    var copied =
+        zone.archive().record(requireNonNull(zone.archive().ending("drained", 1)).getRecords(1));
+    assertThat(copied).isEqualTo(chain("drained").records().getLast().record());
+  }
+
+  private static void checkPayments(SinkState sink, String job) {
+    var request =
+        Request.newBuilder().setListPayments(ListPaymentsRequest.newBuilder().setJob(job));
+    List<Payment> payments = sink.read(request.build()).getListPayments().getPaymentsList();
+    assertThat(payments).hasSizeGreaterThan(10).hasSize((int) row(sink, job).getLastStep());
+    ByteString state = SettlementJob.initialState(job, 256, 5000);
+    for (int i = 0; i < payments.size(); i++) {
+      Step.Continue step = new SettlementJob().step(state, i + 1);
+      assertThat(payments.get(i).getEffectsList()).isEqualTo(step.effects());
+      state = step.state();
+    }
+  }
+
+  private static SinkJob row(SinkState sink, String job) {
+    var request = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(job));
+    return sink.read(request.build()).getGetHeads().getJobs(0);
+  }
+
+  /** A replica that cannot read its data would be rebuilt from the others, and so pass. */
+  private void assertNothingWasSetAside() throws IOException {
+    try (var paths = Files.walk(home)) {
+      assertThat(paths).noneMatch(path -> path.endsWith("damaged"));
+    }
+  }
+
+  private Chain chain(String job) {
+    return requireNonNull(exported.get(job));
+  }
+
+  private List<RecordType> types(String job) {
+    return chain(job).records().stream().map(record -> record.record().getType()).toList();
+  }
+}

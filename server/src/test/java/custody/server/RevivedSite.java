@@ -1,0 +1,136 @@
+package custody.server;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import custody.api.Site;
+import custody.core.Committed;
+import custody.core.Store;
+import custody.replication.Database;
+import custody.replication.Replica;
+import custody.replication.ReplicaConfig;
+import custody.replication.Replicas;
+import custody.replication.StateMachine;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's replicas, started from their data directories alone. They use other ports than their log
+ * names, and no TLS, so the data never goes out of date.
+ *
+ * @param <S> the site's state
+ */
+final class RevivedSite<S> implements AutoCloseable {
+  private final Function<Store, S> load;
+  private final BiConsumer<S, Committed> apply;
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private final Loop loop = new Loop(failure::completeExceptionally);
+  private final Map<String, io.grpc.Server> listeners = new ConcurrentHashMap<>();
+  private final List<Replica> replicas = new ArrayList<>();
+  private final List<Follower> followers = new ArrayList<>();
+
+  RevivedSite(Function<Store, S> load, BiConsumer<S, Committed> apply) {
+    this.load = load;
+    this.apply = apply;
+  }
+
+  /** Returns once they have elected a leader, and all have applied its whole log. */
+  void start(Path home, Site site) throws IOException {
+    Map<Integer, String> members = Membership.of(site);
+    for (var member : members.entrySet()) {
+      var follower = new Follower();
+      var config =
+          new ReplicaConfig(
+              member.getKey(),
+              members,
+              home.resolve(site.getName(), Server.replicaName(member.getKey()), "data"),
+              address ->
+                  NettyChannelBuilder.forAddress(
+                          at(Objects.requireNonNull(listeners.get(address)).getPort()))
+                      .usePlaintext()
+                      .build(),
+              loop,
+              Duration.ofSeconds(1),
+              1 << 20,
+              /* purge= */ false,
+              failure::completeExceptionally);
+      Replica replica = Replicas.open(config, follower);
+      followers.add(follower);
+      replicas.add(replica);
+      listeners.put(
+          member.getValue(),
+          NettyServerBuilder.forAddress(at(0)).addService(replica.service()).build().start());
+    }
+    replicas.forEach(Replica::start);
+    await().atMost(Duration.ofMinutes(2)).until(() -> failure.isDone() || isLevel());
+    failure.getNow(null);
+  }
+
+  void checkEachReplica(Consumer<S> check) {
+    for (Follower follower : followers) {
+      CompletableFuture.runAsync(() -> check.accept(Objects.requireNonNull(follower.state)), loop)
+          .join();
+    }
+  }
+
+  @Override
+  public void close() {
+    replicas.forEach(Replica::close);
+    listeners.values().forEach(io.grpc.Server::shutdownNow);
+    loop.close();
+  }
+
+  private boolean isLevel() {
+    List<Replica.Status> all = replicas.stream().map(Replica::status).toList();
+    return all.stream().anyMatch(Replica.Status::leading)
+        && all.stream().map(Replica.Status::appliedIndex).distinct().count() == 1;
+  }
+
+  private static InetSocketAddress at(int port) {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  }
+
+  /** Applies the log, and adds nothing to it even if it leads. */
+  private final class Follower implements StateMachine<Committed> {
+    private @Nullable S state;
+
+    @Override
+    public Committed decode(ByteString entry) {
+      return Committed.parse(entry);
+    }
+
+    @Override
+    public void load(Database database) {
+      state = load.apply(new Rows(database));
+    }
+
+    @Override
+    public void apply(Committed entry) {
+      apply.accept(Objects.requireNonNull(state), entry);
+    }
+
+    @Override
+    public void onLeading(long term) {}
+
+    @Override
+    public void onDeposed() {}
+
+    @Override
+    public void onMessage(int from, ByteString message) {}
+  }
+}
