@@ -187,7 +187,7 @@ final class Settling {
     world.trace.reachIf(!named.isEmpty(), Rarity.DRAIN_LEFT_A_JOB);
     world.trace.reachIf(
         Governance.isEviction(plan.getId()) && drain.getInfo().getMoved() > 0, Rarity.EVICTED);
-    Predicate<Head> selector = zone.state().selector(plan);
+    Predicate<Head> selector = zone.state().routing().selector(plan);
     zone.state()
         .jobs()
         .active()

@@ -19,6 +19,7 @@ import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
 import custody.core.rows.Transfer;
 import custody.core.zone.Confirmations;
+import custody.core.zone.Routing;
 import custody.core.zone.ZoneState;
 import custody.lineage.Labels;
 import java.util.List;
@@ -76,7 +77,7 @@ record Catalogue(Term term, Links links, SinkLink sink, Crew crew, Latencies lat
   }
 
   ListJobsReply.Builder list(ListJobsRequest request) {
-    Predicate<Head> labelled = ZoneState.labelled(request.getLabelsMap());
+    Predicate<Head> labelled = Routing.labelled(request.getLabelsMap());
     int limit = Inputs.pageSize(request.getLimit());
     var reply = ListJobsReply.newBuilder();
     String next =
@@ -100,7 +101,7 @@ record Catalogue(Term term, Links links, SinkLink sink, Crew crew, Latencies lat
 
   ListTransfersReply.Builder list(ListTransfersRequest request) {
     if (!request.getTo().isEmpty()) {
-      term.state().checkZone(request.getTo());
+      term.state().routing().checkZone(request.getTo());
     }
     var reply = ListTransfersReply.newBuilder();
     String next =

@@ -90,8 +90,8 @@ final class DrainDesk {
   DrainPreview.Builder preview(DrainPlan plan, Policy policy) {
     check(plan);
     ZoneState state = term.state();
-    List<String> destinations = state.destinations(plan);
-    Predicate<Head> selector = state.selector(plan);
+    List<String> destinations = state.routing().destinations(plan);
+    Predicate<Head> selector = state.routing().selector(plan);
     var preview = DrainPreview.newBuilder();
     var counts = new TreeMap<String, Long>();
     var reasons = new TreeMap<String, Long>();
@@ -128,7 +128,7 @@ final class DrainDesk {
   }
 
   private @Nullable String objection(Head job, String zone, Policy policy) {
-    Obstacle obstacle = term.state().obstacle(job, zone, policy);
+    Obstacle obstacle = term.state().routing().obstacle(job, zone, policy);
     if (obstacle != null) {
       return obstacle.detail();
     }

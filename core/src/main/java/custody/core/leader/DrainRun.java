@@ -18,7 +18,7 @@ import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.zone.Confirmations;
 import custody.core.zone.Obstacle;
-import custody.core.zone.ZoneState;
+import custody.core.zone.Routing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -72,11 +72,11 @@ final class DrainRun {
     this.id = plan.getId();
     this.horizon = drain.getHorizon();
     this.outlets =
-        term.state().destinations(plan).stream().map(links::to).map(Outlet::new).toList();
+        term.state().routing().destinations(plan).stream().map(links::to).map(Outlet::new).toList();
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
     this.progressMs = term.nowMs();
-    Predicate<Head> selector = term.state().selector(plan);
+    Predicate<Head> selector = term.state().routing().selector(plan);
     // In order of arrival, which is the order of their states on the disk.
     term.state().jobs().active().values().stream()
         .filter(row ->
@@ -179,7 +179,7 @@ final class DrainRun {
   }
 
   private @Nullable String objection(String job, JobRow row, Outlet outlet) {
-    Obstacle obstacle = term.state().obstacle(row.getHead(), outlet.link.zone());
+    Obstacle obstacle = term.state().routing().obstacle(row.getHead(), outlet.link.zone());
     return obstacle != null
         ? obstacle.detail()
         : refusals.getOrDefault(job, Map.of()).get(outlet.link.zone());
@@ -244,7 +244,7 @@ final class DrainRun {
     } else if (outcome.getOutcome() != Outcome.RETURNED) {
       blocked.put(job, outcome.getDetail());
     } else {
-      if (!outcome.getDetail().equals(ZoneState.reclaimedMessage(term.state().name()))) {
+      if (!outcome.getDetail().equals(Routing.reclaimedMessage(term.state().name()))) {
         refusals.computeIfAbsent(job, _ -> new HashMap<>()).put(to, outcome.getDetail());
       }
       later.add(job);

@@ -76,8 +76,7 @@ final class Hand {
    */
   void onCount(Consumer<WorkerOrders> from, Inventory inventory, long term) {
     if (!isOn(from)) {
-      // The opening message of a stream that the worker gave up on came late, and displaced this
-      // one.
+      // A late opening message, from a stream that the worker gave up on, displaced this one.
       attach(from);
       ready = false;
     }

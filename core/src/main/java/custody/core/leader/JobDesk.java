@@ -81,7 +81,7 @@ final class JobDesk {
   /** Checks first, since a reservation is for ever. */
   private void queue(Creation creation) {
     if (!term.state().jobs().get(creation.command().getJob()).hasHead()) {
-      term.state().checkMayCreate(creation.command());
+      term.state().routing().checkMayCreate(creation.command());
     }
     unreserved.add(creation);
   }

@@ -73,7 +73,7 @@ final class MoveDesk {
           .after(
               answer,
               () -> {
-                term.state().checkZone(request.getTo());
+                term.state().routing().checkZone(request.getTo());
                 accept(caller, request, answer);
               });
     }
@@ -142,7 +142,7 @@ final class MoveDesk {
 
   private void decideHeld(Call call, JobRow row, Checked checked) {
     Identity move = call.identity();
-    Obstacle obstacle = term.state().obstacle(row.getHead(), move.to());
+    Obstacle obstacle = term.state().routing().obstacle(row.getHead(), move.to());
     if (sealer.pending(move.job()) != null) {
       refuse(
           call,

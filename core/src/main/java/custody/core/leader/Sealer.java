@@ -114,7 +114,7 @@ final class Sealer {
     return !JobView.holds(row, move.seal.getEpoch())
         || term.nowMs() >= move.deadlineMs
         || !(drain.isEmpty() || term.state().drains().isRunning(drain))
-        || term.state().obstacle(row.getHead(), move.seal.getTo()) != null;
+        || term.state().routing().obstacle(row.getHead(), move.seal.getTo()) != null;
   }
 
   private void stop(Move move, JobRow row) {

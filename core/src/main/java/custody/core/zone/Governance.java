@@ -89,8 +89,8 @@ public record Governance(ZoneState zone, long timeMs) {
       return;
     }
     zone.drains().checkRoom();
-    zone.destinations(plan);
-    Predicate<Head> selector = zone.selector(plan);
+    zone.routing().destinations(plan);
+    Predicate<Head> selector = zone.routing().selector(plan);
     long total =
         zone.jobs().active().values().stream()
             .filter(

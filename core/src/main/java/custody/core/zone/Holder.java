@@ -24,7 +24,7 @@ record Holder(ZoneState zone, Scribe scribe) {
     if (known.hasHead()) {
       return List.of();
     }
-    zone.checkMayCreate(command);
+    zone.routing().checkMayCreate(command);
     ByteString hash = Hashes.sha256(command.getState());
     var row = JobRow.newBuilder().setJudgedEpoch(known.getJudgedEpoch());
     Inscribed create =

@@ -135,16 +135,13 @@ final class Receiver {
 
   private @Nullable String objection(Head head, CustodyRecord seal, Parcel parcel) {
     if (!parcel.hasState()) {
-      return ZoneState.reclaimedMessage(seal.getZone());
+      return Routing.reclaimedMessage(seal.getZone());
     }
     if (parcel.getState().size() > Limits.STATE_BYTES
         || !Hashes.sha256(parcel.getState()).equals(seal.getStateHash())) {
       return "the state does not match its seal";
     }
-    if (zone.isClosed()) {
-      return ZoneState.closedMessage(zone.name());
-    }
-    return zone.rules().objectionToEntry(zone.policy(), head, seal.getZone(), zone.name());
+    return zone.routing().objectionToArrival(head, seal.getZone());
   }
 
   /**

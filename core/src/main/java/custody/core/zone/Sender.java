@@ -23,7 +23,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   void seal(SealJob command) {
     String job = command.getJob();
     JobRow row = zone.held(job, command.getEpoch());
-    if (zone.obstacle(row.getHead(), command.getTo()) != null
+    if (zone.routing().obstacle(row.getHead(), command.getTo()) != null
         || !Confirmations.hasRoom(row)
         || zone.transfers().get(job, command.getEpoch()) != null
         || !(command.getDrain().isEmpty() || zone.drains().isRunning(command.getDrain()))) {
@@ -91,8 +91,7 @@ record Sender(ZoneState zone, Scribe scribe) {
       } else if (row.getStanding() == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
         bringBack(transfer, row, verdict, copy.place(offset));
       } else if (stillAway || row.getUnconfirmedCount() == 0) {
-        // Somebody lied, and the sink has taken the other branch. Until it says, the transfer
-        // waits.
+        // Somebody lied, and the sink has said which branch it took. Until then this waits.
         zone.jobs().eraseState(transfer.getStay());
         close(transfer, RecordType.ABORT, copy.place(offset));
       } else {

@@ -5,34 +5,25 @@ import com.google.protobuf.StringValue;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Certificate;
-import custody.api.DrainPlan;
 import custody.api.Envelopes;
-import custody.api.Head;
-import custody.api.MoveReply.Outcome;
 import custody.api.Policy;
 import custody.api.Site;
 import custody.core.Committed;
-import custody.core.Inputs;
 import custody.core.Key;
-import custody.core.Lru;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.Trust;
 import custody.core.log.Command;
-import custody.core.log.CreateJob;
 import custody.core.rows.JobRow;
 import custody.core.rows.Stay;
 import custody.core.rows.TrustRow;
 import custody.core.rows.ZoneRow;
 import custody.lineage.Hashes;
-import custody.lineage.Labels;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +42,7 @@ public final class ZoneState {
   private final Workforce workers;
   private final Peers peers;
   private final Drains drains;
-  private final Rules rules = new Rules();
+  private final Routing routing = new Routing(this);
 
   public ZoneState(String name, Store store) {
     this.name = name;
@@ -151,80 +142,11 @@ public final class ZoneState {
     }
   }
 
-  /** Why the job may not be sealed to a known zone, by this zone's policy and that one's advert. */
-  public @Nullable Obstacle obstacle(Head job, String to) {
-    return obstacle(job, to, policy());
-  }
-
-  /** The same, if this zone had that policy. */
-  public @Nullable Obstacle obstacle(Head job, String to, Policy own) {
-    if (to.equals(name)) {
-      return new Obstacle(Outcome.ALREADY_THERE, "");
-    }
-    Advert advert = peers.get(to).getAdvert();
-    String objection = rules.objectionToExit(own, job, name, to);
-    if (objection == null) {
-      objection = rules.objectionToEntry(advert.getPolicy(), job, name, to);
-    }
-    if (objection != null) {
-      return new Obstacle(Outcome.FORBIDDEN, objection);
-    }
-    return advert.getClosed() ? new Obstacle(Outcome.DESTINATION_CLOSED, closedMessage(to)) : null;
-  }
-
-  /** Throws {@link Refused} if the zone would not hold this new job. */
-  public void checkMayCreate(CreateJob job) {
-    if (isClosed()) {
-      throw Refused.notNow(closedMessage(name) + "; reopen it, or create the job in another zone");
-    }
-    Head head = Head.newBuilder().setKind(job.getKind()).setLabels(job.getLabels()).build();
-    String objection = rules.objectionToStay(policy(), head, name);
-    if (objection != null) {
-      throw Refused.notNow(objection + "; create the job in a zone that may hold it");
-    }
-  }
-
-  /** Throws {@link Refused} unless the name is that of a zone in the federation. */
-  public void checkZone(String zone) {
-    if (!trust.isZone(Inputs.name("a zone's name", zone))) {
-      throw Refused.notFound(
-          "%s knows no zone %s; it knows %s"
-              .formatted(name, zone, String.join(", ", otherZones())));
-    }
-  }
-
   public List<String> otherZones() {
     return trust.sites().stream()
         .map(Site::getName)
         .filter(site -> trust.isZone(site) && !site.equals(name))
         .toList();
-  }
-
-  /** Where a drain may send jobs. Throws {@link Refused} if its list is wrong. */
-  public List<String> destinations(DrainPlan plan) {
-    plan.getToList().forEach(this::checkZone);
-    if (plan.getToList().contains(name)) {
-      throw Refused.invalid(name + " cannot be drained into itself; list other zones");
-    }
-    return plan.getToCount() == 0 ? otherZones() : plan.getToList().stream().distinct().toList();
-  }
-
-  /** Which jobs a drain takes. */
-  public Predicate<Head> selector(DrainPlan plan) {
-    Predicate<Head> labelled = labelled(plan.getLabelsMap());
-    return job ->
-        labelled.test(job)
-            && (plan.getUnless().isEmpty() || !rules.allows(plan.getUnless(), job, name, name));
-  }
-
-  /** Which jobs carry all of these labels. */
-  public static Predicate<Head> labelled(Map<String, String> labels) {
-    var answers = new Lru<String, Boolean>(256);
-    return job ->
-        labels.isEmpty()
-            || answers.get(
-                job.getLabels(),
-                text -> Labels.decode(text).entrySet().containsAll(labels.entrySet()));
   }
 
   public Advert advert() {
@@ -299,8 +221,8 @@ public final class ZoneState {
     return drains;
   }
 
-  Rules rules() {
-    return rules;
+  public Routing routing() {
+    return routing;
   }
 
   Store store() {
@@ -325,14 +247,5 @@ public final class ZoneState {
     return step > stay.getStep()
         ? jobs.putState(stay.getArrival(), state, Hashes.sha256(state), step)
         : stay;
-  }
-
-  /** The reason in the Abort that answers a reclaim. */
-  public static String reclaimedMessage(String sender) {
-    return "reclaimed by " + sender;
-  }
-
-  static String closedMessage(String zone) {
-    return zone + " is closed to arrivals";
   }
 }

@@ -1,0 +1,115 @@
+package custody.core.zone;
+
+import custody.api.Advert;
+import custody.api.DrainPlan;
+import custody.api.Head;
+import custody.api.MoveReply.Outcome;
+import custody.api.Policy;
+import custody.core.Inputs;
+import custody.core.Lru;
+import custody.core.Refused;
+import custody.core.log.CreateJob;
+import custody.lineage.Labels;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Where jobs may be and go, by the zone's policy and its peers' adverts. It changes no state. */
+public final class Routing {
+  private final ZoneState zone;
+  private final Rules rules = new Rules();
+
+  Routing(ZoneState zone) {
+    this.zone = zone;
+  }
+
+  /** Why the job may not be sealed to a known zone, by this zone's policy and that one's advert. */
+  public @Nullable Obstacle obstacle(Head job, String to) {
+    return obstacle(job, to, zone.policy());
+  }
+
+  /** The same, if this zone had that policy. */
+  public @Nullable Obstacle obstacle(Head job, String to, Policy own) {
+    if (to.equals(zone.name())) {
+      return new Obstacle(Outcome.ALREADY_THERE, "");
+    }
+    Advert advert = zone.peers().get(to).getAdvert();
+    String objection = rules.objectionToExit(own, job, zone.name(), to);
+    if (objection == null) {
+      objection = rules.objectionToEntry(advert.getPolicy(), job, zone.name(), to);
+    }
+    if (objection != null) {
+      return new Obstacle(Outcome.FORBIDDEN, objection);
+    }
+    return advert.getClosed() ? new Obstacle(Outcome.DESTINATION_CLOSED, closedMessage(to)) : null;
+  }
+
+  /** Why this zone would not admit the job from that one, or null if it would. */
+  @Nullable String objectionToArrival(Head job, String from) {
+    return zone.isClosed()
+        ? closedMessage(zone.name())
+        : rules.objectionToEntry(zone.policy(), job, from, zone.name());
+  }
+
+  /** Throws {@link Refused} if the zone would not hold this new job. */
+  public void checkMayCreate(CreateJob job) {
+    if (zone.isClosed()) {
+      throw Refused.notNow(
+          closedMessage(zone.name()) + "; reopen it, or create the job in another zone");
+    }
+    Head head = Head.newBuilder().setKind(job.getKind()).setLabels(job.getLabels()).build();
+    String objection = rules.objectionToStay(zone.policy(), head, zone.name());
+    if (objection != null) {
+      throw Refused.notNow(objection + "; create the job in a zone that may hold it");
+    }
+  }
+
+  /** Throws {@link Refused} unless the name is that of a zone in the federation. */
+  public void checkZone(String name) {
+    if (!zone.trust().isZone(Inputs.name("a zone's name", name))) {
+      throw Refused.notFound(
+          "%s knows no zone %s; it knows %s"
+              .formatted(zone.name(), name, String.join(", ", zone.otherZones())));
+    }
+  }
+
+  /** Where a drain may send jobs. Throws {@link Refused} if its list is wrong. */
+  public List<String> destinations(DrainPlan plan) {
+    plan.getToList().forEach(this::checkZone);
+    if (plan.getToList().contains(zone.name())) {
+      throw Refused.invalid(zone.name() + " cannot be drained into itself; list other zones");
+    }
+    return plan.getToCount() == 0
+        ? zone.otherZones()
+        : plan.getToList().stream().distinct().toList();
+  }
+
+  /** Which jobs a drain takes. */
+  public Predicate<Head> selector(DrainPlan plan) {
+    Predicate<Head> labelled = labelled(plan.getLabelsMap());
+    return job ->
+        labelled.test(job)
+            && (plan.getUnless().isEmpty()
+                || !rules.allows(plan.getUnless(), job, zone.name(), zone.name()));
+  }
+
+  /** Which jobs carry all of these labels. */
+  public static Predicate<Head> labelled(Map<String, String> labels) {
+    var answers = new Lru<String, Boolean>(256);
+    return job ->
+        labels.isEmpty()
+            || answers.get(
+                job.getLabels(),
+                text -> Labels.decode(text).entrySet().containsAll(labels.entrySet()));
+  }
+
+  /** The reason in the Abort that answers a reclaim. */
+  public static String reclaimedMessage(String sender) {
+    return "reclaimed by " + sender;
+  }
+
+  private static String closedMessage(String zone) {
+    return zone + " is closed to arrivals";
+  }
+}
