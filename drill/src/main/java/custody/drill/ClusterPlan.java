@@ -50,22 +50,12 @@ public record ClusterPlan(
         zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
   }
 
-  public ClusterPlan withWorkers(int workers) {
-    return new ClusterPlan(
-        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
-  }
-
   public ClusterPlan withJobs(long jobsPerZone, long stateMibPerZone) {
     return new ClusterPlan(
         zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
   }
 
   public ClusterPlan withSettings(Map<String, String> settings) {
-    return new ClusterPlan(
-        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
-  }
-
-  public ClusterPlan withJobJars(List<String> jobJars) {
     return new ClusterPlan(
         zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
   }

@@ -1,9 +1,8 @@
 package custody.drill;
 
-import com.google.common.base.Throwables;
+import custody.client.CustodyClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -29,19 +28,7 @@ public final class Parallel {
       tasks.stream()
           .map(task -> CompletableFuture.runAsync(task, executor))
           .toList()
-          .forEach(Parallel::join);
-    }
-  }
-
-  /** Like {@link CompletableFuture#join}, but throws the failure itself. */
-  public static <T> T join(CompletableFuture<T> future) {
-    try {
-      return future.join();
-    } catch (CompletionException e) {
-      if (e.getCause() != null) {
-        Throwables.throwIfUnchecked(e.getCause());
-      }
-      throw e;
+          .forEach(CustodyClient::await);
     }
   }
 }

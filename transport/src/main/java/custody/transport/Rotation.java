@@ -93,19 +93,4 @@ public final class Rotation {
     return keys.publish(
         keys.site().toBuilder().addRetiredRosters(retired).addAllRevokedKeys(revokedKeys));
   }
-
-  /** The last signing key of each listed replica, whose directories must all be in this one. */
-  public static List<String> newestSigningKeys(Path directory) {
-    var keys = new SiteDirectory(directory);
-    var newest = new ArrayList<String>();
-    for (var replica : keys.site().getReplicasList()) {
-      Path home = keys.replica(replica.getNumber());
-      var signers = SigningKeys.load(home);
-      if (signers.isEmpty()) {
-        throw new IllegalArgumentException(home + " has no signing key: name the keys instead");
-      }
-      newest.add(signers.getLast().verifierKey());
-    }
-    return newest;
-  }
 }

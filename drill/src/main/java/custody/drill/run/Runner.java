@@ -3,7 +3,6 @@ package custody.drill.run;
 import custody.client.CustodyClient;
 import custody.drill.Await;
 import custody.drill.DrillException;
-import custody.drill.Parallel;
 import custody.drill.record.Begun;
 import custody.drill.record.Ended;
 import custody.drill.record.Event;
@@ -96,7 +95,7 @@ final class Runner implements AutoCloseable {
     while (!Await.poll(POLL_INTERVAL, Duration.ofMillis(1), line::isDone, done -> done)) {
       failIfCrashed();
     }
-    Parallel.join(line);
+    CustodyClient.await(line);
   }
 
   /** The burst of new jobs' first payments belongs to the set-up. */
