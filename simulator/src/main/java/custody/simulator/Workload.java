@@ -72,7 +72,7 @@ final class Workload {
   private void createIn(SimulatedZone zone, String job) {
     int steps = dice.percent(15) ? dice.spread(1, 30) : PayingJob.FOR_EVER;
     int periodMs = dice.percent(3) ? 50 : dice.percent(20) ? 3_600_000 : dice.spread(500, 4000);
-    // Past 64 KiB a state takes the bulk lane.
+    // Past 8 KiB a state takes the bulk lane.
     int stateBytes = periodMs > 1000 && dice.percent(5) ? 100_000 : PayingJob.SMALL;
     zone.operator
         .create(job, dice.pick(REGIONS), periodMs, steps, stateBytes)

@@ -7,7 +7,8 @@ public enum Lane {
   EXPRESS,
   BULK;
 
-  private static final int EXPRESS_STATE_BYTES = 64 << 10;
+  /** With its seal, this fits TCP's first window, so what follows it loses no round trip. */
+  private static final int EXPRESS_STATE_BYTES = 8 << 10;
 
   static boolean isBig(Stay stay) {
     return stay.getStateBytes() > EXPRESS_STATE_BYTES;
