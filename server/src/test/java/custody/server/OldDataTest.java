@@ -121,6 +121,9 @@ class OldDataTest {
     assertThat(zone.jobs().get("drained").getStanding()).isEqualTo(Standing.DEPARTED);
     assertThat(zone.jobs().get("retired").getStanding()).isEqualTo(Standing.RETIRED);
     assertThat(zone.jobs().get("stranded").getStanding()).isEqualTo(Standing.SEALED);
+    assertThat(zone.jobs().get("visitor").getJudgedEpoch())
+        .as("without it, a late envelope would get a second verdict (R3)")
+        .isEqualTo(1);
     assertThat(zone.policy().getEnter()).isEqualTo("kind == \"settlement\"");
     assertThat(zone.drains().get("night").getInfo().getState()).isEqualTo(DrainInfo.State.FINISHED);
 
