@@ -2,8 +2,9 @@
 
 **Problem.** Tests show that the code does what its author expected. They say little where the author
 expected the wrong thing of a library. So the code was read again,
-beside MicroRaft 0.9's source. RocksDB, gRPC, PostgreSQL and the C2SP formats were judged from what
-is known of their documented behaviour, without their source.
+beside MicroRaft 0.9's source. RocksDB's checkpoints were checked against its header and JNI source, and
+notes and checkpoints against the C2SP texts. For the rest of RocksDB, and for gRPC, PostgreSQL and
+RFC 6962, only the calling code was read.
 
 ## Mismatches
 
@@ -43,6 +44,13 @@ could share one, and a zone put no bound on a drain's plan or on a peer's answer
 stops the leader, and the retry would stop the next. Now nothing over 12 MiB is taken, and a large
 command travels alone. Tests: `ProposalsTest.twoCommandsOfTheLargestSize…` and
 `BigStateTest.neitherARequestNorAPeersAnswer…`.
+
+### Smaller ones
+
+- RocksDB asks for an absolute path for a checkpoint, and `--dir` may be relative. It now gets one.
+- C2SP tells verifiers to ignore signatures by unknown keys, and to allow extension lines. Ours reject
+  both, on purpose: every byte of an export is then checked. What zones write is valid C2SP, but a
+  checkpoint that an outside witness has cosigned must be stripped before `verify` takes it.
 
 ## What held
 

@@ -130,7 +130,7 @@ final class Rocks implements AutoCloseable {
   void checkpoint(Path target) {
     run(() -> {
       try (var checkpoint = Checkpoint.create(db)) {
-        checkpoint.createCheckpoint(target.toString());
+        checkpoint.createCheckpoint(target.toAbsolutePath().toString());
       }
     });
   }
