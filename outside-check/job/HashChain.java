@@ -12,7 +12,7 @@ import java.util.List;
 /** Pays the hash of its whole state, so the ledger shows any state that was not the right one. */
 public final class HashChain implements Job {
   private static final int SHORT_LIVED_BYTES = 64;
-  private static final int LAST_STEP = 10;
+  private static final int LAST_STEP = 6;
 
   @Override
   public String kind() {

@@ -107,7 +107,8 @@ export const operating: Check[] = [
       }
     },
     doctor(view) {
-      Object.assign(view.moves('DESTINATION_CLOSED')[0], { sentAt: view.history.at });
+      const [first] = view.answered('move');
+      Object.assign(first, { sentAt: 0, answeredAt: 1 }).answer.outcome = 'FORBIDDEN';
     },
   },
   {

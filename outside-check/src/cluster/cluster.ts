@@ -23,6 +23,7 @@ export class Cluster {
   readonly workers: Process[] = [];
   readonly home: string;
   private readonly sites = new Map<string, Site>();
+  private spareAddresses: string[] = [];
 
   constructor(readonly dir: string) {
     this.home = `${dir}/home`;
@@ -34,35 +35,26 @@ export class Cluster {
   }
 
   async start(): Promise<void> {
-    const base = await freePorts(SITES.length * 6);
-    for (const [index, site] of SITES.entries()) {
-      await this.succeed(
-        'init',
-        site,
-        ...range(3).map((n) => `127.0.0.1:${base + index * 6 + n * 2}`),
-      );
-    }
+    this.spareAddresses = await freeAddresses(SITES.length * 3 + 2);
+    for (const site of SITES) await this.succeed('init', site, ...this.spareAddresses.splice(0, 3));
     await this.succeed(
       'federation',
       'add',
       ...SITES.map((site) => `${this.home}/${site}/site.json`),
     );
-    const { zones, sink } = this.federation();
-    for (const site of [...zones, sink]) {
-      this.sites.set(site.name, site);
-      for (const { number, address } of site.replicas) {
-        const name = `replica-${number}`;
-        const replica = await this.process(site.name, name, name, site === sink ? 'sink' : 'node');
-        this.replicas.push(replica);
-        this.network.replicas.set(address, replica);
-      }
-    }
+    for (const site of SITES) await this.startReplicas(site);
     for (const [index, zone] of [...ZONES, ZONES[0]].entries()) {
       const jar = `--jobs=${checkout}outside-check/build/job.jar`;
       this.workers.push(await this.process(zone, `worker-${index + 1}`, 'worker', 'worker', jar));
     }
-    for (const process of this.processes) process.start();
+    for (const worker of this.workers) worker.start();
     await this.ready(this.replicas);
+  }
+
+  /** Starts two more replicas, which wait for `custody replica apply`. */
+  async addReplicas(site: string): Promise<void> {
+    await this.succeed('replica', 'add', site, ...this.spareAddresses.splice(0, 2));
+    await this.startReplicas(site);
   }
 
   federation(): Federation {
@@ -135,6 +127,18 @@ export class Cluster {
     if (code !== 0) throw new Error(`custody ${args.join(' ')}: ${output}`);
   }
 
+  private async startReplicas(name: string): Promise<void> {
+    const site: Site = JSON.parse(readFileSync(`${this.home}/${name}/site.json`, 'utf8'));
+    this.sites.set(name, site);
+    for (const { number, address } of site.replicas.slice(this.replicasOf(name).length)) {
+      const dir = `replica-${number}`;
+      const replica = await this.process(name, dir, dir, name === 'sink' ? 'sink' : 'node');
+      this.replicas.push(replica);
+      this.network.replicas.set(address, replica);
+      replica.start();
+    }
+  }
+
   private async process(site: string, name: string, keys: string, ...command: string[]) {
     const dir = `${this.home}/${site}/${keys}`;
     const proxy = await this.network.proxyFor({ site, name: `${site}/${name}` });
@@ -150,7 +154,7 @@ export class Cluster {
 }
 
 /** Below the kernel's own range, so that no outgoing connection takes a dead replica's port. */
-async function freePorts(count: number): Promise<number> {
+async function freeAddresses(count: number): Promise<string[]> {
   const isFree = (port: number) =>
     new Promise<boolean>((resolve) => {
       const server = createServer().on('error', () => resolve(false));
@@ -158,7 +162,7 @@ async function freePorts(count: number): Promise<number> {
     });
   for (;;) {
     const base = randomInt(10_000, 30_000);
-    const free = await Promise.all(range(count).map((offset) => isFree(base + offset)));
-    if (free.every(Boolean)) return base;
+    const free = await Promise.all(range(count * 2).map((offset) => isFree(base + offset)));
+    if (free.every(Boolean)) return range(count).map((n) => `127.0.0.1:${base + n * 2}`);
   }
 }

@@ -32,9 +32,9 @@ export class Session {
   }
 
   private async followLeader(): Promise<never> {
-    const addresses = this.cluster.addresses(this.site);
     let hint: string | undefined;
     for (;;) {
+      const addresses = this.cluster.addresses(this.site);
       const told = await this.stream(hint ?? pick(addresses));
       hint = addresses.find((address) => address === told);
       await sleep(100);

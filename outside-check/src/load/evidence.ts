@@ -2,6 +2,7 @@ import { existsSync, readFileSync, writeFileSync } from 'node:fs';
 import type { Answer, JobInfo, Payment, SinkJob } from '../api.js';
 import type { Client } from '../cluster/client.js';
 import { type Cluster, ZONES } from '../cluster/cluster.js';
+import { LAST_STEP } from '../hash-chain.js';
 import type { CommandRun, Evidence } from '../history.js';
 import { say, sleep, until } from '../util.js';
 
@@ -14,35 +15,43 @@ export async function settle(client: Client): Promise<void> {
   let quietPolls = 0;
   await until('the zones to settle', async () => {
     quietPolls = (await Promise.all(ZONES.map(isQuiet))).every(Boolean) ? quietPolls + 1 : 0;
-    return quietPolls > 20;
+    return quietPolls > 10;
   }).catch((error) => say(error.message));
 }
 
+/** The parts are read one after another, so it starts again if a zone wrote a record meanwhile. */
 export async function collect(cluster: Cluster, client: Client, jobs: string[]): Promise<Evidence> {
   const at = Date.now();
-  await awaitPayments(client);
-  const [pages, held] = await Promise.all([
-    Promise.all(ZONES.map((zone) => recordsOf(client, zone))),
-    Promise.all(ZONES.map((zone) => jobsOf(client, zone))),
-  ]);
-  return {
-    at,
-    pages: pages.flat(),
-    held: held.flat(),
-    heads: await heads(client),
-    ledger: await ledger(client),
-    federation: cluster.federation(),
-    ...(await audit(cluster, jobs.slice(0, 20))),
-  };
+  const inEachZone = async <T>(read: (client: Client, zone: string) => Promise<T[]>) =>
+    (await Promise.all(ZONES.map((zone) => read(client, zone)))).flat();
+  for (let attempt = 1; ; attempt++) {
+    await awaitPayments(client);
+    const before = await inEachZone(treeSize);
+    await settle(client);
+    const evidence = {
+      at,
+      pages: await inEachZone(recordsOf),
+      held: await inEachZone(jobsOf),
+      heads: await heads(client),
+      ledger: await ledger(client),
+      federation: cluster.federation(),
+      ...(await audit(cluster, jobs.slice(0, 20))),
+    };
+    if (attempt === 5 || before.join() === (await inEachZone(treeSize)).join()) return evidence;
+  }
 }
 
-/** Gives each job 30 s to pay twice more, so that one payment was surely made after now. */
+/** Gives each job 30 s to finish, or to outlive the short-lived and pay twice more. */
 async function awaitPayments(client: Client): Promise<void> {
   const before = new Map((await heads(client)).map(({ job, lastStep }) => [job, lastStep]));
   const owes = ({ job, head, lastStep }: SinkJob) =>
-    head && head.type !== 'RETIRE' && lastStep < (before.get(job) ?? 0) + 2;
+    head && head.type !== 'RETIRE' && lastStep <= Math.max(LAST_STEP, (before.get(job) ?? 0) + 1);
   const deadline = Date.now() + 30_000;
   while (Date.now() < deadline && (await heads(client)).some(owes)) await sleep(500);
+}
+
+async function treeSize(client: Client, zone: string): Promise<number[]> {
+  return [(await client.read(zone, 'getZone', {})).treeSize];
 }
 
 async function recordsOf(client: Client, zone: string): Promise<Answer<'listRecords'>[]> {

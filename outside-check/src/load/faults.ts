@@ -1,4 +1,5 @@
 import { randomInt } from 'node:crypto';
+import { existsSync } from 'node:fs';
 import { cp, mkdir, rm } from 'node:fs/promises';
 import { type Cluster, SITES, ZONES } from '../cluster/cluster.js';
 import type { Cut } from '../cluster/network.js';
@@ -33,12 +34,11 @@ export class Faults {
       stop: (leader) => this.restart([leader], 'SIGTERM'),
       pause: (leader) => this.pause(leader),
       isolate: (leader) => this.cut((from, to) => [from.name, to.name].includes(leader.name)),
-      wipe: (leader) => this.replaceDisk(leader, (data) => mkdir(data)),
-      'roll back': (leader) =>
-        this.replaceDisk(leader, (data) => cp(`${leader.dir}.backup`, data, { recursive: true })),
+      wipe: (leader) => this.replaceDisk(leader),
+      'roll back': (leader) => this.replaceDisk(leader, `${leader.dir}.backup`),
       'kill the site, and wipe': async (leader) => {
         const others = this.cluster.replicasOf(leader.site).filter((other) => other !== leader);
-        await Promise.all([this.restart(others), this.replaceDisk(leader, (data) => mkdir(data))]);
+        await Promise.all([this.restart(others), this.replaceDisk(leader)]);
       },
     };
     return Object.entries(harms).map(([what, harm]) => async () => {
@@ -105,10 +105,12 @@ export class Faults {
     process.signal('SIGCONT');
   }
 
-  private replaceDisk(replica: Process, fill: (data: string) => Promise<unknown>): Promise<void> {
+  /** With the backup if there is one, and otherwise with nothing. */
+  private replaceDisk(replica: Process, backup = ''): Promise<void> {
+    const data = `${replica.dir}/data`;
     return this.restart([replica], 'SIGKILL', async () => {
-      await rm(`${replica.dir}/data`, { recursive: true });
-      await fill(`${replica.dir}/data`);
+      await rm(data, { recursive: true });
+      await (existsSync(backup) ? cp(backup, data, { recursive: true }) : mkdir(data));
     });
   }
 

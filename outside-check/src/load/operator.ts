@@ -2,7 +2,7 @@ import { randomUUID } from 'node:crypto';
 import type { Asked, CallName } from '../api.js';
 import type { Client } from '../cluster/client.js';
 import { type Cluster, ZONES } from '../cluster/cluster.js';
-import { pick, sleep, until } from '../util.js';
+import { pick, say, sleep, until } from '../util.js';
 import { another, COLOURS } from './jobs.js';
 
 /** The only rule that the check sets, so that it needs no CEL of its own. */
@@ -49,8 +49,12 @@ export class Operator {
   async rotateKeys(zone: string): Promise<void> {
     const dirs = this.cluster.replicasOf(zone).map((replica) => replica.dir);
     await this.cluster.succeed('keys', 'add-signing', ...dirs);
-    const rotate = () => this.cluster.command('keys', 'rotate-signing', zone);
-    await until(`new keys in ${zone}`, async () => (await rotate()).code === 0);
+    await this.insist('keys', 'rotate-signing', zone);
+  }
+
+  async grow(site: string): Promise<void> {
+    await this.cluster.addReplicas(site);
+    await this.insist('replica', 'apply', site);
   }
 
   /** Calls with the wrong role or bad input, each of which must be refused. */
@@ -80,6 +84,15 @@ export class Operator {
         { as: `${zone}/auditor`, expect: 'PERMISSION_DENIED' },
       ),
     ]);
+  }
+
+  /** Faults make a command fail, and the manual says that running it again is safe. */
+  private async insist(...args: string[]): Promise<void> {
+    await until(`custody ${args.join(' ')}`, async () => {
+      const { code, output } = await this.cluster.command(...args);
+      say(`custody ${args.join(' ')}: ${code === 0 ? 'done' : output.trim().split('\n').at(-1)}`);
+      return code === 0 || sleep(2000, false);
+    });
   }
 
   private async awaitDrain(zone: string, id: string): Promise<void> {

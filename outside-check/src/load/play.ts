@@ -1,6 +1,6 @@
 import { randomInt } from 'node:crypto';
 import { Client } from '../cluster/client.js';
-import { type Cluster, ZONES } from '../cluster/cluster.js';
+import { type Cluster, SITES, ZONES } from '../cluster/cluster.js';
 import type { History } from '../history.js';
 import { pick, range, say, shuffled, sleep } from '../util.js';
 import { collect, settle } from './evidence.js';
@@ -69,7 +69,10 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
       [true, false].map((whole) => amidCreates((zone) => operator.drain(zone, whole))),
       true,
     ),
-    operator.rotateKeys(pick(ZONES)).catch(stalled),
+    operator
+      .rotateKeys(pick(ZONES))
+      .then(() => operator.grow(pick(SITES)))
+      .catch(stalled),
   ]);
   const faultMs = plan.faultSeconds * 1000;
   await Promise.all([
