@@ -50,6 +50,7 @@ final class Locator {
       return null;
     }
     if (heads.isEmpty()
+        || heads.getFirst().getReleased()
         || (heads.getFirst().getReservedBy().isEmpty() && !heads.getFirst().hasHead())) {
       throw unknown(job);
     }

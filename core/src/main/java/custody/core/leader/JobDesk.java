@@ -6,8 +6,6 @@ import custody.api.CreateJobRequest;
 import custody.api.JobInfo;
 import custody.api.Limits;
 import custody.api.Reply;
-import custody.api.Request;
-import custody.api.ReserveRequest;
 import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
 import custody.core.Answer;
@@ -18,30 +16,22 @@ import custody.core.log.CreateJob;
 import custody.core.log.RetireJob;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
+import custody.core.zone.Applied;
+import org.jspecify.annotations.Nullable;
 
 /** Answers requests to create and retire jobs. */
 final class JobDesk {
   private static final int MAX_CREATING_BYTES = 48 << 20;
   private static final int BYTES_BESIDE_STATE = 1000;
-  private static final int RESERVATIONS_PER_CALL = 1000;
-  private static final int RETRY_MS = 100;
-
-  private record Creation(CreateJob command, Answer answer) {}
 
   private final Term term;
-  private final SinkLink sink;
+  private final Reservations reservations;
   private final Catalogue catalogue;
-  private final Queue<Creation> unreserved = new ArrayDeque<>();
   private long creatingBytes;
-  private long pausedUntilMs = Long.MIN_VALUE;
 
   JobDesk(Term term, SinkLink sink, Catalogue catalogue) {
     this.term = term;
-    this.sink = sink;
+    this.reservations = new Reservations(term, sink);
     this.catalogue = catalogue;
   }
 
@@ -71,93 +61,81 @@ final class JobDesk {
               creatingBytes -= bytes;
               answer.caller().accept(reply);
             });
+    if (refusal(command) == null) {
+      reserve(command, counted);
+    } else {
+      term.barriers()
+          .after(
+              counted,
+              () -> {
+                Refused refused = refusal(command);
+                if (refused == null) {
+                  reserve(command, counted);
+                } else {
+                  refuse(command, counted, refused);
+                }
+              });
+    }
+  }
+
+  private @Nullable Refused refusal(CreateJob command) {
     try {
-      queue(new Creation(command, counted));
-    } catch (Refused _) {
-      term.barriers().after(counted, () -> queue(new Creation(command, counted)));
+      if (!term.state().jobs().get(command.getJob()).hasHead()) {
+        term.state().routing().checkMayCreate(command);
+      }
+      return null;
+    } catch (Refused refused) {
+      return refused;
     }
   }
 
-  /** Checks first, since a reservation is for ever. */
-  private void queue(Creation creation) {
-    if (!term.state().jobs().get(creation.command().getJob()).hasHead()) {
-      term.state().routing().checkMayCreate(creation.command());
-    }
-    unreserved.add(creation);
+  /** This attempt or an earlier one may have reserved the id, and a refusal must leave it free. */
+  private void refuse(CreateJob command, Answer answer, Refused refused) {
+    reservations.release(command.getJob(), () -> answer.send(refused.reply()));
   }
 
-  /** R8: the sink names the one zone that may start each chain. */
-  void flush() {
-    while (!unreserved.isEmpty() && sink.isReachable() && term.nowMs() >= pausedUntilMs) {
-      var reservation = new Reservation(new ArrayList<>());
-      var request = ReserveRequest.newBuilder();
-      while (!unreserved.isEmpty() && request.getJobsCount() < RESERVATIONS_PER_CALL) {
-        request.addJobs(unreserved.element().command().getJob());
-        reservation.creations.add(unreserved.remove());
-      }
-      if (!sink.call(Request.newBuilder().setReserve(request), 0, reservation)) {
-        reservation.onLost();
-      }
-    }
+  private void reserve(CreateJob command, Answer answer) {
+    reservations.reserve(
+        command.getJob(),
+        zone -> {
+          if (zone.equals(term.state().name())) {
+            term.proposals()
+                .submitBulk(
+                    Command.newBuilder().setCreate(command),
+                    applied -> onApplied(command, answer, applied));
+          } else {
+            reservations.onUsed(command.getJob());
+            answer.send(created(false, zone));
+          }
+        });
   }
 
-  private final class Reservation implements SinkLink.Outcome {
-    final List<Creation> creations;
-
-    Reservation(List<Creation> creations) {
-      this.creations = creations;
-    }
-
-    @Override
-    public void onLost() {
-      unreserved.addAll(creations);
-      pausedUntilMs = term.nowMs() + RETRY_MS;
-    }
-
-    @Override
-    public void onReply(Reply reply, boolean relayed) {
-      if (reply.getReserve().getZonesCount() != creations.size()) {
-        onLost();
-        return;
-      }
-      for (int i = 0; i < creations.size(); i++) {
-        onReserved(creations.get(i), reply.getReserve().getZones(i));
-      }
-    }
-  }
-
-  private void onReserved(Creation creation, String zone) {
-    Answer answer = creation.answer();
-    if (!zone.equals(term.state().name())) {
-      answer.send(created(false, zone));
-      return;
-    }
-    CreateJob command = creation.command();
+  private void onApplied(CreateJob command, Answer answer, Applied applied) {
     String job = command.getJob();
     String requestId = command.getRequestId();
-    term.proposals()
-        .submitBulk(
-            Command.newBuilder().setCreate(command),
-            applied ->
-                answer.attempt(() -> {
-                  applied.check();
-                  boolean ours =
-                      !applied.leaves().isEmpty()
-                          || (!requestId.isEmpty() && requestId.equals(creatorOf(job)));
-                  term.jobs()
-                      .watch(
-                          job,
-                          () -> {
-                            JobRow row = term.jobs().get(job);
-                            boolean confirmed =
-                                row.getUnconfirmedCount() == 0
-                                    || row.getUnconfirmed(0).getPosition() > 0;
-                            if (confirmed) {
-                              answer.send(created(ours, zone));
-                            }
-                            return confirmed;
-                          });
-                }));
+    reservations.onUsed(job);
+    if (applied.refusal() != null) {
+      refuse(command, answer, applied.refusal());
+      return;
+    }
+    boolean ours =
+        !applied.leaves().isEmpty() || (!requestId.isEmpty() && requestId.equals(creatorOf(job)));
+    term.jobs()
+        .watch(
+            job,
+            () -> {
+              JobRow row = term.jobs().get(job);
+              boolean confirmed =
+                  row.getUnconfirmedCount() == 0 || row.getUnconfirmed(0).getPosition() > 0;
+              if (confirmed) {
+                answer.send(created(ours, term.state().name()));
+              }
+              return confirmed;
+            });
+  }
+
+  void flush() {
+    reservations.flush();
   }
 
   private String creatorOf(String job) {

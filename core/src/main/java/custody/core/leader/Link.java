@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Link {
   static final int IDLE_PING_MS = 1000;
 
-  /** A ping's answer is what shows that the envelopes before it were lost. */
+  /** A fence's answer is what shows that the envelopes before it were lost. */
   private static final int BUSY_PING_MS = 200;
 
   private final Term term;
@@ -103,8 +103,11 @@ final class Link {
 
   void onPong(Lane lane, Pong pong) {
     neighbour.onHeard();
-    neighbour.onPong(pong);
-    courier(lane).unanswered().onEcho(Math.min(pong.getSentMs(), term.nowMs()), term.nowMs());
+    if (pong.getFence()) {
+      courier(lane).unanswered().removeBefore(pong.getSentMs(), this::resend);
+    } else {
+      neighbour.onPong(pong);
+    }
   }
 
   /** A certified Admit is final, so its move is done without waiting for this zone's log. */
@@ -115,15 +118,14 @@ final class Link {
       return;
     }
     neighbour.onHeard();
-    long nowMs = term.nowMs();
     var decided = new ArrayList<Outgoing>(verdicts.records().size());
     for (HashedRecord verdict : verdicts.records()) {
       Transfer transfer = term.state().transfers().decidedBy(verdict);
       Outgoing outgoing = transfer == null ? null : find(transfer);
       if (outgoing != null && outgoing.verdict == null) {
         outgoing.verdict = verdict.record().getType();
-        express.unanswered().onAnswer(outgoing, nowMs);
-        bulk.unanswered().onAnswer(outgoing, nowMs);
+        express.unanswered().remove(outgoing);
+        bulk.unanswered().remove(outgoing);
         decided.add(outgoing);
       }
     }
@@ -159,9 +161,7 @@ final class Link {
       reclaim(notYetReclaimed.removeFirst());
     }
     for (Lane lane : Lane.values()) {
-      Unanswered<Outgoing> unanswered = courier(lane).unanswered();
-      unanswered.removeLost(nowMs, this::resend);
-      boolean waiting = unanswered.hasOlderThan(nowMs - neighbour.roundTripMs() - BUSY_PING_MS / 2);
+      boolean waiting = isLate(lane);
       if (waiting || lane == Lane.EXPRESS) {
         ping(lane, waiting ? BUSY_PING_MS : IDLE_PING_MS);
       }
@@ -172,8 +172,14 @@ final class Link {
     long nowMs = term.nowMs();
     if (nowMs - pingedMs.getOrDefault(lane, nowMs - unlessWithinMs) >= unlessWithinMs) {
       pingedMs.put(lane, nowMs);
-      term.host().toPeer(zone, lane, neighbour.ping());
+      term.host().toPeer(zone, lane, neighbour.ping(isLate(lane)));
     }
+  }
+
+  private boolean isLate(Lane lane) {
+    return courier(lane)
+        .unanswered()
+        .hasOlderThan(term.nowMs() - neighbour.roundTripMs() - BUSY_PING_MS / 2);
   }
 
   void flush() {

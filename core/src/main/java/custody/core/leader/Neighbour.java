@@ -50,9 +50,13 @@ final class Neighbour {
     return roundTripMs;
   }
 
-  PeerCall ping() {
+  PeerCall ping(boolean fence) {
     return PeerCall.newBuilder()
-        .setPing(Ping.newBuilder().setSentMs(term.nowMs()).setAdvertVersion(advertVersion()))
+        .setPing(
+            Ping.newBuilder()
+                .setSentMs(term.nowMs())
+                .setAdvertVersion(advertVersion())
+                .setFence(fence))
         .build();
   }
 

@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import custody.api.AdvanceReply;
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Limits;
@@ -46,6 +47,9 @@ final class Reception {
         var listener = new Listener(call.getPing(), reply);
         listeners.put(zone, listener);
         pong(listener);
+        if (call.getPing().getFence()) {
+          fence(call.getPing(), reply);
+        }
       }
       case ENVELOPES -> receive(zone, call.getEnvelopes(), reply);
       case RELAY -> relay(call.getRelay(), reply);
@@ -81,6 +85,24 @@ final class Reception {
       pong.setAdvert(term.state().advert());
     }
     listener.reply().accept(PeerAnswer.newBuilder().setPong(pong).build());
+  }
+
+  /** Follows the envelopes through both of the log's queues, and the signing. */
+  private void fence(Ping ping, Consumer<PeerAnswer> reply) {
+    Proposals<Applied> proposals = term.proposals();
+    if (proposals.isBacklogged() || term.certifier().waiting() > MAX_AWAITING_CERTIFICATE) {
+      return;
+    }
+    var nothing = Command.newBuilder().setConfirm(AdvanceReply.getDefaultInstance());
+    PeerAnswer answer =
+        PeerAnswer.newBuilder()
+            .setPong(Pong.newBuilder().setSentMs(ping.getSentMs()).setFence(true))
+            .build();
+    proposals.submit(
+        nothing,
+        _ ->
+            proposals.submitBulk(
+                nothing, _ -> term.certifier().whenCertified(_ -> reply.accept(answer))));
   }
 
   private void receive(String zone, Envelopes envelopes, Consumer<PeerAnswer> reply) {

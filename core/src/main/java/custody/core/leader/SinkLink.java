@@ -13,7 +13,8 @@ final class SinkLink {
   private static final int IDLE_PROBE_MS = 500;
   private static final int BUSY_PROBE_MS = 200;
   private static final int UNREACHABLE_AFTER_MS = 1500;
-  private static final int RELAY_TIMEOUT_MS = 1500;
+  private static final int LEAST_RELAY_TIMEOUT_MS = 1500;
+  private static final int MOST_RELAY_TIMEOUT_MS = 12_000;
 
   /** What to do with a call's reply. Exactly one method is called. */
   interface Outcome {
@@ -38,10 +39,13 @@ final class SinkLink {
   private final Unanswered<Call> direct = new Unanswered<>();
   private final Unanswered<Call> relayed = new Unanswered<>();
   private final Lru<Long, Long> probesSentMs = new Lru<>(64);
+  private final Lru<Long, Long> fencesSentMs = new Lru<>(1024);
   private long lastId;
   private long heardMs;
   private long probedMs = Long.MIN_VALUE / 2;
+  private long fencedMs = Long.MIN_VALUE / 2;
   private int roundTripMs;
+  private int relayTimeoutMs = LEAST_RELAY_TIMEOUT_MS;
 
   SinkLink(Term term, Links links) {
     this.term = term;
@@ -99,7 +103,10 @@ final class SinkLink {
     Long probeMs = probesSentMs.get(reply.getId());
     if (probeMs != null) {
       roundTripMs = Math.clamp(heardMs - probeMs, 0, Integer.MAX_VALUE);
-      direct.onEcho(probeMs, heardMs);
+    }
+    Long fenceMs = fencesSentMs.get(reply.getId());
+    if (fenceMs != null && reply.hasAdvance()) {
+      direct.removeBefore(fenceMs, this::lose);
     }
     Call call = calls.get(reply.getId());
     if (call != null && direct.contains(call)) {
@@ -117,13 +124,25 @@ final class SinkLink {
   void tick() {
     long nowMs = term.nowMs();
     if (isReachable()) {
-      direct.removeLost(nowMs, this::lose);
+      relayed.removeAll(this::lose);
+      relayTimeoutMs = LEAST_RELAY_TIMEOUT_MS;
     } else {
       direct.removeAll(this::lose);
     }
-    relayed.removeBefore(nowMs - RELAY_TIMEOUT_MS, this::lose);
+    if (relayed.hasOlderThan(nowMs - relayTimeoutMs)) {
+      // A relay has no fence, so its copies back off instead.
+      relayed.removeBefore(nowMs - relayTimeoutMs, this::lose);
+      relayTimeoutMs = Math.min(2 * relayTimeoutMs, MOST_RELAY_TIMEOUT_MS);
+    }
     boolean waiting = direct.hasOlderThan(nowMs - roundTripMs - BUSY_PROBE_MS / 2);
-    if (nowMs - probedMs >= (waiting ? BUSY_PROBE_MS : IDLE_PROBE_MS)) {
+    if (waiting && nowMs - fencedMs >= BUSY_PROBE_MS) {
+      fencedMs = nowMs;
+      fencesSentMs.put(++lastId, nowMs);
+      term.host()
+          .toSink(
+              Request.newBuilder().setId(lastId).setAdvance(emptyAdvance().setFence(true)).build());
+    }
+    if (nowMs - probedMs >= IDLE_PROBE_MS) {
       probedMs = nowMs;
       probesSentMs.put(++lastId, nowMs);
       term.host().toSink(Request.newBuilder().setId(lastId).setAdvance(emptyAdvance()).build());
@@ -138,7 +157,7 @@ final class SinkLink {
 
   private Outcome end(Call call, Unanswered<Call> way) {
     calls.remove(call.id);
-    way.onAnswer(call, term.nowMs());
+    way.remove(call);
     return call.outcome;
   }
 

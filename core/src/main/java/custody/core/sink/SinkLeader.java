@@ -55,6 +55,7 @@ public final class SinkLeader implements Leader {
   private boolean bringsNothingNew(AdvanceRequest request) {
     Roster roster = state.trust().roster(request.getZone());
     return request.getBundlesCount() == 0
+        && !request.getFence()
         && roster != null
         && roster.note().equals(request.getRoster());
   }

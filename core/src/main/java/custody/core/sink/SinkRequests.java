@@ -24,6 +24,7 @@ public final class SinkRequests {
     Access.check(Caller.SINK, caller, request.getCallCase());
     Inputs.atMost("the request", request.getSerializedSize(), Limits.REQUEST_BYTES, "bytes");
     Inputs.atMost("the request", request.getGetHeads().getJobsCount(), Limits.PAGE_ITEMS, "jobs");
+    request.getReserve().getReleasedList().forEach(job -> Inputs.name("a job's id", job));
     request.getReserve().getJobsList().forEach(job -> Inputs.name("a job's id", job));
     if (request.hasWrite()) {
       check(request.getWrite());

@@ -108,19 +108,41 @@ public final class SinkState {
     return federation;
   }
 
-  /** R8: the first zone to ask keeps the id for ever. */
+  /** R8: the first zone to ask keeps the id, unless it gives it back without having used it. */
   private ReserveReply.Builder reserve(String zone, ReserveRequest request) {
+    for (String id : request.getReleasedList()) {
+      SinkJob job = ledger.job(id);
+      if (job != null && supersedes(zone, request, job)) {
+        ledger.putJob(
+            job.toBuilder().setReserveSerial(request.getSerial()).setReleased(true).build());
+      }
+    }
     var reply = ReserveReply.newBuilder();
     for (String id : request.getJobsList()) {
       SinkJob job = ledger.job(id);
       if (job == null) {
-        job = SinkJob.newBuilder().setJob(id).setReservedBy(zone).build();
-        ledger.putJob(job);
         totals.setJobs(totals.getJobs() + 1);
       }
-      reply.addZones(job.getReservedBy());
+      if (job == null
+          || supersedes(zone, request, job)
+          || (job.getReleased() && !job.getReservedBy().equals(zone))) {
+        job =
+            SinkJob.newBuilder()
+                .setJob(id)
+                .setReservedBy(zone)
+                .setReserveSerial(request.getSerial())
+                .build();
+        ledger.putJob(job);
+      }
+      reply.addZones(job.getReleased() ? "" : job.getReservedBy());
     }
     return reply;
+  }
+
+  private static boolean supersedes(String zone, ReserveRequest request, SinkJob job) {
+    return !job.hasHead()
+        && job.getReservedBy().equals(zone)
+        && job.getReserveSerial() < request.getSerial();
   }
 
   private AdvanceReply.Builder advance(AdvanceRequest request, Committed entry) {
@@ -163,7 +185,7 @@ public final class SinkState {
     if (head != null) {
       advanced.setHeadPosition(head.getPosition()).setEndedEpoch(Succession.endedEpoch(head));
       if (extended) {
-        ledger.putJob(stored.toBuilder().setHead(head).build());
+        ledger.putJob(stored.toBuilder().setHead(head).clearReserveSerial().build());
       }
     }
     return advanced.setLastStep(stored.getLastStep());
@@ -185,7 +207,8 @@ public final class SinkState {
     } else {
       fits =
           Succession.objection(head, record) == null
-              && (head != null || record.record().getZone().equals(job.getReservedBy()));
+              && (head != null
+                  || (record.record().getZone().equals(job.getReservedBy()) && !job.getReleased()));
     }
     return fits ? Advanced.Result.TAKEN : Advanced.Result.FORKED;
   }

@@ -11,40 +11,38 @@ class UnansweredTest {
   private final List<String> lost = new ArrayList<>();
 
   @Test
-  void silenceAloneLosesNothingSoADarkLinkIsNotFlooded() {
-    sent.add("envelope", 10, 0);
+  void aFenceLosesOnlyWhatWasSentBeforeItAndNotAnswered() {
+    sent.add("answered", 1, 0);
+    sent.add("dropped", 2, 10);
+    sent.add("later", 4, 20);
+    sent.remove("answered");
 
-    sent.removeLost(60_000, lost::add);
+    sent.removeBefore(20, lost::add);
 
-    assertThat(lost).isEmpty();
-    assertThat(sent.weight()).isEqualTo(10);
+    assertThat(lost).containsExactly("dropped");
+    assertThat(sent.weight()).isEqualTo(4);
   }
 
   @Test
-  void anItemIsLostOnceItIsLateAndALaterOneHasBeenAnswered() {
-    sent.add("first", 10, 0);
-    sent.add("second", 10, 5);
-    sent.add("third", 10, 6);
-    sent.onAnswer("second", 25);
-    sent.removeLost(25, lost::add);
-    assertThat(lost).as("it may only have been overtaken").isEmpty();
+  void anItemSentAgainIsJudgedByItsNewestCopy() {
+    sent.add("first", 1, 0);
+    sent.add("second", 1, 10);
+    sent.add("first", 1, 30);
 
-    sent.removeLost(1000, lost::add);
+    sent.removeBefore(20, lost::add);
 
-    assertThat(lost).containsExactly("first");
-    assertThat(sent.weight()).isEqualTo(10);
+    assertThat(lost).containsExactly("second");
+    assertThat(sent.weight()).isEqualTo(1);
   }
 
   @Test
-  void aBigStateThatWasSlowToArriveGetsTimeToBeStored() {
-    sent.add("big", 4 << 20, 0);
-    sent.onEcho(400, 3000);
-    sent.removeLost(3000, lost::add);
-    sent.removeLost(3500, lost::add);
-    assertThat(lost).as("the ping arrived just behind it").isEmpty();
+  void aNewStreamLosesEverythingInOrder() {
+    sent.add("first", 1, 0);
+    sent.add("second", 1, 10);
 
-    sent.removeLost(4100, lost::add);
+    sent.removeAll(lost::add);
 
-    assertThat(lost).containsExactly("big");
+    assertThat(lost).containsExactly("first", "second");
+    assertThat(sent.weight()).isZero();
   }
 }

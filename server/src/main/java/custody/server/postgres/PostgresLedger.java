@@ -58,6 +58,7 @@ final class PostgresLedger implements Ledger {
     for (Command command : entry.commands()) {
       Request request = command.getSinkCall().getRequest();
       ids.addAll(request.getReserve().getJobsList());
+      ids.addAll(request.getReserve().getReleasedList());
       request.getWrite().getWritesList().forEach(w -> steps.add(new Slot(w.getJob(), w.getStep())));
       for (Bundle bundle : request.getAdvance().getBundlesList()) {
         OpenBundle open = entry.opened(bundle);

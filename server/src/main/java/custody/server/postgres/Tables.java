@@ -67,14 +67,18 @@ final class Tables {
 
   private List<SinkJob> selectJobs(String which, Object... parameters) {
     return sql.query(
-        "SELECT job, reserved_by, last_step, head, last_sequence FROM custody.jobs " + which,
+        "SELECT job, reserved_by, last_step, head, last_sequence, reserve_serial, released"
+            + " FROM custody.jobs "
+            + which,
         row -> {
           var job =
               SinkJob.newBuilder()
                   .setJob(row.getString(1))
                   .setReservedBy(row.getString(2))
                   .setLastStep(row.getLong(3))
-                  .setLastSequence(row.getLong(5));
+                  .setLastSequence(row.getLong(5))
+                  .setReserveSerial(row.getLong(6))
+                  .setReleased(row.getInt(7) != 0);
           byte[] head = row.getBytes(4);
           return (head.length == 0 ? job : job.setHead(Head.parseFrom(head))).build();
         },
@@ -85,16 +89,19 @@ final class Tables {
     var columns = new Columns<>(jobs);
     sql.execute(
         """
-        INSERT INTO custody.jobs (job, reserved_by, last_step, last_sequence, head)
-        SELECT * FROM unnest(?::text[], ?::text[], ?::bigint[], ?::bigint[], ?::bytea[])
+        INSERT INTO custody.jobs (job, reserved_by, last_step, last_sequence, head, reserve_serial, released)
+        SELECT * FROM unnest(?::text[], ?::text[], ?::bigint[], ?::bigint[], ?::bytea[], ?::bigint[], ?::bigint[])
         ON CONFLICT (job) DO UPDATE
-        SET last_step = excluded.last_step, last_sequence = excluded.last_sequence, head = excluded.head
+        SET last_step = excluded.last_step, last_sequence = excluded.last_sequence, head = excluded.head,
+          reserved_by = excluded.reserved_by, reserve_serial = excluded.reserve_serial, released = excluded.released
         """,
         columns.text(SinkJob::getJob),
         columns.text(SinkJob::getReservedBy),
         columns.numbers(SinkJob::getLastStep),
         columns.numbers(SinkJob::getLastSequence),
-        columns.bytes(job -> job.getHead().toByteArray()));
+        columns.bytes(job -> job.getHead().toByteArray()),
+        columns.numbers(SinkJob::getReserveSerial),
+        columns.numbers(job -> job.getReleased() ? 1 : 0));
   }
 
   List<Map.Entry<Slot, ByteString>> hashes(Collection<Slot> records) {

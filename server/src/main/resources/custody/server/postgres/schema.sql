@@ -31,6 +31,9 @@ CREATE TABLE custody.jobs (
   last_sequence bigint NOT NULL,
   job text COLLATE "C" PRIMARY KEY,
   reserved_by text NOT NULL,
+  reserve_serial bigint NOT NULL,
+  -- 1 if that zone has given the id back.
+  released smallint NOT NULL,
   -- A Head message: who may write, and at which epoch. Empty until the job's Create arrives.
   head bytea NOT NULL
 ) WITH (fillfactor = 80);

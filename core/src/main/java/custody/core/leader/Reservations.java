@@ -1,0 +1,98 @@
+package custody.core.leader;
+
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.ReserveRequest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** R8: has the sink name the one zone that may start each chain, and gives unused ids back. */
+final class Reservations {
+  private static final int IDS_PER_CALL = 1000;
+  private static final int RETRY_MS = 100;
+  private static final int SERIAL_BITS_PER_TERM = 36;
+
+  private record Ask(String job, boolean release, Consumer<String> onOwner) {}
+
+  private final Term term;
+  private final SinkLink sink;
+  private final Queue<Ask> waiting = new ArrayDeque<>();
+
+  /** How many Creates of each id may yet be logged. */
+  private final Map<String, Integer> inUse = new HashMap<>();
+
+  private long serial;
+  private long pausedUntilMs = Long.MIN_VALUE;
+
+  Reservations(Term term, SinkLink sink) {
+    this.term = term;
+    this.sink = sink;
+    this.serial = term.number() << SERIAL_BITS_PER_TERM;
+  }
+
+  /** Tells the listener whose the id is. The caller then owes a call of {@link #onUsed}. */
+  void reserve(String job, Consumer<String> onOwner) {
+    inUse.merge(job, 1, Integer::sum);
+    waiting.add(new Ask(job, false, onOwner));
+  }
+
+  /** The Create has been applied or refused, or will not be proposed. */
+  void onUsed(String job) {
+    inUse.computeIfPresent(job, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** Runs the action once the id is free for other zones, or is in another Create's hands. */
+  void release(String job, Runnable released) {
+    waiting.add(new Ask(job, true, _ -> released.run()));
+  }
+
+  void flush() {
+    while (!waiting.isEmpty() && sink.isReachable() && term.nowMs() >= pausedUntilMs) {
+      var call = new Call();
+      while (!waiting.isEmpty() && call.asks.size() < IDS_PER_CALL) {
+        call.add(waiting.remove());
+      }
+      if (!sink.call(Request.newBuilder().setReserve(call.request.setSerial(++serial)), 0, call)) {
+        call.onLost();
+      }
+    }
+  }
+
+  private final class Call implements SinkLink.Outcome {
+    final List<Ask> asks = new ArrayList<>();
+    final ReserveRequest.Builder request = ReserveRequest.newBuilder();
+
+    /** A Create that begins after a release reserves under a higher serial, which outranks it. */
+    void add(Ask ask) {
+      asks.add(ask);
+      if (!ask.release()) {
+        request.addJobs(ask.job());
+      } else if (!inUse.containsKey(ask.job()) && !term.state().jobs().get(ask.job()).hasHead()) {
+        request.addReleased(ask.job());
+      }
+    }
+
+    @Override
+    public void onLost() {
+      waiting.addAll(asks);
+      pausedUntilMs = term.nowMs() + RETRY_MS;
+    }
+
+    @Override
+    public void onReply(Reply reply, boolean relayed) {
+      List<String> owners = reply.getReserve().getZonesList();
+      if (!reply.hasReserve() || owners.size() != request.getJobsCount() || owners.contains("")) {
+        onLost();
+        return;
+      }
+      Iterator<String> owner = owners.iterator();
+      asks.forEach(ask -> ask.onOwner().accept(ask.release() ? "" : owner.next()));
+    }
+  }
+}
