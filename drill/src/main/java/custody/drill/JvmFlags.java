@@ -20,8 +20,7 @@ final class JvmFlags {
     var flags =
         new ArrayList<>(
             List.of(
-                // Serial has the smallest footprint. Parallel shortens pauses where there are
-                // cores.
+                // Serial is the smallest. Parallel shortens pauses where there are cores.
                 processors > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
                 "-Xmn" + youngMib + "m",
                 // Untouched pages cost nothing, and growing the heap costs a full collection.
@@ -30,8 +29,7 @@ final class JvmFlags {
                 "-XX:+UseTransparentHugePages",
                 // What outlives one collection is a held job, so copying it again is waste.
                 "-XX:MaxTenuringThreshold=1",
-                // Every process compiles the same code. Shallow inlining makes that 6 times
-                // cheaper.
+                // Shallow inlining makes compiling 6 times cheaper, in every process.
                 "-XX:FreqInlineSize=35",
                 "-XX:MaxInlineLevel=4",
                 "-XX:InlineSmallCode=400",

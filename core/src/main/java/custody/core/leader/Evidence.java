@@ -85,50 +85,38 @@ final class Evidence {
   }
 
   void list(ListRecordsRequest request, Answer answer) {
-    term.barriers()
-        .after(
-            answer,
-            () ->
-                certified(
-                    answer,
-                    certificate -> {
-                      long from =
-                          Long.compareUnsigned(request.getFromIndex(), certificate.getSize()) < 0
-                              ? request.getFromIndex()
-                              : certificate.getSize();
-                      long to =
-                          Math.min(
-                              certificate.getSize(), from + Inputs.pageSize(request.getLimit()));
-                      List<Place> places =
-                          LongStream.range(from, to)
-                              .filter(leaf -> archive.leaf(leaf) != null)
-                              .mapToObj(leaf -> Place.newBuilder().setIndex(leaf).build())
-                              .toList();
-                      return Reply.newBuilder()
-                          .setListRecords(reply(certificate, places).setNextIndex(to));
-                    }));
+    read(
+        answer,
+        certificate -> {
+          long from =
+              Long.compareUnsigned(request.getFromIndex(), certificate.getSize()) < 0
+                  ? request.getFromIndex()
+                  : certificate.getSize();
+          long to = Math.min(certificate.getSize(), from + Inputs.pageSize(request.getLimit()));
+          List<Place> places =
+              LongStream.range(from, to)
+                  .filter(leaf -> archive.leaf(leaf) != null)
+                  .mapToObj(leaf -> Place.newBuilder().setIndex(leaf).build())
+                  .toList();
+          return Reply.newBuilder().setListRecords(reply(certificate, places).setNextIndex(to));
+        });
   }
 
   void consistency(GetConsistencyRequest request, Answer answer) {
     long oldSize = request.getOldSize();
-    term.barriers()
-        .after(
-            answer,
-            () ->
-                certified(
-                    answer,
-                    certificate -> {
-                      var reply =
-                          ConsistencyReply.newBuilder()
-                              .setOldSize(oldSize)
-                              .setCertificate(certificate)
-                              .setRoster(term.state().roster().note());
-                      if (oldSize > 0 && oldSize < certificate.getSize()) {
-                        reply.addAllProof(
-                            archive.tree().proveConsistency(oldSize, certificate.getSize()));
-                      }
-                      return Reply.newBuilder().setGetConsistency(reply);
-                    }));
+    read(
+        answer,
+        certificate -> {
+          var reply =
+              ConsistencyReply.newBuilder()
+                  .setOldSize(oldSize)
+                  .setCertificate(certificate)
+                  .setRoster(term.state().roster().note());
+          if (oldSize > 0 && oldSize < certificate.getSize()) {
+            reply.addAllProof(archive.tree().proveConsistency(oldSize, certificate.getSize()));
+          }
+          return Reply.newBuilder().setGetConsistency(reply);
+        });
   }
 
   private RecordsReply.Builder reply(Certificate certificate, List<Place> places) {
@@ -142,6 +130,11 @@ final class Evidence {
         .addAllBundles(bundles)
         .addAllRosters(rosters)
         .setSize(certificate.getSize());
+  }
+
+  /** Answers under a certificate that covers everything committed before this call. */
+  private void read(Answer answer, Function<Certificate, Reply.Builder> reply) {
+    term.barriers().after(answer, () -> certified(answer, reply));
   }
 
   private void certified(Answer answer, Function<Certificate, Reply.Builder> reply) {
