@@ -53,6 +53,24 @@ has been answered. A lane with late items is pinged, so a loss is found in one r
 link gets only pings, and the first pong after a heal releases the whole backlog. Three special cases (big
 states, silence, healing) disappeared.
 
+That was still wrong. Pings are answered at once, so they overtake work that is queued. The first run at
+240,000 moves a minute under faults put more than 1.6 s of advances in the sink's queue; every zone then
+declared every call lost, sent it again and ignored the late answer. Five minutes after the traffic had
+stopped, 130,000 records were still unconfirmed and the sink was still busy. The simulator had missed it,
+because its sites are never slow for having too much to do.
+
+Now only a fence proves a loss: a probe that goes through the same log queues as the work before it. The
+latency estimate and its three constants went away. A loss costs two round trips and 100 ms, where it cost
+one and a half and 150 ms. `BusyPeersTest` keeps the case.
+
+## Giving an id back
+
+The outside check found that a create which was refused after its reservation, because a drain had closed
+the zone in between, left the id unusable everywhere. Committing the Create regardless would break a
+residency rule. Making drains wait for creates would make them wait for the sink. So the zone releases the
+id before it answers. Reservations and releases carry a serial that begins with the leader's term, so
+neither a late copy nor a deposed leader can free an id that a newer Create is about to use.
+
 ## When to reclaim
 
 A reclaim cannot get through a cut that its envelope cannot. After a heal it only turns an admission into a

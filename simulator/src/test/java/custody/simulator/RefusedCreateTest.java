@@ -1,0 +1,52 @@
+package custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainPlan;
+import custody.api.Request;
+import org.junit.jupiter.api.Test;
+
+/** A refusal changes nothing, even when the zone had already reserved the id. */
+class RefusedCreateTest extends Script {
+  private final Network.Tap reservations =
+      network.record(packet ->
+          packet.goes("z2", SINK)
+              && packet.body() instanceof Request request
+              && request.hasReserve());
+
+  @Test
+  void theIdIsFreeForAnotherZone() {
+    refuseAfterReserving();
+
+    assertThat(z3.operator.create("new", "eu").await().getCreateJob().getCreated()).isTrue();
+    awaitPayment("new");
+  }
+
+  @Test
+  void theZoneItselfMayCreateItLater() {
+    refuseAfterReserving();
+    awaitEnd(z2, "empty");
+    z2.operator.reopen().await();
+
+    assertThat(z2.operator.create("new", "eu").await().getCreateJob().getCreated()).isTrue();
+    assertThat(z3.operator.create("new", "eu").await().getCreateJob().getZone()).isEqualTo("z2");
+  }
+
+  @Test
+  void aLateCopyOfTheReservationDoesNotTakeTheIdAgain() {
+    refuseAfterReserving();
+    reservations.packets().getFirst().arrival().run();
+    seconds(1);
+
+    assertThat(z3.operator.create("new", "eu").await().getCreateJob().getCreated()).isTrue();
+  }
+
+  private void refuseAfterReserving() {
+    network.setRoundTrip("z2", SINK, 400);
+    Call create = z2.operator.create("new", "eu");
+    awaitPacket(reservations);
+    z2.operator.drain(DrainPlan.newBuilder().setId("empty")).await();
+
+    assertThat(create.await().getRefusal().getMessage()).contains("closed");
+  }
+}
