@@ -149,6 +149,8 @@ public final class Drains {
   }
 
   private void put(DrainRow row, DrainInfo.Builder drain) {
+    // A job that was in another move at the start is counted only if it comes back.
+    drain.setTotal(Math.max(drain.getTotal(), drain.getMoved() + drain.getLeft()));
     DrainRow next = row.toBuilder().setInfo(drain).build();
     recent.put(drain.getPlan().getId(), next);
     store.put(Key.of(Keys.DRAINS, drain.getPlan().getId()), next);

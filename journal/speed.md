@@ -1,0 +1,64 @@
+# Speed: where the time went
+
+The first end-to-end version is commit 3835439 (measured at b4fcfa7, on the Raft core that MicroRaft later
+replaced). It drained 150,000 jobs in 7.8 s, and could not run 40 zones on one machine at all. Today's
+figures are in docs/performance.md. Single runs below, unless a range is given.
+
+## The compiler was the biggest process
+
+We expected signatures or fsync to lead the first profile. The optimising compiler did: every one of 15
+processes compiles the same Netty, gRPC and protobuf code. One drain on 8 cores, CPU seconds of all processes:
+
+| JVM flags | All threads | Compiler | Loops | Drain |
+| --- | --- | --- | --- | --- |
+| Defaults | 142 | 50 | 23 | 23.3 s |
+| Quick compiler only | 129 | 0.5 | 43 | 22.3 s |
+| Inlining to depth 5, 60 bytes | 106 | 12 | 25 | 18.7 s |
+| Inlining to depth 3, 35 bytes, few loop passes | 90 | 7.5 | 22 | 15.7 s |
+
+Each row ran on a different machine, and those differ by up to 30%, so only the compiler's share is
+reliable. Shallow inlining cost the loops nothing that we could measure, so local clusters use it. With 40
+zones each replica handles only 25 records a second, and uses the quick compiler alone. Lowering the compiler's
+priority changed nothing (p99 540 and 581 ms, against 500 and 587).
+
+## A drain is bound by one thread's cache misses
+
+The sender's loop spent 35 µs on a move on those machines, and 26 µs on the 32-core one, with no single hot
+method: a quarter was hash lookups, stalled on memory. What helped:
+
+- `ByteString.hashCode` is a polynomial in 31, so keys that end in a counter collided about eight deep in the
+  row overlay. It now uses Murmur3.
+- A drain took jobs in hash order. In order of arrival it reads their states in disk order.
+- Records are stored 16 to a row, since a RocksDB row costs about 3 µs whatever its size.
+- Counters are updated once for a bundle, not once for a job.
+- A parallel collector, where a process has the cores, and promotion after one collection.
+
+Together: 7.8 s to 5.1-5.3 s. Huge pages, which we expected to help most, did nothing for the drain.
+The loop is still about 80% busy while the machine is 55% busy, so the next factor of two needs the sender's
+work split over threads: proving and packing (15% of the loop) first, then the job table by shards. We have
+not built that.
+
+## Forty zones are bound by wake-ups
+
+| Change | Ready after | Leaders elected | Cores | p99 |
+| --- | --- | --- | --- | --- |
+| Optimising compiler, 2 million jobs | 103 s | 1,638 | all | never settled |
+| Quick compiler, bulk lanes follow express ones (200,000 jobs) | 50 s | 342 | 22.6 | 439 ms |
+| Adaptive election timeout, paced dials, idle links left alone, huge pages (100,000 jobs) | 36 s | 47 | 19.9 | 403 ms |
+| One network thread, Netty's buffer checks off | 33 s | 53 | 18.3 | 378 ms |
+
+We kept the one thread and left the checks on. A move costs about 40 ms of CPU here and 0.65 ms in a drain.
+The difference is messages: about 50 for a lone move, each of which wakes a process whose code and data have
+left the caches. Signatures are 6% of a replica's CPU.
+
+That is why p99 overhead misses its 25 ms. In the five-minute run, the p99 of a calm second is 350 to 360 ms
+on a 340 ms link. But the scenario bursts every ten seconds, a machine that is 60% busy saturates, and that
+second's p99 is 420 to 580 ms. Fewer messages would help. Asking only one follower to sign would save a tenth
+of them, but makes every move wait for that follower's pauses, so we did not.
+
+## Jobs that move often
+
+At 30,000 single moves a second the loop spent half of its time in RocksDB reads: a stale request was judged
+twice, on each side of a barrier, and each arrival looked for a stored verdict that was not there. A refusal
+that rests on a committed record now needs no barrier, a job's row says the highest epoch ever judged, and the
+rows of the last 20,000 jobs to leave are cached.
