@@ -81,14 +81,16 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Starts a process that `up` does not know, from a directory in the home. */
-  public void serve(String command, String directory) {
-    servers.add(
+  public Custody.Running serve(String command, String directory) {
+    Custody.Running server =
         custody.start(
             command,
             "--dir",
             home().resolve(directory),
             "--federation",
-            home().resolve("federation.json")));
+            home().resolve("federation.json"));
+    servers.add(server);
+    return server;
   }
 
   /** Waits for assertions to hold. The limit catches a hang; it is no measure of speed. */

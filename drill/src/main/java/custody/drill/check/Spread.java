@@ -4,7 +4,7 @@ import java.util.stream.LongStream;
 
 /** Percentiles of some durations, in milliseconds, by nearest rank. All are 0 if there are none. */
 public record Spread(long count, double p50, double p99, double p999, double max) {
-  static Spread ofMicros(LongStream durationsUs) {
+  public static Spread ofMicros(LongStream durationsUs) {
     long[] sorted = durationsUs.sorted().toArray();
     return new Spread(
         sorted.length, ms(sorted, 500), ms(sorted, 990), ms(sorted, 999), ms(sorted, 1000));

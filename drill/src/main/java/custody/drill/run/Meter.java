@@ -1,26 +1,21 @@
 package custody.drill.run;
 
+import static custody.drill.Footprint.bytesIn;
+import static custody.drill.Footprint.cpuUs;
+import static custody.drill.Footprint.rss;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.base.CharMatcher;
 import custody.api.Caller;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.drill.Parallel;
 import custody.drill.record.Usage;
-import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 
 /** Measures what a local cluster uses. Counts are kept by process, so they outlast a restart. */
 final class Meter implements AutoCloseable {
@@ -95,28 +90,6 @@ final class Meter implements AutoCloseable {
     return cluster.nodes().stream()
         .filter(node -> node.isReplica() && !node.site().equals(Caller.SINK))
         .toList();
-  }
-
-  private static long cpuUs(ProcessHandle process) {
-    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1000;
-  }
-
-  /** In bytes. See proc_pid_status(5). */
-  private static long rss(ProcessHandle process) {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
-      return lines
-          .filter(line -> line.startsWith("VmRSS:"))
-          .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)) << 10)
-          .sum();
-    } catch (IOException | UncheckedIOException goneOrNotLinux) {
-      return 0;
-    }
-  }
-
-  /** Unlike Files.walk, this takes no offence at a file that vanishes meanwhile. */
-  private static long bytesIn(File file) {
-    File[] children = file.listFiles();
-    return children == null ? file.length() : Stream.of(children).mapToLong(Meter::bytesIn).sum();
   }
 
   @Override

@@ -1,0 +1,39 @@
+package custody.drill;
+
+import com.google.common.base.CharMatcher;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+
+/** What a running process takes of the machine. */
+public final class Footprint {
+  private Footprint() {}
+
+  public static long cpuUs(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1000;
+  }
+
+  /** In bytes. See proc_pid_status(5). */
+  public static long rss(ProcessHandle process) {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
+      return lines
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)) << 10)
+          .sum();
+    } catch (IOException | UncheckedIOException goneOrNotLinux) {
+      return 0;
+    }
+  }
+
+  /** Unlike Files.walk, this takes no offence at a file that vanishes meanwhile. */
+  public static long bytesIn(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Stream.of(children).mapToLong(Footprint::bytesIn).sum();
+  }
+}
