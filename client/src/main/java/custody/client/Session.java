@@ -215,12 +215,10 @@ final class Session implements LeaderStream.Handler<Replies> {
     if (reply.getRefusal().getCode() != Refusal.Code.RESOURCE_EXHAUSTED) {
       return false;
     }
-    // While an earlier copy may yet take effect, "this changed nothing" would be a lie.
-    if (!call.waitOutOverload && call.copies <= 1) {
-      return false;
-    }
-    if (call.waitOutOverload) {
-      call.copies = Math.max(0, call.copies - 1);
+    call.copies = Math.max(0, call.copies - 1);
+    // While another copy may yet take effect, "this changed nothing" would be a lie.
+    if (!call.waitOutOverload) {
+      return call.copies > 0;
     }
     long backoff = FIRST_BACKOFF_NANOS << Math.min(call.overloads++, MAX_DOUBLINGS);
     call.resendNanos =

@@ -115,6 +115,32 @@ class CustodyClientTest {
   }
 
   @Test
+  void aRefusalForOverloadIsNoAnswerWhileAnotherCopyMayTakeEffect() {
+    var seen = new AtomicInteger();
+    sites.serve(
+        "z01",
+        _ ->
+            switch (seen.incrementAndGet()) {
+              case 1 -> null;
+              case 2 -> refusal(Refusal.Code.RESOURCE_EXHAUSTED);
+              default -> Reply.newBuilder();
+            });
+    assertThat(await(client.exchange("z01", Request.getDefaultInstance(), LONG)).hasRefusal())
+        .isFalse();
+  }
+
+  @Test
+  void aRefusalForOverloadIsTheAnswerOnceEveryCopyHasHadOne() {
+    var seen = new AtomicInteger();
+    sites.serve(
+        "z01", _ -> seen.incrementAndGet() == 1 ? null : refusal(Refusal.Code.RESOURCE_EXHAUSTED));
+    sites.answerLate = true;
+    assertThat(await(client.exchange("z01", Request.getDefaultInstance(), LONG)).hasRefusal())
+        .isTrue();
+    assertThat(seen).hasValue(2);
+  }
+
+  @Test
   void eachFailureSaysWhatHappened() {
     sites.serve("z01", _ -> refusal(Refusal.Code.PERMISSION_DENIED));
     var refused = failure(client.zone("z01").reopen());

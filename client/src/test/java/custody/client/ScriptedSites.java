@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,10 @@ final class ScriptedSites implements AutoCloseable {
   final Directory directory;
   final AtomicInteger batches = new AtomicInteger();
   final Map<String, Caller> callers = new ConcurrentHashMap<>();
+
+  /** Whether an unanswered request gets its answer after all, when its next copy does. */
+  volatile boolean answerLate;
+
   private final Path home;
   private final Map<String, Listener> listeners = new HashMap<>();
   private final List<CustodyClient> clients = new ArrayList<>();
@@ -93,6 +98,7 @@ final class ScriptedSites implements AutoCloseable {
     public StreamObserver<Requests> open(StreamObserver<Replies> out) {
       callers.put(site, Listener.caller());
       out.onNext(Replies.getDefaultInstance());
+      var unanswered = new HashSet<Long>();
       return new StreamObserver<>() {
         @Override
         public void onNext(Requests requests) {
@@ -100,8 +106,13 @@ final class ScriptedSites implements AutoCloseable {
           var replies = Replies.newBuilder();
           for (Request request : requests.getRequestsList()) {
             var reply = script.answer(request);
-            if (reply != null) {
+            if (reply == null) {
+              unanswered.add(request.getId());
+            } else {
               replies.addReplies(reply.setId(request.getId()));
+              if (answerLate && unanswered.remove(request.getId())) {
+                replies.addReplies(reply);
+              }
             }
           }
           out.onNext(replies.build());

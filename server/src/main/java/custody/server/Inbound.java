@@ -5,6 +5,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class Inbound<I extends MessageLite, O extends MessageLite> extends ServerCall.Listener<I>
     implements Consumer<O> {
   private static final int MESSAGES_AHEAD = 32;
+
+  /**
+   * This much is read ahead besides. Otherwise a flood of small messages would wait in the network,
+   * unseen, and not be refused.
+   */
+  private static final int BYTES_AHEAD = 2 << 20;
+
+  private static final int MESSAGE_OVERHEAD_BYTES = 128;
   private static final int MAX_UNREAD_BYTES = 96 << 20;
 
   /** What one kind of stream does. Called on the loop. */
@@ -29,9 +38,10 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private final ServerCall<I, O> call;
   private final O heartbeat;
   private final Consumer<Throwable> fail = this::close;
+  private final AtomicLong bytesAhead = new AtomicLong();
+  private final AtomicLong credits = new AtomicLong();
   private @Nullable Reign reign;
   private @Nullable Handler<I> handler;
-  private long handled;
   private long unreadBytes;
 
   Inbound(
@@ -86,13 +96,19 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   @Override
   public void onMessage(I message) {
     boolean isHeartbeat = message.equals(message.getDefaultInstanceForType());
+    int bytes = message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
+    boolean hasRoom = bytesAhead.addAndGet(bytes) <= BYTES_AHEAD;
+    if (hasRoom) {
+      askForAnother();
+    }
     seat.loop()
         .execute(() -> {
           if (handler == null) {
             return;
           }
-          if (++handled % (MESSAGES_AHEAD / 2) == 0) {
-            call.request(MESSAGES_AHEAD / 2);
+          bytesAhead.addAndGet(-bytes);
+          if (!hasRoom) {
+            askForAnother();
           }
           if (isHeartbeat) {
             accept(heartbeat);
@@ -100,6 +116,13 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
             handler.onMessage(message);
           }
         });
+  }
+
+  /** From any thread. */
+  private void askForAnother() {
+    if (credits.incrementAndGet() % (MESSAGES_AHEAD / 2) == 0) {
+      call.request(MESSAGES_AHEAD / 2);
+    }
   }
 
   @Override

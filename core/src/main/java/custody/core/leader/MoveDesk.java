@@ -23,7 +23,6 @@ import java.util.SequencedSet;
 /** Answers requests to move a job. A retry joins its first attempt, or gets its outcome (R4). */
 final class MoveDesk {
   private static final int DEFAULT_PATIENCE_MS = 120_000;
-  private static final int MAX_UNSEALED = 50_000;
   private static final int MAX_OPEN = 250_000;
   private static final int MAX_COPIES = 1000;
 
@@ -91,7 +90,7 @@ final class MoveDesk {
       return;
     }
     // A move that may be sealed already is never told that it changed nothing.
-    if (isOverloaded() && outcomes.endOf(identity.job(), identity.epoch()) == null) {
+    if (isOverloaded() && !hasEnded(identity)) {
       throw Refused.overloaded("moves are waiting");
     }
     long patienceMs =
@@ -112,9 +111,13 @@ final class MoveDesk {
   }
 
   private boolean isOverloaded() {
-    return sealer.countPending() >= MAX_UNSEALED
-        || open.size() >= MAX_OPEN
-        || term.proposals().isBacklogged();
+    return sealer.isFull() || open.size() >= MAX_OPEN || term.proposals().isBacklogged();
+  }
+
+  /** Looks in memory first, since a refusal must cost far less than a move. */
+  private boolean hasEnded(Identity move) {
+    return !JobView.holds(term.state().jobs().get(move.job()), move.epoch())
+        && outcomes.endOf(move.job(), move.epoch()) != null;
   }
 
   private void decide(Call call, Checked checked) {

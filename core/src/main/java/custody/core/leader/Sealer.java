@@ -28,6 +28,10 @@ final class Sealer {
   private static final int MAX_STOPPED = 4096;
   private static final int MAX_STOPPED_BIG_BYTES = 12 << 20;
   private static final int SWEEP_MS = 100;
+  private static final int MAX_PENDING = 50_000;
+
+  /** About a second's work. A longer line would only delay the answer that the zone is full. */
+  private static final int MAX_AWAITING_TURN = 16_384;
 
   /** A move that has no Seal yet. */
   static final class Move {
@@ -53,6 +57,7 @@ final class Sealer {
   private final Crew crew;
   private final Map<String, Move> byJob = new HashMap<>();
   private final Map<String, Queue<Move>> awaitingLink = new TreeMap<>();
+  private final Queue<Move> awaitingTurn = new ArrayDeque<>();
   private final Queue<Move> awaitingMemory = new ArrayDeque<>();
   private final Queue<Move> awaitingSink = new ArrayDeque<>();
   private final Queue<Move> awaitingWorker = new ArrayDeque<>();
@@ -72,8 +77,8 @@ final class Sealer {
     return byJob.get(job);
   }
 
-  int countPending() {
-    return byJob.size();
+  boolean isFull() {
+    return byJob.size() >= MAX_PENDING || awaitingTurn.size() >= MAX_AWAITING_TURN;
   }
 
   /** Drains take only half of the room, so that single moves never queue behind them. */
@@ -89,7 +94,11 @@ final class Sealer {
 
   void begin(Move move) {
     byJob.put(move.seal.getJob(), move);
-    attempt(move);
+    if (stopped >= MAX_STOPPED || !awaitingTurn.isEmpty()) {
+      awaitingTurn.add(move);
+    } else {
+      attempt(move);
+    }
   }
 
   private void attempt(Move move) {
@@ -190,9 +199,15 @@ final class Sealer {
     while (!awaitingMemory.isEmpty() && stoppedBigBytes < MAX_STOPPED_BIG_BYTES) {
       attempt(awaitingMemory.remove());
     }
-    if (awaitingLink.isEmpty()) {
-      return;
+    if (!awaitingLink.isEmpty()) {
+      retryOpenLinks();
     }
+    while (!awaitingTurn.isEmpty() && stopped < MAX_STOPPED) {
+      attempt(awaitingTurn.remove());
+    }
+  }
+
+  private void retryOpenLinks() {
     for (String to : List.copyOf(awaitingLink.keySet())) {
       Queue<Move> moves = requireNonNull(awaitingLink.get(to));
       while (!moves.isEmpty() && stopped < MAX_STOPPED && isOpen(to)) {
