@@ -48,8 +48,8 @@ not built that.
 | One network thread, Netty's buffer checks off | 33 s | 53 | 18.3 | 378 ms |
 
 We kept the one thread and left the checks on. A move costs about 40 ms of CPU here and 0.65 ms in a drain.
-The difference is messages: about 50 for a lone move, each of which wakes a process whose code and data have
-left the caches. Signatures are 6% of a replica's CPU.
+The difference is messages: by our count about 50 for a lone move, each of which wakes a process whose code and data have
+left the caches.
 
 That is why p99 overhead misses its 25 ms. In the five-minute run, the p99 of a calm second is 350 to 360 ms
 on a 340 ms link. But the scenario bursts every ten seconds, a machine that is 60% busy saturates, and that
