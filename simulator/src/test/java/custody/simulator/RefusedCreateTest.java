@@ -41,6 +41,18 @@ class RefusedCreateTest extends Script {
     assertThat(z3.operator.create("new", "eu").await().getCreateJob().getCreated()).isTrue();
   }
 
+  @Test
+  void aRivalThatAskedMeanwhileGetsTheId() {
+    network.setRoundTrip("z2", SINK, 400);
+    Call refused = z2.operator.create("new", "eu");
+    awaitPacket(reservations);
+    z2.operator.drain(DrainPlan.newBuilder().setId("empty")).await();
+    world.time.runFor(250);
+
+    assertThat(z3.operator.create("new", "eu").await().getCreateJob().getCreated()).isTrue();
+    assertThat(refused.await().hasRefusal()).isTrue();
+  }
+
   private void refuseAfterReserving() {
     network.setRoundTrip("z2", SINK, 400);
     Call create = z2.operator.create("new", "eu");

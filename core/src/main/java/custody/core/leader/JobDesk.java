@@ -97,17 +97,26 @@ final class JobDesk {
   private void reserve(CreateJob command, Answer answer) {
     reservations.reserve(
         command.getJob(),
-        zone -> {
-          if (zone.equals(term.state().name())) {
+        owner -> {
+          if (owner.zone().equals(term.state().name())) {
             term.proposals()
                 .submitBulk(
                     Command.newBuilder().setCreate(command),
                     applied -> onApplied(command, answer, applied));
           } else {
             reservations.onUsed(command.getJob());
-            answer.send(created(false, zone));
+            answer.send(
+                owner.hasCreated()
+                    ? created(false, owner.zone())
+                    : unfinishedIn(owner.zone()).reply());
           }
         });
+  }
+
+  private static Refused unfinishedIn(String zone) {
+    return Refused.notNow(
+        zone
+            + " has begun to create a job with this id; try again, or send the create there to finish it");
   }
 
   private void onApplied(CreateJob command, Answer answer, Applied applied) {

@@ -6,7 +6,6 @@ import custody.api.ReserveRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -18,16 +17,24 @@ final class Reservations {
   private static final int RETRY_MS = 100;
   private static final int SERIAL_BITS_PER_TERM = 36;
 
-  private record Ask(String job, boolean release, Consumer<String> onOwner) {}
+  /** How long to wait for another zone to use an id that it has reserved, or give it back. */
+  private static final int RIVAL_PATIENCE_MS = 5000;
+
+  /** The zone that has reserved an id, and whether the sink has its Create. */
+  record Owner(String zone, boolean hasCreated) {}
+
+  private record Ask(String job, boolean release, long askedMs, Consumer<Owner> onOwner) {}
 
   private final Term term;
   private final SinkLink sink;
   private final Queue<Ask> waiting = new ArrayDeque<>();
+  private final List<Ask> contested = new ArrayList<>();
 
   /** How many Creates of each id may yet be logged. */
   private final Map<String, Integer> inUse = new HashMap<>();
 
   private long serial;
+  private long retryAtMs = Long.MIN_VALUE;
   private long pausedUntilMs = Long.MIN_VALUE;
 
   Reservations(Term term, SinkLink sink) {
@@ -37,9 +44,9 @@ final class Reservations {
   }
 
   /** Tells the listener whose the id is. The caller then owes a call of {@link #onUsed}. */
-  void reserve(String job, Consumer<String> onOwner) {
+  void reserve(String job, Consumer<Owner> onOwner) {
     inUse.merge(job, 1, Integer::sum);
-    waiting.add(new Ask(job, false, onOwner));
+    waiting.add(new Ask(job, false, term.nowMs(), onOwner));
   }
 
   /** The Create has been applied or refused, or will not be proposed. */
@@ -49,10 +56,15 @@ final class Reservations {
 
   /** Runs the action once the id is free for other zones, or is in another Create's hands. */
   void release(String job, Runnable released) {
-    waiting.add(new Ask(job, true, _ -> released.run()));
+    waiting.add(new Ask(job, true, term.nowMs(), _ -> released.run()));
   }
 
   void flush() {
+    if (!contested.isEmpty() && term.nowMs() >= retryAtMs) {
+      retryAtMs = term.nowMs() + RETRY_MS;
+      waiting.addAll(contested);
+      contested.clear();
+    }
     while (!waiting.isEmpty() && sink.isReachable() && term.nowMs() >= pausedUntilMs) {
       var call = new Call();
       while (!waiting.isEmpty() && call.asks.size() < IDS_PER_CALL) {
@@ -87,12 +99,31 @@ final class Reservations {
     @Override
     public void onReply(Reply reply, boolean relayed) {
       List<String> owners = reply.getReserve().getZonesList();
-      if (!reply.hasReserve() || owners.size() != request.getJobsCount() || owners.contains("")) {
+      if (!reply.hasReserve()
+          || owners.size() != request.getJobsCount()
+          || owners.size() != reply.getReserve().getCreatedCount()
+          || owners.contains("")) {
         onLost();
         return;
       }
-      Iterator<String> owner = owners.iterator();
-      asks.forEach(ask -> ask.onOwner().accept(ask.release() ? "" : owner.next()));
+      int next = 0;
+      for (Ask ask : asks) {
+        if (ask.release()) {
+          ask.onOwner().accept(new Owner("", false));
+        } else {
+          answer(ask, new Owner(owners.get(next), reply.getReserve().getCreated(next)));
+          next++;
+        }
+      }
+    }
+
+    private void answer(Ask ask, Owner owner) {
+      boolean isSettled = owner.hasCreated() || owner.zone().equals(term.state().name());
+      if (isSettled || term.nowMs() - ask.askedMs() > RIVAL_PATIENCE_MS) {
+        ask.onOwner().accept(owner);
+      } else {
+        contested.add(ask);
+      }
     }
   }
 }

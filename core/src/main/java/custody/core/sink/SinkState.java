@@ -134,7 +134,7 @@ public final class SinkState {
                 .build();
         ledger.putJob(job);
       }
-      reply.addZones(job.getReleased() ? "" : job.getReservedBy());
+      reply.addZones(job.getReleased() ? "" : job.getReservedBy()).addCreated(job.hasHead());
     }
     return reply;
   }
