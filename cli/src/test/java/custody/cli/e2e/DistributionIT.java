@@ -60,6 +60,7 @@ class DistributionIT {
   void itHasTheManualAndTheUnits() {
     for (String file :
         List.of(
+            "README.md",
             "LICENSE",
             "docs/deploying.md",
             "deploy/alerts.yml",
