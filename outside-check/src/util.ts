@@ -32,15 +32,19 @@ export function must<T>(value: T | null | undefined, what = 'a value'): T {
   return value;
 }
 
-/** Polls until there is a truthy answer, and throws if there is none in three minutes. */
-export async function until<T>(what: string, poll: () => Promise<T | undefined | false>) {
-  const deadline = Date.now() + 180_000;
+/** Polls until there is a truthy answer, and throws if there is none in time. */
+export async function until<T>(
+  what: string,
+  poll: () => Promise<T | undefined | false>,
+  seconds = 180,
+) {
+  const deadline = Date.now() + seconds * 1000;
   while (Date.now() < deadline) {
     const answer = await poll();
     if (answer) return answer;
     await sleep(200);
   }
-  throw new Error(`waited three minutes for ${what}`);
+  throw new Error(`waited ${seconds} s for ${what}`);
 }
 
 const began = Date.now();

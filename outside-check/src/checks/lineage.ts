@@ -77,7 +77,8 @@ export const lineage: Check[] = [
   {
     name: 'ONE_HOLDER',
     *run(view) {
-      const heads = new Map(view.history.heads.map(({ job, head }) => [job, head]));
+      const taken = view.history.heads.filter(({ head, released }) => head || !released);
+      const heads = new Map(taken.map(({ job, head }) => [job, head]));
       const holders = groupBy(view.history.held, ({ job }) => job);
       for (const job of new Set([...view.chains.keys(), ...heads.keys(), ...holders.keys()])) {
         const last = view.chain(job).at(-1);

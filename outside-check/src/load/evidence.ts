@@ -4,19 +4,20 @@ import type { Client } from '../cluster/client.js';
 import { type Cluster, ZONES } from '../cluster/cluster.js';
 import { LAST_STEP } from '../hash-chain.js';
 import type { CommandRun, Evidence } from '../history.js';
-import { say, sleep, until } from '../util.js';
+import { sleep, until } from '../util.js';
 
 /** Waits until the zones say that all is quiet. Whether they are right is for the checks. */
-export async function settle(client: Client): Promise<void> {
+export async function settle(client: Client): Promise<boolean> {
   const isQuiet = async (zone: string) => {
     const { held, running, unsettled, unconfirmed } = await client.read(zone, 'getZone', {});
     return held === running && unsettled === 0 && unconfirmed === 0;
   };
   let quietPolls = 0;
-  await until('the zones to settle', async () => {
+  const staysQuiet = async () => {
     quietPolls = (await Promise.all(ZONES.map(isQuiet))).every(Boolean) ? quietPolls + 1 : 0;
     return quietPolls > 10;
-  }).catch((error) => say(error.message));
+  };
+  return until('the zones to settle', staysQuiet, 60).catch(() => false);
 }
 
 /** The parts are read one after another, so it starts again if a zone wrote a record meanwhile. */
@@ -27,7 +28,7 @@ export async function collect(cluster: Cluster, client: Client, jobs: string[]):
   for (let attempt = 1; ; attempt++) {
     await awaitPayments(client);
     const before = await inEachZone(treeSize);
-    await settle(client);
+    const settled = await settle(client);
     const evidence = {
       at,
       pages: await inEachZone(recordsOf),
@@ -37,7 +38,8 @@ export async function collect(cluster: Cluster, client: Client, jobs: string[]):
       federation: cluster.federation(),
       ...(await audit(cluster, jobs.slice(0, 20))),
     };
-    if (attempt === 5 || before.join() === (await inEachZone(treeSize)).join()) return evidence;
+    if (!settled || attempt === 5 || before.join() === (await inEachZone(treeSize)).join())
+      return evidence;
   }
 }
 

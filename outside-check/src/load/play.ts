@@ -2,7 +2,7 @@ import { randomInt } from 'node:crypto';
 import { Client } from '../cluster/client.js';
 import { type Cluster, SITES, ZONES } from '../cluster/cluster.js';
 import type { History } from '../history.js';
-import { pick, range, say, shuffled, sleep } from '../util.js';
+import { must, pick, range, say, shuffled, sleep } from '../util.js';
 import { collect, settle } from './evidence.js';
 import { type Action, Faults } from './faults.js';
 import { Jobs } from './jobs.js';
@@ -92,8 +92,10 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
 
   say('every fault has healed');
   await Promise.race([Promise.all([traffic, operations]), sleep(150_000)]);
-  await settle(client);
-  const evidence = await collect(cluster, client, jobs.ids);
+  const evidence = must(
+    await Promise.race([collect(cluster, client, jobs.ids), sleep(600_000, undefined)]),
+    'evidence, since a site did not answer for ten minutes',
+  );
   const mishaps = [...cluster.processes.flatMap((process) => process.crashes), ...stalls];
   return { ...evidence, calls: client.calls, faults: faults.record, mishaps, peakHandoffsMs };
 }
