@@ -98,8 +98,12 @@ export const oneRunner: Check[] = [
       }
     },
     doctor(view) {
-      const { asked, answeredAt } = must(view.moves('DONE').at(-1));
-      must(view.payments.get(must(asked.job)))[0].timeMs = answeredAt + 1;
+      const { asked, answeredAt } = view.moves('DONE')[0];
+      Object.assign(lastPayment(view), {
+        job: asked.job,
+        epoch: asked.epoch,
+        timeMs: answeredAt + 1,
+      });
     },
   },
 ];

@@ -1,5 +1,4 @@
 import type { Call } from '../history.js';
-import { OPENINGS } from '../load/jobs.js';
 import { ruleAgainst } from '../load/operator.js';
 import { must } from '../util.js';
 import { type Answered, type Check, type Link, quote, rewrite, show, type View } from './view.js';
@@ -130,11 +129,13 @@ export const operating: Check[] = [
         )
           yield `miscounted: ${quote(end)}`;
         const named = new Set(leftJobs.filter(({ reason }) => reason).map(({ job }) => job));
-        const leaves = (link: Link) => link.type === 'RETIRE' || view.after(link)?.type === 'ADMIT';
+        const leaves = (link: Link) => link.type === 'RETIRE' || link.type === 'ADMIT';
         for (const [job, chain] of view.chains) {
           const isTaken = takes(colourOf(view, job));
           const before = chain.filter((link) => link.timeMs < sentAt).at(-1);
-          const wasHere = before?.zone === site && OPENINGS.includes(before.type);
+          const wasHere =
+            before?.type !== 'RETIRE' &&
+            (before?.type === 'ABORT' ? before.peer : before?.zone) === site;
           const left = chain.some(
             (link) => link.timeMs >= sentAt && link.timeMs <= end.answeredAt && leaves(link),
           );

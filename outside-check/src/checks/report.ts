@@ -71,6 +71,10 @@ function printCounts(view: View): void {
     ({ name, refusal }) => `${name} ${refusal?.code}`,
   );
   tally('moves', view.answered('move'), ({ answer }) => answer.outcome);
+  const drains = view
+    .answered('getDrain')
+    .flatMap(({ answer: { drain } }) => (drain?.state === 'FINISHED' ? drain : []));
+  tally('drains', drains, ({ left }) => (left ? 'naming jobs' : 'complete'));
   tally('records', view.links, ({ type }) => type);
   console.log(`${ledger.length} payments by ${view.chains.size} jobs`);
   const slowest = [...settleTimes(view).values()].reduce((a, b) => Math.max(a, b), 0);

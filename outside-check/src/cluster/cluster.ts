@@ -16,6 +16,9 @@ export const SITES = [...ZONES, 'sink'];
 /** The sites lie on a line, at these round trips from its start. */
 const PLACE_MS: Record<string, number> = { z01: 0, sink: 10, z02: 60, z03: 340 };
 
+/** Reclaims come as short cuts heal, and so race the envelopes that the cuts held up. */
+const NODE = ['node', '--set=reclaim_after_ms=4000'];
+
 /** Three zones and a sink on loopback, set up as docs/deploying.md says. */
 export class Cluster {
   readonly network = new Network((a, b) => Math.abs(PLACE_MS[a] - PLACE_MS[b]));
@@ -132,7 +135,7 @@ export class Cluster {
     this.sites.set(name, site);
     for (const { number, address } of site.replicas.slice(this.replicasOf(name).length)) {
       const dir = `replica-${number}`;
-      const replica = await this.process(name, dir, dir, name === 'sink' ? 'sink' : 'node');
+      const replica = await this.process(name, dir, dir, ...(name === 'sink' ? ['sink'] : NODE));
       this.replicas.push(replica);
       this.network.replicas.set(address, replica);
       replica.start();

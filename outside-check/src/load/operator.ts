@@ -18,15 +18,19 @@ export class Operator {
   ) {}
 
   async restrict(zone: string, rule: 'enter' | 'leave' | 'stay'): Promise<void> {
-    const policy = { [rule]: ruleAgainst(pick(COLOURS)) };
+    const colour = pick(COLOURS);
+    const policy = { [rule]: ruleAgainst(colour) };
     const reply = await this.client.call(zone, 'setPolicy', { policy });
-    await (reply?.drain ? this.awaitDrain(zone, reply.drain) : sleep(3000));
+    if (reply?.drain) await this.awaitDrain(zone, reply.drain);
+    // This drain can move nothing, and so must name every job.
+    if (rule === 'leave') await this.drain(zone, false, colour);
+    await sleep(2000);
     await this.client.call(zone, 'setPolicy', { policy: {} });
   }
 
-  async drain(zone: string, whole: boolean): Promise<void> {
+  async drain(zone: string, whole: boolean, colour = pick(COLOURS)): Promise<void> {
     const id = randomUUID();
-    const part = { labels: { colour: pick(COLOURS) }, to: [another(zone)] };
+    const part = { labels: { colour }, to: [another(zone)] };
     const plan = { id, reason: id, perMinute: 3000, ...(whole ? {} : part) };
     await this.client.call(zone, 'startDrain', { plan });
     await this.client.call(zone, 'updateDrain', { id, state: 'PAUSED' });
