@@ -9,7 +9,7 @@ baseline showed the same with keys in memory: 9.0 s signed, 3.5 s batched and un
 
 | Option | Signatures for the drain | Verdict |
 | --- | --- | --- |
-| Each record | 300,000 | Misses the floor by arithmetic alone |
+| Each seal | 300,000 | Built and measured below. It misses the floor. |
 | Each batch, as a tree of its own | Two for each batch | Not built. Batches are unrelated, so a zone could rewrite one unseen, and a new key could not vouch for old records. |
 | The root of one tree, on a timer, as CCF does | Two for each tick | Not built. The tick adds to every move; CCF's default of 1 s is twice the whole budget. |
 | **The newest root of one tree, whenever records wait** | Two for each round, however many wait | Chosen |
@@ -19,6 +19,26 @@ One growing tree also gives consistency proofs, which expose a zone restored fro
 certificate cover every old record. So a zone stores no certificate for its own records.
 
 The tree is RFC 6962's and the checkpoint is C2SP's, so others' code can check them. `verifier-go` is the evidence.
+
+## What batching buys
+
+9fb3a46 ("Try a signature for every seal") ends each round at the next Seal, and its child 3c49a8d goes back to the
+newest root. Each ran `custody scenario drain-storm --jobs 30000` once: 30,000 moves a minute, with each key held to
+300 signatures a second. That is a fifth of the usual jobs, since the first would need about 15 minutes for them all.
+They had 10 cores of a shared machine, at a load average of 110 to 170.
+
+| | Every seal | **Newest root** |
+| --- | --- | --- |
+| Draining 30,994 jobs | 191.3 s | 62.6 s, which is the pace |
+| Their handoff, p50 and p99 | 20.1 s, 62.0 s | 300 ms, 584 ms |
+| Longest blackout | 62.9 s | 1.05 s |
+| Most transfers unsettled | 11,441 | 623 |
+| Signatures a move, by all replicas | 5.3 | 1.8 |
+| CPU a move | 22.2 ms | 12.0 ms |
+
+The trial reached only 162 moves a second, because it runs one round at a time. Overlapping rounds could bring it
+near the keys' limit, which is still short of the 500 asked for. The worse harm is the blackout: a job that waits for
+its signature is already stopped.
 
 ## Whose Ed25519
 
