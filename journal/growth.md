@@ -62,6 +62,9 @@ the second's, which is the price. The change is 7c81073. Local clusters keep the
 G1's tables, 59 of shared classes and 22 of compiled code. RocksDB may add 32 of cache and 48 of write buffers.
 Getting under 350 would take a heap little larger than what is live, and so near-constant collection.
 
+Big states cost far more than their size. Draining 40 states of 4 MiB took the receivers' leaders from about 350 MiB
+to 1,030 and 1,110. Nothing ran out of heap, but we have not looked into it.
+
 ## Long chains
 
 `custody scenario chain-growth` first makes 600,000 real hops between two zones. Then jobs of each age tour five zones
@@ -73,4 +76,31 @@ that have never seen them, side by side, so the load (140) falls on all alike.
 | 1,000 | 500 | 336.7 | 562.7 |
 | 5,000 | 500 | 338.3 | 564.3 |
 
-WHOLECHAIN
+The alternative is to send the whole chain and check it on admission. It was not built into the zones.
+`WholeChainBenchmark HOME JOB...` fetches real lineages from a running cluster, and times that check: the median
+CPU time of 201 warm rounds. It is the kindest case, with shared proofs and with signatures already checked.
+
+| Hops | Records | Bytes | CPU (ms) |
+| --- | --- | --- | --- |
+| 0 | 1 | 862 | 0.01 |
+| 1,000 | 2,001 | 383,559 | 4.1 |
+| 5,000 | 10,001 | 1,655,937 | 19.0 |
+
+That is on each of the receiver's replicas, beside 0.7 ms for a whole drained move on all machines together. One
+thread could admit about 50 of the oldest jobs a second. The bytes are worse: 500 such moves a second would need
+6.6 Gbit/s, and each would outgrow a long link's TCP window.
+
+## Two million jobs
+
+On 8 zones with no workers, 8 cores and `CUSTODY_JAVA_OPTS=-Xmx900m` for the cluster, at a load of 65 to 100. The
+times include start-up.
+
+| Command | Rows | Seconds |
+| --- | --- | --- |
+| `job import` | 2,000,000 | 179 |
+| `job list --csv` | 2,000,000 | 58 |
+| `job list --csv --zone z01` | 250,000 | 12 |
+| `job list --csv --label desk=d7` | 2,000 | 17 |
+| `job show` | 1 | 1.8 to 2.0 |
+
+Finding by label is the worst for what it returns: labels have no index, so it reads every job.

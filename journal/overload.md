@@ -1,0 +1,66 @@
+# Overload, and restarts under traffic
+
+**Problem.** At ten times what it can hold, a zone must refuse quickly, stay within its memory and recover. Every
+queue in the leader had a bound, so we expected that it did.
+
+`custody scenario overload` offers one zone 50,000 moves a second for 5 s. We pinned the whole cluster to 4 cores of
+a shared machine, where it does 1,300 to 3,500 a second. So these runs are 15 to 35 times over, on processes that
+wait for a core. Each is one run, at its own load: only the large differences mean anything.
+
+| Version | JVM flags, load average | Refused | Refusal p50, p99 | Slowest move | Peak memory |
+| --- | --- | --- | --- | --- | --- |
+| Before | local, 35 | 0 | | 81 s | 1,306 MiB |
+| Shorter line, and the client counts refusals | local, 110 to 140 | 0 | | 92 s | 1,463 MiB |
+| **And reading ahead (d3a07c4)** | local, 140 | 198,132 | 3.8 s, 5.9 s | 16 s | 911 MiB |
+| **The same** | launcher's, 95 to 120 | 169,419 | 32 s, 35 s | 42 s | 1,075 MiB |
+| And no second copy of a call still in line | launcher's, 50 to 65 | 208,871 | 8.5 s, 18 s | 35 s | 1,007 MiB |
+
+The promises held in every run, and no process died. The zone held 250,000 jobs. The runs with the launcher's flags
+used `drill --cluster`, with no link delay and the drill on other cores.
+
+## Why nothing was refused
+
+1. **The queue was outside the zone.** A stream was read only 32 messages ahead, and a client sends each call as it
+   comes. So a busy loop took in calls about as fast as it finished them, and the rest waited in the client and in
+   TCP, where nothing could refuse them. A stream is now also read 2 MiB ahead.
+2. **The client hid refusals.** After 3 s it sends a call again. One copy's refusal proves nothing while another
+   may take effect, so the client kept quiet and sent a third, and so on for ever. It now counts the refusals, and
+   passes one on when every copy has had one.
+3. **The line was too long.** The bound of 50,000 unsealed moves is meant for a silent destination. As a line for
+   the zone's own turn it was many seconds' work, and all of it was looked over ten times a second. Such moves now
+   have a plain queue of 16,384.
+
+We found the second and third by reading, and were sure of them. Fixing them changed nothing, as the table's second
+row shows. The first was the cause.
+
+A bound on waiting time, as in CoDel, would suit a slow machine better than a count. We did not build it: a burst
+fills the line before its head has waited long enough to show it.
+
+## What is still wrong
+
+- Refusals are not quick when the leader is short of CPU, since its loop makes them. They have not been measured on
+  a quiet machine.
+- Once the backlog passes 3 s, the client's second copies add to it. The last row holds back a copy while replies
+  keep coming and no later call has had one. It is not in the product, since it has had one run and no fault drill.
+- With the launcher's flags the starved cluster did less than half as many moves a second. The cause may be G1, or
+  the cost of full inlining in 15 processes on 4 cores. We did not tell them apart.
+
+In the third row, steady traffic had its usual latency again 13 s after the flood's end.
+
+## Rolling restarts
+
+`RollingRestartBenchmark`, run like [the growth benchmark](growth.md), sends 30,000 moves a minute from z01 to z02
+with no link delay, and restarts one site's replicas 2 s apart. Each figure covers the 15 to 20 s that this takes, in
+which the leader changes two or three times. The cluster had 10 cores. Every move was done, and the audit passed.
+
+| Site restarted | SIGTERM, load 70 to 140 | SIGKILL, the same run | SIGTERM, load about 50 | SIGKILL, load about 30 |
+| --- | --- | --- | --- | --- |
+| The sender | 680, 903 | 1,906, 2,054 | 603, 754 | 604, 703 |
+| The receiver | 499, 707 | 1,317, 1,565 | 510, 735 | 383, 467 |
+| The sink | 519, 770 | 1,182, 1,420 | 153, 225 | 336, 482 |
+
+Cells are p99 and the maximum, in milliseconds. With no restart they were about 110 and 130.
+
+A leader that is stopped does hand over: by the logs, its heir led within 25 ms of its stepping down. But a zone's
+p99 misses 500 ms. The worker took another 200 ms to connect. We guess that the rest is the new leader taking up
+50,000 jobs in code that it has never run, and have not profiled it.
