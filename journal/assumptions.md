@@ -77,3 +77,12 @@ command travels alone. Tests: `ProposalsTest.twoCommandsOfTheLargestSize…` and
 - A removed replica is not told. Left running, it asks for votes that it cannot get, and reports no leader.
 - The log holds commands, not their results. A release that changes what a command writes must raise
   `Committed.FORMAT`, or replicas on two releases would compute different trees.
+
+## A snapshot just after a restart
+
+The outside check found a zone down for 137 s with every replica up: its leader threw on each append, stepped
+down and was elected again, 611 times. MicroRaft keeps about a tenth of the entries before each snapshot, and
+takes it that it has them. A node restored within that tenth does not, so the first snapshot moved the head of
+its ring buffer back over empty slots, and a follower that needed one of them could never be fed.
+`Engine.snapshotEntries` now picks an interval whose first multiple is far enough
+from the restored index, and a script in `RaftTest` fails without it.

@@ -13,6 +13,7 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
@@ -65,7 +66,7 @@ final class Engine {
             .setLeaderHeartbeatPeriodSecs(1)
             .setLeaderHeartbeatTimeoutSecs(electionTicks / Timers.TICKS_PER_SECOND)
             .setLeaderElectionTimeoutMillis(electionTicks * Timers.TICK_MILLIS / 2)
-            .setCommitCountToTakeSnapshot(SNAPSHOT_ENTRIES)
+            .setCommitCountToTakeSnapshot(snapshotEntries(node.committed()))
             .setMaxPendingLogEntryCount(UNCOMMITTED_ENTRIES + restored.getLogEntries().size())
             .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
             .setTransferSnapshotsFromFollowersEnabled(false)
@@ -91,6 +92,19 @@ final class Engine {
               failure = new IllegalStateException("Raft did not start", cause);
               return null;
             });
+  }
+
+  /**
+   * The library snapshots at each multiple of this, and then takes it that it still has the entries
+   * just before. So the first multiple must lie well past the index that it was restored at.
+   */
+  private static int snapshotEntries(long restoredIndex) {
+    int entries = SNAPSHOT_ENTRIES;
+    while (entries - restoredIndex % entries
+        <= RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(entries)) {
+      entries++;
+    }
+    return entries;
   }
 
   @Nullable Member leader() {

@@ -289,6 +289,34 @@ class RaftTest {
   }
 
   @Test
+  void aLeaderThatRestartedJustBeforeASnapshotStillFeedsAFollowerFromBeforeIt() {
+    Run behind = world.followers().getFirst();
+    commitThrough(950);
+    world.cut = packet -> packet.to().equals(behind) && packet.message().hasAppend();
+    commitThrough(1000);
+    for (Run run : world.runs()) {
+      if (!run.equals(behind)) {
+        run.compact();
+        world.crash(run.number);
+        world.start(run.number);
+      }
+    }
+    commitThrough(1030);
+    long term = world.awaitLeader().raft.term();
+    world.heal();
+    world.await("it has caught up", () -> behind.appliedIndex() == world.committed.size());
+    world.write();
+    assertThat(world.awaitLeader().raft.term()).isEqualTo(term);
+  }
+
+  private void commitThrough(int index) {
+    while (world.committed.size() < index) {
+      world.awaitLeader().propose();
+      world.settle();
+    }
+  }
+
+  @Test
   void aReplicaStopsRatherThanFollowALeaderThatLacksItsCommits() {
     world.write();
     MemoryStore old = world.disk(1).durablePart();
