@@ -57,7 +57,7 @@ export interface Evidence {
 export interface History extends Evidence {
   calls: Call[];
   faults: Fault[];
-  /** Processes that ended without being told to, and waits that never ended. */
+  /** Processes that ended by themselves or logged an error, and waits that never ended. */
   mishaps: string[];
   /** From each move's slot to "done", in the healthy phase of a run at peak. */
   peakHandoffsMs?: number[];

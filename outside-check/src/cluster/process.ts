@@ -1,13 +1,13 @@
 import { type ChildProcess, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { closeSync, openSync } from 'node:fs';
+import { closeSync, openSync, readFileSync } from 'node:fs';
 import { checkout } from '../api.js';
 
 export const custody = `${checkout}custody`;
 
 /** A replica or a worker, which can be stopped and started again. */
 export class Process {
-  readonly crashes: string[] = [];
+  private readonly crashes: string[] = [];
   private child?: ChildProcess;
 
   constructor(
@@ -28,6 +28,12 @@ export class Process {
       this.crashes.push(`${this.name} ended with ${code ?? signal}; see ${this.log}`);
       setTimeout(() => this.start(), 1000);
     });
+  }
+
+  /** Each time that it ended by itself, and the first error that it logged. */
+  mishaps(): string[] {
+    const error = /^.*"level":"error".*$/m.exec(readFileSync(this.log, 'utf8'));
+    return [...this.crashes, ...(error ?? [])];
   }
 
   signal(signal: NodeJS.Signals): void {

@@ -96,7 +96,7 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
     await Promise.race([collect(cluster, client, jobs.ids), sleep(600_000, undefined)]),
     'evidence, since a site did not answer for ten minutes',
   );
-  const mishaps = [...cluster.processes.flatMap((process) => process.crashes), ...stalls];
+  const mishaps = [...cluster.processes.flatMap((process) => process.mishaps()), ...stalls];
   return { ...evidence, calls: client.calls, faults: faults.record, mishaps, peakHandoffsMs };
 }
 
