@@ -29,6 +29,7 @@ export class View {
   readonly links: Link[];
   readonly chains: Map<string, Link[]>;
   readonly payments: Map<string, Payment[]>;
+  private readonly answers: Map<string, Call[]>;
 
   constructor(readonly history: History) {
     this.links = history.pages
@@ -43,13 +44,12 @@ export class View {
       )
       .sort((a, b) => a.position - b.position);
     this.chains = groupBy(this.links, (link) => link.job);
+    this.answers = groupBy(history.calls, (call) => (call.answer ? call.name : ''));
     this.payments = groupBy(history.ledger, (payment) => payment.job);
   }
 
   answered<K extends CallName>(name: K): Answered<K>[] {
-    return this.history.calls.filter(
-      (call): call is Answered<K> => call.name === name && !!call.answer,
-    );
+    return (this.answers.get(name) ?? []) as Answered<K>[];
   }
 
   moves(...outcomes: string[]): Answered<'move'>[] {
