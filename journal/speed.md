@@ -61,4 +61,7 @@ of them, but makes every move wait for that follower's pauses, so we did not.
 At 30,000 single moves a second the loop spent half of its time in RocksDB reads: a stale request was judged
 twice, on each side of a barrier, and each arrival looked for a stored verdict that was not there. A refusal
 that rests on a committed record now needs no barrier, a job's row says the highest epoch ever judged, and the
-rows of the last 20,000 jobs to leave are cached.
+rows of the last 20,000 jobs to leave are cached. Before that change, and the resend fix in protocol.md, 30,000
+a second collapsed to 7,000. After them three zones hold 28,600, and do 29,200 when offered more. That is 1.75
+times signed etcd where we need 2. We have no profile of that limit from a quiet machine; it is the next thing
+to take.
