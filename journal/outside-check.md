@@ -25,6 +25,7 @@ seals to 14 to 18%.
 | 2 | A drain reported more jobs moved than its total, which left out those that were sealed at its start and then returned. | "50 of 49" under load, then on demand with three jobs. |
 | 3 | After the fix for 1, a rival create still heard "taken by z02" for an id that z02 then gave back. | The same check, unchanged, 8 times in a run. |
 | 4 | A zone was down for 137 s with every replica up. After a whole-site restart with one disk wiped, the leader threw on each append to the rebuilt replica, and was elected again 611 times. | `SETTLES_IN_30_S`: 347 transfers, the worst at 78 s. Twenty restarts aimed at it did not repeat it, so now any error in a log fails the run. |
+| 5 | **Open.** A move was refused under a rule that its destination had just lifted. The link from the destination was cut, and after about 1.6 s the sender judged by its old advert, where it should wait. | `ONLY_A_RULE_FORBIDS`: five refusals, in one cut of one run. |
 
 None paid a step twice, forked a chain or lost a done move. The first three are answers that were untrue in small
 ways, which the other tests did not ask about. The fourth needs a restart, an empty disk and a copy at one moment.
@@ -43,8 +44,14 @@ Each patch from `planted/` was built and run once with 40 s of faults, on the fi
 | `epoch-given-twice` | 6,612 payments by an epoch's second worker |
 | `done-on-any-verdict` | 37 "done" answers with no Admit |
 | `forgotten-request` | 506 refusals of requests that had sealed |
-| `reclaim-on-timeout` | No report within the 330 s allowed. The check's last waits have since been shortened; it was not run again. |
-| `drain-ends-early` | **Missed.** No drain had a job that it could not move, and a job counted as gone once sealed. Both have changed; it was not run again. |
+| `reclaim-on-timeout` | No report within the 330 s allowed. Nor did a second run give one, on a starved machine. |
+| `drain-ends-early` | **Missed.** No drain had a job that it could not move, and a job counted as gone once sealed. Both have changed, but a second run, on a starved machine, did not end in time. |
+
+## The last runs
+
+At 92bf087 the default run passed all 28 checks: 65 faults, 3,835 seals, 10,119 records and 42,726 payments. A run
+with `--peak 30 --jobs 3000` had a p99 of 434 ms, at a load of about 40 on 32 cores, and showed finding 5. An earlier
+one, at a load of about 90, missed with 510 ms.
 
 ## Wrong guesses
 
