@@ -25,7 +25,7 @@ seals to 14 to 18%.
 | 2 | A drain reported more jobs moved than its total, which left out those that were sealed at its start and then returned. | "50 of 49" under load, then on demand with three jobs. |
 | 3 | After the fix for 1, a rival create still heard "taken by z02" for an id that z02 then gave back. | The same check, unchanged, 8 times in a run. |
 | 4 | A zone was down for 137 s with every replica up. After a whole-site restart with one disk wiped, the leader threw on each append to the rebuilt replica, and was elected again 611 times. | `SETTLES_IN_30_S`: 347 transfers, the worst at 78 s. Twenty restarts aimed at it did not repeat it, so now any error in a log fails the run. |
-| 5 | **Open.** A move was refused under a rule that its destination had just lifted. The link from the destination was cut, and after about 1.6 s the sender judged by its old advert, where it should wait. | `ONLY_A_RULE_FORBIDS`: five refusals, in one cut of one run. |
+| 5 | A move was refused under a rule that its destination had just lifted. The link from the destination was cut, and after about 1.6 s the sender judged by its old advert, where it now waits. | `ONLY_A_RULE_FORBIDS`: five refusals, in one cut of one run. |
 
 None paid a step twice, forked a chain or lost a done move. The first three are answers that were untrue in small
 ways, which the other tests did not ask about. The fourth needs a restart, an empty disk and a copy at one moment.

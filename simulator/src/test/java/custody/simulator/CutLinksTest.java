@@ -5,6 +5,8 @@ import static custody.api.MoveReply.Outcome.GAVE_UP;
 import static custody.api.MoveReply.Outcome.RETURNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.MoveReply;
+import custody.api.Policy;
 import custody.core.rows.JobRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,6 +166,19 @@ class CutLinksTest extends Script {
 
     seconds(1);
     assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL, z2 ABORT, z1 RETURN");
+  }
+
+  @Test
+  void aRuleThatWasLiftedBehindACutRefusesNothing() {
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    seconds(2);
+    network.cutOneWay("z2", "z1");
+    z2.operator.setPolicy(Policy.newBuilder()).await();
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(5);
+    network.heal();
+
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DONE);
   }
 
   @Test

@@ -151,11 +151,8 @@ final class MoveDesk {
           call,
           checked,
           here(row, Outcome.IN_ANOTHER_MOVE, "another move of the job is under way"));
-    } else if (obstacle != null
-        && obstacle.outcome() != Outcome.ALREADY_THERE
-        && checked != Checked.ADVERT_TOO) {
-      // The destination may just have reopened, or changed its policy.
-      links.to(move.to()).afterRefresh(() -> afterBarrier(call, Checked.ADVERT_TOO));
+    } else if (obstacle != null && obstacle.byAdvert() && checked != Checked.ADVERT_TOO) {
+      refreshAdvert(call, row, checked);
     } else if (obstacle != null) {
       refuse(call, checked, here(row, obstacle.outcome(), obstacle.detail()));
     } else if (term.nowMs() >= call.deadlineMs()) {
@@ -184,6 +181,20 @@ final class MoveDesk {
                   afterBarrier(call, Checked.LEADERSHIP);
                 }
               }));
+    }
+  }
+
+  /** The destination may have reopened or changed its policy, so only its own word refuses. */
+  private void refreshAdvert(Call call, JobRow row, Checked checked) {
+    Link link = links.to(call.identity().to());
+    long askedMs = term.nowMs();
+    if (askedMs >= call.deadlineMs() && checked != Checked.NOTHING) {
+      answer(call, here(row, Outcome.GAVE_UP, link.zone() + " is silent; the job has not moved"));
+    } else {
+      link.afterRefresh(() ->
+          afterBarrier(
+              call,
+              link.neighbour().isFreshSince(askedMs) ? Checked.ADVERT_TOO : Checked.LEADERSHIP));
     }
   }
 

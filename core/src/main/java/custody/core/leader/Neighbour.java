@@ -115,9 +115,13 @@ final class Neighbour {
     }
   }
 
+  /** Whether the logged advert is the one that it gave a ping sent at that time or later. */
+  boolean isFreshSince(long timeMs) {
+    return echoedMs >= timeMs && !learning;
+  }
+
   private boolean isOver(Refresh refresh, long nowMs) {
-    return (echoedMs >= refresh.askedMs() && !learning)
-        || nowMs - refresh.askedMs() > REFRESH_PATIENCE_MS;
+    return isFreshSince(refresh.askedMs()) || nowMs - refresh.askedMs() > REFRESH_PATIENCE_MS;
   }
 
   private long advertVersion() {

@@ -32,17 +32,20 @@ public final class Routing {
   /** The same, if this zone had that policy. */
   public @Nullable Obstacle obstacle(Head job, String to, Policy own) {
     if (to.equals(zone.name())) {
-      return new Obstacle(Outcome.ALREADY_THERE, "");
+      return new Obstacle(Outcome.ALREADY_THERE, "", false);
     }
     Advert advert = zone.peers().get(to).getAdvert();
     String objection = rules.objectionToExit(own, job, zone.name(), to);
-    if (objection == null) {
-      objection = rules.objectionToEntry(advert.getPolicy(), job, zone.name(), to);
-    }
     if (objection != null) {
-      return new Obstacle(Outcome.FORBIDDEN, objection);
+      return new Obstacle(Outcome.FORBIDDEN, objection, false);
     }
-    return advert.getClosed() ? new Obstacle(Outcome.DESTINATION_CLOSED, closedMessage(to)) : null;
+    objection = rules.objectionToEntry(advert.getPolicy(), job, zone.name(), to);
+    if (objection != null) {
+      return new Obstacle(Outcome.FORBIDDEN, objection, true);
+    }
+    return advert.getClosed()
+        ? new Obstacle(Outcome.DESTINATION_CLOSED, closedMessage(to), true)
+        : null;
   }
 
   /** Why this zone would not admit the job from that one, or null if it would. */
