@@ -32,8 +32,9 @@ what is left: p99 3 to 6 ms on 32 cores with the cluster beside it.
 than they can move, and a drill "at 30,000 a minute" would really make fewer. With the rest, `peak` did 39,936
 of 39,936.
 
-**A kill heals when the replica listens,** not when its JVM is launched. With a load average of 200 a launch
-took most of promise 4's 30 s, which says nothing about the protocol. Catching up still counts.
+**A kill heals when the process is launched again.** For a while it healed only when the replica listened, since
+with a load average of 200 a launch took most of promise 4's 30 s. But an operator waits through the launch too, and
+a start that hung would have excused any stall. The checker now ends a harm at its `for_ms`.
 
 ## The first end-to-end version
 

@@ -291,6 +291,11 @@ final class RaftReplica<E> implements Replica {
     }
 
     @Override
+    public void onRemoved(long index) {
+      threads.fail(new RemovedException(self.getNumber(), index));
+    }
+
+    @Override
     public void copyRows(Member source) {
       copier.fetch(source);
     }

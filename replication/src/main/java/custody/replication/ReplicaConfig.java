@@ -16,7 +16,8 @@ import java.util.function.Function;
  * @param loop the one thread that owns the state machine
  * @param cacheBytes the memory that the database may use for rows that it has read
  * @param purge whether to rewrite the rows' files daily, so that deleted values leave the disk
- * @param onFailure told when the disk or the state machine fails; the replica has stopped acting
+ * @param onFailure told when the disk or the state machine fails, or given a {@link
+ *     RemovedException}; the replica has stopped acting
  */
 public record ReplicaConfig(
     int number,

@@ -33,6 +33,11 @@ class StorageTest {
       assertThat(rebuilt.book().loads).isGreaterThan(1);
 
       group.changeMembers(group.addresses(3));
+      await("the others stop", () -> group.failures.size() == 2);
+      assertThat(group.failures)
+          .allMatch(RemovedException.class::isInstance)
+          .anyMatch(it -> String.valueOf(it.getMessage()).startsWith("replica 1 was removed"));
+      group.failures.clear();
       await("it leads", () -> rebuilt.replica().status().leading());
       group.write(1);
       assertThat(rebuilt.book().notes).isEqualTo(group.committed);

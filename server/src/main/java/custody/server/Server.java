@@ -59,7 +59,7 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  /** Blocks until the replica's disk or state has failed, and returns why. It must then exit. */
+  /** Blocks until the replica has failed or been removed, and returns why. It must then exit. */
   public Throwable awaitFailure() {
     return failure.join();
   }

@@ -5,6 +5,7 @@ import custody.api.Caller;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Logging;
+import custody.replication.RemovedException;
 import custody.transport.Credentials;
 import custody.transport.Route;
 import java.net.InetSocketAddress;
@@ -75,7 +76,13 @@ final class ProcessOptions {
 
   /** Ends at once, as a crash would: a broken process cannot be trusted to close in good order. */
   static void halt(Throwable cause) {
-    LoggerFactory.getLogger(ProcessOptions.class).error("Stopping: " + cause.getMessage(), cause);
+    var log = LoggerFactory.getLogger(ProcessOptions.class);
+    if (cause instanceof RemovedException) {
+      // With this status a service manager does not start it again.
+      log.warn("Stopping: {}", cause.getMessage());
+      Runtime.getRuntime().halt(Exit.BAD_INPUT);
+    }
+    log.error("Stopping: " + cause.getMessage(), cause);
     Runtime.getRuntime().halt(Exit.FAILED);
   }
 

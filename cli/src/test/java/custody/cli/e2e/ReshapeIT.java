@@ -65,6 +65,23 @@ class ReshapeIT {
   }
 
   @Test
+  void aLeaderThatIsRemovedSaysSoAndEnds() {
+    try (var traffic = new Traffic(cluster, "busy")) {
+      Node leader = processes.leader("z01");
+      cluster.ok("replica", "add", "z01", processes.freeAddress());
+      cluster.serve("node", "z01/replica-4");
+
+      cluster.ok("replica", "remove", "z01", leader.number(), "--timeout", "2m");
+      eventually(() -> assertThat(processes.isRunning(leader)).isFalse());
+      assertThat(processes.layout().log(leader))
+          .content()
+          .contains("replica " + leader.number() + " was removed")
+          .doesNotContain("RemovedException");
+      traffic.awaitMore();
+    }
+  }
+
+  @Test
   void aZoneGrowsToFiveReplicasAndThenSurvivesTheLossOfTwo() {
     try (var traffic = new Traffic(cluster, "busy")) {
       cluster.ok("replica", "add", "z02", processes.freeAddress(), processes.freeAddress());

@@ -78,15 +78,16 @@ record SettlementChecks(Timeline timeline, Findings findings) {
     long linkHealedUs = 0;
     long longestUs = 0;
     for (Outage outage : timeline.outages) {
-      if (outage.getBeginUs() >= settledUs || outage.getEndUs() <= transfer.sealedUs()) {
+      Op fault = timeline.scenario.op(outage.getLine());
+      long endUs = endUs(outage, fault);
+      if (outage.getBeginUs() >= settledUs || endUs <= transfer.sealedUs()) {
         continue;
       }
-      Op fault = timeline.scenario.op(outage.getLine());
       if (isInTheWay(fault, transfer.seal())) {
         longestUs = healedUs == 0 ? 0 : Math.max(longestUs, outage.getBeginUs() - healedUs);
-        healedUs = Math.max(healedUs, outage.getEndUs());
-        if (fault instanceof Op.Cut && outage.getEndUs() <= settledUs) {
-          linkHealedUs = Math.max(linkHealedUs, outage.getEndUs());
+        healedUs = Math.max(healedUs, endUs);
+        if (fault instanceof Op.Cut && endUs <= settledUs) {
+          linkHealedUs = Math.max(linkHealedUs, endUs);
         }
       }
     }
@@ -102,6 +103,13 @@ record SettlementChecks(Timeline timeline, Findings findings) {
           transfer,
           longestUs / 1000);
     }
+  }
+
+  /** A killed process's outage lasts until it listens, but its start counts against the promise. */
+  private static long endUs(Outage outage, Op fault) {
+    return fault instanceof Op.Harm harm
+        ? Math.min(outage.getEndUs(), outage.getBeginUs() + harm.forMs() * 1000)
+        : outage.getEndUs();
   }
 
   private void measureCaught(Transfer transfer, long healedUs, long settledUs) {

@@ -93,7 +93,7 @@ final class Harms {
     };
   }
 
-  /** A replica is still out of action while its JVM starts. Catching up counts against it. */
+  /** A replica is still out of action while its JVM starts, so no other harm may take it. */
   private void restart(Node node) {
     cluster.start(node);
     var _ =

@@ -160,6 +160,13 @@ class CheckerTest {
             Check.SETTLES_WITHIN_30_S,
             "31 s from the heal to the first payment",
             s -> s.ledger.get(1).setTimeMs(Story.ms(33_000))),
+        new Flaw(
+            Check.SETTLES_WITHIN_30_S,
+            "31 s from a restart, of which the replica took 20 to listen",
+            s -> {
+              s.outages.add(Story.outage(6, 1500, 22_500));
+              s.ledger.get(1).setTimeMs(Story.ms(33_500));
+            }),
         new Flaw(Check.HELD_JOB_PAYS, "admitted and never run", s -> s.ledger.removeLast()),
         new Flaw(
             Check.DRAIN_ENDS, "an endless drain", s -> s.drain().setState(DrainInfo.State.RUNNING)),

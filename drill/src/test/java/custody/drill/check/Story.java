@@ -5,6 +5,7 @@ import static custody.api.RecordType.CREATE;
 import static custody.api.RecordType.SEAL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
@@ -55,6 +56,7 @@ final class Story {
       {"op":"link","a":["z01"],"b":["z02"],"rtt_ms":40}
       {"at_ms":0,"op":"cut","a":["z01"],"b":["z02"],"for_ms":2000}
       {"at_ms":1000,"op":"move","job":"j0","to":"z02"}
+      {"at_ms":1500,"op":"kill","zone":"z02","who":"leader","for_ms":1000}
       {"at_ms":60000,"op":"drain","zone":"z02"}
       {"at_ms":70000,"op":"audit","job":"j0"}
       """;
@@ -67,8 +69,9 @@ final class Story {
   final Call.Builder move = call(5, "z01", 1000, 2050);
   final Call.Builder probe = call(0, Caller.SINK, 2051, 2052);
   final Call.Builder count = call(0, Caller.SINK, 2060, 2061);
-  final Call.Builder watch = call(6, "z02", 60_000, 60_050);
-  final Audit.Builder audit = Audit.newBuilder().setLine(7).setJob(JOB);
+  final Call.Builder watch = call(7, "z02", 60_000, 60_050);
+  final Audit.Builder audit = Audit.newBuilder().setLine(8).setJob(JOB);
+  final List<Outage.Builder> outages = new ArrayList<>(List.of(outage(4, 0, 2000)));
   final Ended.Builder ended = Ended.newBuilder().setSharedClock(true);
   Consumer<List<HashedRecord>> spoilRecords = _ -> {};
   Consumer<SinkJob.Builder> spoilSink = _ -> {};
@@ -110,6 +113,13 @@ final class Story {
   /** The Unix time of a moment in the drill. */
   static long ms(long atMs) {
     return BEGUN_MS + atMs;
+  }
+
+  static Outage.Builder outage(int line, long beginMs, long endMs) {
+    return Outage.newBuilder()
+        .setLine(line)
+        .setBeginUs(ms(beginMs) * 1000)
+        .setEndUs(ms(endMs) * 1000);
   }
 
   DrainInfo.Builder drain() {
@@ -156,14 +166,13 @@ final class Story {
   }
 
   private Stream<Event.Builder> events() {
-    var cut = Outage.newBuilder().setLine(4).setBeginUs(ms(0) * 1000).setEndUs(ms(2000) * 1000);
-    return Stream.concat(
+    return Streams.concat(
         Stream.of(
             Event.newBuilder().setFormat(RecordFiles.FORMAT),
             Event.newBuilder().setBegun(Begun.newBuilder().setTimeUs(ms(0) * 1000)),
-            Event.newBuilder().setOutage(cut),
             Event.newBuilder().setAudit(audit),
             Event.newBuilder().setEnded(ended)),
+        outages.stream().map(outage -> Event.newBuilder().setOutage(outage)),
         Stream.of(create, move, probe, count, watch).map(call -> Event.newBuilder().setCall(call)));
   }
 

@@ -20,6 +20,9 @@ public interface Host {
   /** This replica does not lead, whether or not it was ever told that it did. */
   void onDeposed();
 
+  /** The membership committed at the index lacks this replica, which was a voter before. */
+  void onRemoved(long index);
+
   /** Fetches the source's rows for {@link Raft#restore}, unless that is under way. May fail. */
   void copyRows(Member source);
 }

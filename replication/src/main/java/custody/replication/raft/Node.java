@@ -104,6 +104,11 @@ final class Node {
     return store.state().hasSettled() ? store.state().getSettled() : founders();
   }
 
+  /** Until its first commit a replica has only the configuration, which lists a newcomer too. */
+  boolean isSettledVoter() {
+    return store.state().getSettled().getVotersList().contains(self);
+  }
+
   /** The membership in force, which is the newest in the log, committed or not. */
   Membership membership() {
     List<Membership> unsettled = unsettled();

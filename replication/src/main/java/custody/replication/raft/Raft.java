@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Raft {
   private final Node node;
   private final Gate gate;
+  private final Removal removal;
   private final Patience patience;
   private final Random random;
   private @Nullable Engine engine;
@@ -38,6 +39,7 @@ public final class Raft {
       Random random) {
     node = new Node(self, configured, store, host);
     gate = new Gate(node, this::restartEngine);
+    removal = new Removal(node);
     patience = new Patience(electionTicks);
     this.random = random;
   }
@@ -99,6 +101,7 @@ public final class Raft {
   public void tick() {
     patience.tick();
     gate.tick(leader() == null);
+    removal.tick(leader() == null);
     drive(Engine::tick);
   }
 
@@ -162,7 +165,10 @@ public final class Raft {
         var standing = node.standing().toBuilder().setRound(message.getSurvey());
         node.host.reply(from, node.message().setStanding(standing).build());
       }
-      case STANDING -> gate.onStanding(from, startId, message.getStanding());
+      case STANDING -> {
+        removal.onStanding(message.getStanding());
+        gate.onStanding(from, startId, message.getStanding());
+      }
       case WAITING -> ifLeading(message.getTerm(), leadership -> leadership.onWaiting(from));
       case COPYING -> onHeard(from);
       case APPEND -> onAppend(from, message);

@@ -34,6 +34,7 @@ class RaftSimulationTest {
     }
     assertThat(seen).contains("copy", "fresh entry", "gap", "handover", "read", "wipe", "rollback");
     assertThat(seen.contains("change")).isEqualTo(changesMembers);
+    assertThat(seen.contains("removal")).isEqualTo(changesMembers);
   }
 
   private static final class Storm {

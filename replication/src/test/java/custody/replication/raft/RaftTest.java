@@ -4,8 +4,11 @@ import static custody.replication.raft.World.ELECTION_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import custody.replication.proto.Append;
 import custody.replication.proto.Canvass;
+import custody.replication.proto.LogRecord;
 import custody.replication.proto.Message;
+import custody.replication.proto.Position;
 import custody.replication.raft.World.Packet;
 import custody.replication.raft.World.Run;
 import java.util.ArrayList;
@@ -19,6 +22,39 @@ import org.junit.jupiter.api.Test;
 /** Each subtle race as a script. {@link World} checks the promises throughout. */
 class RaftTest {
   private final World world = new World(1, 3).calm();
+
+  @Test
+  void aCommitOnTheLeaderAndOneFollowerSurvivesAPowerCutOnBoth() {
+    Run leader = world.awaitLeader();
+    Run follower = world.followers().getFirst();
+    world.isolate(world.followers().getLast().number);
+    leader.propose();
+    world.settle();
+    LogRecord entry = world.committed.getLast();
+    assertThat(entry.hasCommand()).isTrue();
+    for (Run run : List.of(leader, follower)) {
+      assertThat(run.disk.durablePart().read(entry.getIndex())).isEqualTo(entry);
+    }
+  }
+
+  /** The library syncs a leader's entry when it sends it, and a follower's when it is new to it. */
+  @Test
+  void aDeposedLeaderSyncsItsOwnEntryBeforeAcknowledgingIt() {
+    Run deposed = world.awaitLeader();
+    Run heir = world.followers().getFirst();
+    deposed.propose();
+    deposed.propose();
+    Position last = deposed.disk.last();
+    assertThat(deposed.disk.synced()).isLessThan(last.getIndex());
+
+    var append =
+        Append.newBuilder().setPrevious(last).setSequence(1).setTermStart(last.getIndex() + 1);
+    var request = Message.newBuilder().setTerm(last.getTerm() + 1).setAppend(append);
+    world.deliver(new Packet(heir, deposed, request.build()));
+    assertThat(world.packets.getLast().message().getAppended().getStored())
+        .isEqualTo(last.getIndex());
+    assertThat(deposed.disk.durablePart().last()).isEqualTo(last);
+  }
 
   @Test
   void followersLearnOfACommitWithoutWaitingForAHeartbeat() {
@@ -162,6 +198,28 @@ class RaftTest {
     assertThat(world.committed).filteredOn(record -> record.hasCommand()).hasSize(1);
     assertThat(leader.leads()).isFalse();
     assertThat(world.hasLeader()).isTrue();
+  }
+
+  @Test
+  void aLeaderWhoseDiskStallsIsReplacedAndThenFollows() {
+    Run stalled = world.awaitLeader();
+    var answered = new AtomicBoolean();
+    int before = world.committed.size();
+    world.stallNextSync(
+        stalled,
+        () -> {
+          world.pass(ELECTION_TICKS + 4);
+          assertThat(world.hasLeader()).isTrue();
+          world.write();
+        });
+    stalled.propose();
+    assertThat(world.committed).hasSizeGreaterThan(before + 2);
+
+    stalled.read(() -> answered.set(true));
+    world.pass(ELECTION_TICKS);
+    assertThat(answered).isFalse();
+    assertThat(stalled.leads()).isFalse();
+    assertThat(stalled.appliedIndex()).isEqualTo(world.committed.size());
   }
 
   @Test
@@ -482,6 +540,34 @@ class RaftTest {
     world.awaitLeader().raft.changeMembers(others, resumed);
     world.write();
     assertThat(resumed).isCompleted();
+    assertThat(world.awaitLeader()).isNotEqualTo(leader);
     assertThat(world.awaitLeader().raft.voters()).hasSameElementsAs(others);
+    world.await("it finds out", () -> leader.knowsItIsRemoved);
+    assertThat(world.runs()).filteredOn(run -> run.knowsItIsRemoved).containsExactly(leader);
+  }
+
+  @Test
+  void aReplicaThatWasDownAtItsRemovalFindsOutWhenItStarts() {
+    int number = world.followers().getFirst().number;
+    world.crash(number);
+    world.start(4);
+    var done = new CompletableFuture<Void>();
+    var others = World.members(IntStream.of(1, 2, 3, 4).filter(n -> n != number));
+    world.awaitLeader().raft.changeMembers(others, done);
+    world.await("the change is done", done::isDone);
+    Run removed = world.start(number);
+    world.pass(1);
+    assertThat(removed.knowsItIsRemoved).isTrue();
+  }
+
+  @Test
+  void aNewcomerDoesNotTakeAnEarlierChangeForItsRemoval() {
+    world.start(4);
+    var done = new CompletableFuture<Void>();
+    world.awaitLeader().raft.changeMembers(World.members(IntStream.of(1, 2, 3, 4)), done);
+    world.await("the change is done", done::isDone);
+    Run newcomer = world.start(5);
+    world.pass(10 * ELECTION_TICKS);
+    assertThat(newcomer.knowsItIsRemoved).isFalse();
   }
 }

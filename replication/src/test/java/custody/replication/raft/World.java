@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.replication.proto.HardState;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
@@ -43,6 +44,8 @@ final class World {
   private final Map<Integer, MemoryStore> disks = new TreeMap<>();
   private final Map<Integer, Run> running = new TreeMap<>();
   private final Map<Long, Run> leaders = new HashMap<>();
+  private final Set<Run> stalled = new HashSet<>();
+  private final List<Packet> awaitingStalled = new ArrayList<>();
   private final Set<Member> founders;
   private int proposals;
   private long starts;
@@ -91,8 +94,9 @@ final class World {
     replaceDisk(number, new MemoryStore(false));
   }
 
+  /** Those whose thread is free. */
   List<Run> runs() {
-    return List.copyOf(running.values());
+    return running.values().stream().filter(run -> !stalled.contains(run)).toList();
   }
 
   @Nullable Run find(int number) {
@@ -123,6 +127,19 @@ final class World {
 
   void heal() {
     cut = _ -> false;
+  }
+
+  /** The replica's next sync blocks its thread while the script runs. Its links stay open. */
+  void stallNextSync(Run run, Runnable script) {
+    run.disk.beforeSync =
+        () -> {
+          run.disk.beforeSync = () -> {};
+          stalled.add(run);
+          script.run();
+          stalled.remove(run);
+          packets.addAll(awaitingStalled);
+          awaitingStalled.clear();
+        };
   }
 
   /** Proposes until a new entry is committed. */
@@ -169,6 +186,10 @@ final class World {
   void deliver(Packet packet) {
     Run from = packet.from;
     Run to = packet.to;
+    if (stalled.contains(to)) {
+      awaitingStalled.add(packet);
+      return;
+    }
     Message message = packet.message;
     boolean reply =
         message.hasAppended()
@@ -193,6 +214,7 @@ final class World {
     final Member self;
     final Raft raft;
     final MemoryStore disk;
+    boolean knowsItIsRemoved;
     private final long startId = ++starts;
     private final Map<Member, Run> callees = new HashMap<>();
     private final Map<Member, Run> callers = new HashMap<>();
@@ -262,6 +284,9 @@ final class World {
       if (message.hasTakeOver()) {
         seen.add("handover");
       }
+      if (message.hasCanvass() && !message.getCanvass().getTrial()) {
+        assertVoteIsStored(message.getTerm(), self);
+      }
       send(callees.get(to), message);
     }
 
@@ -273,6 +298,9 @@ final class World {
       assertThat(message.getAppended().getStored())
           .as("only what is synced is acknowledged")
           .isLessThanOrEqualTo(disk.synced());
+      if (message.getVote().getGranted() && !message.getVote().getTrial()) {
+        assertVoteIsStored(message.getTerm(), to);
+      }
       send(callers.get(to), message);
     }
 
@@ -281,6 +309,9 @@ final class World {
       while (appliedIndex() < index) {
         LogRecord record = requireNonNull(disk.read(appliedIndex() + 1));
         if (record.getIndex() > committed.size()) {
+          assertThat(disk.synced())
+              .as("a leader has synced what it commits")
+              .isGreaterThanOrEqualTo(record.getIndex());
           committed.add(record);
         }
         assertThat(record)
@@ -302,6 +333,17 @@ final class World {
     @Override
     public void onDeposed() {
       leadingTerm = 0;
+    }
+
+    /** Carries on, so that the simulation can add it again. */
+    @Override
+    public void onRemoved(long index) {
+      seen.add("removal");
+      knowsItIsRemoved = true;
+      assertThat(committed.get((int) index - 1).getMembership().getVotersList())
+          .as("only a replica that was removed is told so")
+          .isNotEmpty()
+          .doesNotContain(self);
     }
 
     @Override
@@ -326,6 +368,13 @@ final class World {
                   .toList(),
               leads(),
               raft.waitingFor());
+    }
+
+    private void assertVoteIsStored(long term, Member candidate) {
+      assertThat(disk.state())
+          .as("a vote is stored before it counts")
+          .returns(term, HardState::getTerm)
+          .returns(candidate, HardState::getVotedFor);
     }
 
     private static List<Integer> numbers(List<Member> members) {

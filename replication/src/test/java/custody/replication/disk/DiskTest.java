@@ -1,0 +1,76 @@
+package custody.replication.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.replication.proto.LogRecord;
+import custody.replication.proto.Position;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What Raft's simulated disk takes for durable on return has really been synced by then. */
+class DiskTest {
+  private static final String SEGMENT = "replica/log/%020d".formatted(1);
+
+  private Path root;
+  private DataDirectory directory;
+  private Disk disk;
+
+  @BeforeEach
+  void open(@TempDir Path temporary) throws IOException {
+    root = temporary;
+    directory = new DataDirectory(root);
+    disk = new Disk(directory, Disk.load(directory), Position.getDefaultInstance());
+    disk.log().append(LogRecord.newBuilder().setIndex(1).setTerm(1).build());
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    disk.close();
+    directory.close();
+  }
+
+  @Test
+  void entriesAreWrittenAndThenSynced() throws IOException {
+    assertThat(FileEvents.during(root, disk.log()::sync))
+        .containsExactly("write " + SEGMENT, "sync " + SEGMENT);
+  }
+
+  @Test
+  void aVoteIsSyncedAndThenItsRename() throws IOException {
+    assertThat(
+            FileEvents.during(root, () -> disk.save(disk.state().toBuilder().setTerm(2).build())))
+        .containsExactly("write replica/state.draft", "sync replica/state.draft", "sync replica");
+  }
+
+  @Test
+  void aNewSegmentsNameIsSyncedBeforeItTakesEntries() throws IOException {
+    disk.log().sync();
+    assertThat(FileEvents.during(root, disk.log()::roll)).containsExactly("sync replica/log");
+  }
+
+  @Test
+  void truncatedEntriesCannotComeBack() throws IOException {
+    disk.log().sync();
+    disk.log().roll();
+    assertThat(FileEvents.during(root, () -> disk.log().truncateFrom(1)))
+        .containsExactly("sync replica/log", "sync " + SEGMENT);
+  }
+
+  /**
+   * A killed process leaves writes that only the kernel has, and the next one acknowledges them.
+   */
+  @Test
+  void entriesFoundAtAStartAreSynced() throws IOException {
+    disk.log().sync();
+    disk.close();
+    assertThat(
+            FileEvents.during(
+                root,
+                () -> disk = new Disk(directory, disk.state(), Position.getDefaultInstance())))
+        .containsExactly("sync replica/log", "sync " + SEGMENT);
+  }
+}
