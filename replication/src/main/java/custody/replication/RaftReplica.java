@@ -297,7 +297,7 @@ final class RaftReplica<E> implements Replica {
 
     @Override
     public void copyRows(Member source) {
-      copier.fetch(source);
+      copier.fetch(source, view.voters.stream().filter(voter -> !voter.equals(self)).toList());
     }
   }
 }

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,9 @@ final class RowCopier {
   private final Consumer<Snapshot> onAdopted;
   private final Semaphore copiesOut = new Semaphore(MAX_COPIES_OUT);
   private final AtomicBoolean fetching = new AtomicBoolean();
+
+  /** Since the last copy that was of use. Guarded by {@link #fetching}. */
+  private int attempts;
 
   RowCopier(
       RowStore rows,
@@ -82,11 +86,20 @@ final class RowCopier {
         });
   }
 
-  /** Begins to replace the rows with the source's, unless that is under way. It may fail. */
-  void fetch(Member source) {
+  /** Begins to replace the rows with another replica's, unless that is under way. It may fail. */
+  void fetch(Member leader, List<Member> others) {
     if (fetching.compareAndSet(false, true)) {
+      Member source = sourceAmong(leader, others);
       threads.background().execute(() -> fetchInto(rows.scratchName(), source));
     }
+  }
+
+  /**
+   * A checkpoint is not checked where it is made, so one source may send the same damage for ever.
+   */
+  private Member sourceAmong(Member leader, List<Member> others) {
+    List<Member> sources = Stream.concat(Stream.of(leader), others.stream()).distinct().toList();
+    return sources.get(attempts++ % sources.size());
   }
 
   private void send(ServerCallStreamObserver<FilePart> out, Semaphore ready) throws IOException {
@@ -130,6 +143,7 @@ final class RowCopier {
       Consumer<Boolean> conclude =
           adopted -> {
             if (adopted) {
+              attempts = 0;
               onAdopted.accept(snapshot);
             }
             finish(copy);

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,23 @@ class StorageTest {
       await("it leads", () -> rebuilt.replica().status().leading());
       group.write(1);
       assertThat(rebuilt.book().notes).isEqualTo(group.committed);
+    }
+  }
+
+  @Test
+  void aReplicaIsRebuiltFromAFollowerIfTheLeadersFilesAreDamaged(@TempDir Path root)
+      throws IOException {
+    try (var group = new Group(root, 3, Group.BRIEF).startAll()) {
+      group.write(1, 20_000);
+      group.awaitAgreement();
+      awaitCompacted(group);
+      int wiped = group.followers().getFirst().number();
+      group.stop(wiped);
+      group.wipe(wiped);
+      flipABit(group.directory(group.leader().number()).resolve("replica/rows"), ".sst");
+      Node rebuilt = group.start(wiped);
+      group.awaitAgreement();
+      assertThat(rebuilt.book().loads).isGreaterThan(1);
     }
   }
 
@@ -82,13 +100,8 @@ class StorageTest {
         awaitCompacted(group);
       }
       group.stop(3);
-      for (Path file : files(group.directory(3).resolve("replica").resolve(part))) {
-        byte[] bytes = Files.readAllBytes(file);
-        if (bytes.length > 20 && (!part.equals("rows") || file.toString().endsWith(".sst"))) {
-          bytes[20] ^= 1;
-          Files.write(file, bytes);
-        }
-      }
+      flipABit(
+          group.directory(3).resolve("replica").resolve(part), part.equals("rows") ? ".sst" : "");
       group.start(3);
       group.write(1);
       group.awaitAgreement();
@@ -129,6 +142,16 @@ class StorageTest {
       await("it fails at the same entry", () -> group.failures.size() == 2);
       assertThat(again.book().notes).isEqualTo(group.committed);
       group.failures.clear();
+    }
+  }
+
+  private static void flipABit(Path directory, String suffix) throws IOException {
+    for (Path file : files(directory)) {
+      byte[] bytes = Files.readAllBytes(file);
+      if (bytes.length > 20 && file.toString().endsWith(suffix)) {
+        bytes[20] ^= 1;
+        Files.write(file, bytes, StandardOpenOption.WRITE);
+      }
     }
   }
 

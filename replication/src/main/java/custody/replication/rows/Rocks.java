@@ -57,18 +57,31 @@ final class Rocks implements AutoCloseable {
 
   Rocks(Path directory, long cacheBytes) throws IOException {
     RocksLibrary.load();
+    String path = nativePath(directory.toAbsolutePath().toString());
     this.directory = directory;
     unlogged = own(new WriteOptions().setDisableWAL(true));
     rewriteAll =
         own(new CompactRangeOptions())
+            // This makes the flag. A compaction that began without one cannot be cancelled.
+            .setCanceled(false)
             .setExclusiveManualCompaction(false)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
     try {
-      db = own(RocksDB.open(options(cacheBytes), directory.toString()));
+      db = own(RocksDB.open(options(cacheBytes), path));
     } catch (RocksDBException e) {
       release();
       throw translate(e);
     }
+  }
+
+  /** RocksDB takes paths in JNI's modified UTF-8, which spells such characters its own way. */
+  static String nativePath(String path) throws IOException {
+    if (path.codePoints().anyMatch(Character::isSupplementaryCodePoint)) {
+      throw new IOException(
+          path
+              + " has an emoji or another character above U+FFFF, which RocksDB misreads; rename it");
+    }
+    return path;
   }
 
   byte @Nullable [] get(byte[] key) {
@@ -216,9 +229,16 @@ final class Rocks implements AutoCloseable {
 
   private RuntimeException translate(RocksDBException e) {
     String message = directory + ": " + e.getMessage();
-    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
+    return e.getStatus() != null && showsDamage(e.getStatus())
         ? new CorruptionException(message, e)
         : new UncheckedIOException(message, new IOException(e));
+  }
+
+  /** A missing file is an I/O error, with the only subcode that the Java binding cannot name. */
+  private static boolean showsDamage(Status status) {
+    return status.getCode() == Status.Code.Corruption
+        || (status.getCode() == Status.Code.IOError
+            && status.getSubCode() == Status.SubCode.Undefined);
   }
 
   private <T extends AbstractNativeReference> T own(T reference) {

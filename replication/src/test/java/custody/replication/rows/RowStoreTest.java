@@ -1,0 +1,129 @@
+package custody.replication.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import custody.replication.disk.CorruptionException;
+import custody.replication.disk.Durable;
+import custody.replication.proto.LogRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What RocksDB really does with its files. */
+class RowStoreTest {
+  private static final int ENTRIES = 300;
+  private static final int PLACES = 8;
+
+  enum Damage {
+    DELETE,
+    CUT_SHORT,
+    FLIP_A_BIT
+  }
+
+  /** Any other error would keep the replica down until an operator emptied its directory. */
+  @ParameterizedTest
+  @EnumSource
+  void damagedRowsAreCalledCorruptOrAreThoseOfSomeEntry(Damage damage, @TempDir Path root)
+      throws IOException {
+    Path whole = root.resolve("whole");
+    try (var store = new RowStore(whole, 1 << 20)) {
+      write(store.view(Runnable::run));
+    }
+    int corrupt = 0;
+    for (Path file : files(whole)) {
+      for (int place = 0; place < (damage == Damage.DELETE ? 1 : PLACES); place++) {
+        Path spoilt = root.resolve("spoilt");
+        Durable.delete(spoilt);
+        Path rows = Files.createDirectories(spoilt.resolve("rows"));
+        for (Path each : files(whole)) {
+          Files.copy(each, rows.resolve(each.getFileName()));
+        }
+        spoil(rows.resolve(file.getFileName()), damage, place);
+        try (var store = new RowStore(spoilt, 1 << 20)) {
+          assertWhole(store.view(Runnable::run));
+        } catch (CorruptionException _) {
+          corrupt++;
+        }
+      }
+    }
+    assertThat(corrupt).isPositive();
+  }
+
+  @Test
+  void aCheckpointHoldsRowsThatWereNotFlushed(@TempDir Path root) throws IOException {
+    try (var store = new RowStore(root, 1 << 20)) {
+      WriteBehind rows = store.view(Runnable::run);
+      append(rows);
+      // Hands the rows to RocksDB, and leaves out the flush.
+      var _ = rows.flush();
+      assertThat(store.verify(store.checkpoint()).getPosition().getIndex()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void refusesAPathThatRocksDbWouldMisread(@TempDir Path root) {
+    assertThatThrownBy(() -> Rocks.nativePath(root + "/\uD83D\uDCB6"))
+        .hasMessageContaining("rename");
+  }
+
+  private static void write(WriteBehind rows) {
+    for (int index = 1; index <= ENTRIES; index++) {
+      append(rows);
+      if (index % 100 == 0) {
+        rows.flush().run();
+      }
+    }
+  }
+
+  private static void append(WriteBehind rows) {
+    long index = rows.appliedIndex() + 1;
+    rows.apply(
+        LogRecord.newBuilder().setIndex(index).build(),
+        () -> rows.put(key(index), Int64Value.of(index)));
+  }
+
+  private static void assertWhole(WriteBehind rows) {
+    var found = new ArrayList<Long>();
+    rows.scan(
+        ByteString.EMPTY,
+        ByteString.EMPTY,
+        Int64Value.parser(),
+        (_, row) -> found.add(row.getValue()));
+    assertThat(found).isEqualTo(LongStream.rangeClosed(1, rows.appliedIndex()).boxed().toList());
+    assertThat(found).allMatch(index -> rows.get(key(index), Int64Value.parser()) != null);
+  }
+
+  private static void spoil(Path file, Damage damage, int place) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int at = Math.max(0, bytes.length - 1) * place / (PLACES - 1);
+    if (damage == Damage.DELETE) {
+      Files.delete(file);
+    } else if (damage == Damage.CUT_SHORT) {
+      Files.write(file, Arrays.copyOf(bytes, at));
+    } else if (bytes.length > 0) {
+      bytes[at] ^= 1;
+      Files.write(file, bytes);
+    }
+  }
+
+  private static ByteString key(long index) {
+    return ByteString.copyFromUtf8("row %05d".formatted(index));
+  }
+
+  private static List<Path> files(Path directory) throws IOException {
+    try (var files = Files.list(directory.resolve("rows"))) {
+      return files.toList();
+    }
+  }
+}
