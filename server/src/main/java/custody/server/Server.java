@@ -15,6 +15,7 @@ import custody.transport.Dialer;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
 import custody.transport.Listener;
+import custody.transport.SiteDirectory;
 import custody.transport.SiteKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,10 +71,6 @@ public final class Server implements AutoCloseable {
     while (!undo.isEmpty()) {
       undo.pop().run();
     }
-  }
-
-  static String replicaName(int number) {
-    return "replica-" + number;
   }
 
   private void open(ServerConfig config) {
@@ -153,7 +150,7 @@ public final class Server implements AutoCloseable {
         replicas.stream()
             .filter(replica ->
                 self.role() == Caller.Role.PEER
-                    && self.name().equals(replicaName(replica.getNumber())))
+                    && self.name().equals(SiteDirectory.replicaName(replica.getNumber())))
             .findFirst()
             .orElseThrow(() ->
                 new IllegalArgumentException(

@@ -22,6 +22,7 @@ import custody.core.log.Entry;
 import custody.core.log.Signing;
 import custody.transport.Dialer;
 import custody.transport.LeaderStream;
+import custody.transport.SiteDirectory;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
@@ -78,7 +79,7 @@ final class ZoneWiring implements ZoneHost, AutoCloseable {
   void onCalledBy(Caller peer) {
     Site site = dialer.directory().site(peer.site());
     for (Member member : site == null ? List.<Member>of() : site.getReplicasList()) {
-      if (peer.name().equals(Server.replicaName(member.getNumber()))) {
+      if (peer.name().equals(SiteDirectory.replicaName(member.getNumber()))) {
         laneTo(peer.site(), Lane.EXPRESS, member.getAddress());
       }
     }

@@ -11,6 +11,7 @@ import custody.replication.Replica;
 import custody.replication.ReplicaConfig;
 import custody.replication.Replicas;
 import custody.replication.StateMachine;
+import custody.transport.SiteDirectory;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
@@ -58,7 +59,7 @@ final class RevivedSite<S> implements AutoCloseable {
           new ReplicaConfig(
               member.getKey(),
               members,
-              home.resolve(site.getName(), Server.replicaName(member.getKey()), "data"),
+              home.resolve(site.getName(), SiteDirectory.replicaName(member.getKey()), "data"),
               address ->
                   NettyChannelBuilder.forAddress(
                           at(Objects.requireNonNull(listeners.get(address)).getPort()))

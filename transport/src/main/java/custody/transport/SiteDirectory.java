@@ -8,10 +8,11 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Where things are in the directory that holds a site's keys. */
-record SiteDirectory(Path path) {
+public record SiteDirectory(Path path) {
   private static final String AUTHORITY_PREFIX = "authority-";
 
-  static String replicaName(int number) {
+  /** Names both its directory and the holder of its certificate. */
+  public static String replicaName(int number) {
     return "replica-" + number;
   }
 

@@ -6,6 +6,7 @@ import custody.cli.Failure;
 import custody.cli.HomeDirectory;
 import custody.cli.output.Output;
 import custody.cli.output.Table;
+import custody.transport.SiteDirectory;
 import custody.transport.SiteKeys;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class InitCommand implements Runnable {
     table.add(SiteKeys.SITE, "to every site's operator, for `custody federation add`");
     for (int i = 0; i < addresses.size(); i++) {
       table.add(
-          "replica-" + (i + 1),
+          SiteDirectory.replicaName(i + 1),
           "move it to %s, for `custody %s`"
               .formatted(addresses.get(i), name.equals(Caller.SINK) ? "sink" : "node"));
     }

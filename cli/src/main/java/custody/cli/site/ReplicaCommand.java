@@ -13,6 +13,7 @@ import custody.cli.output.Output;
 import custody.cli.zone.SiteStatus;
 import custody.client.CustodyClient;
 import custody.transport.FederationFile;
+import custody.transport.SiteDirectory;
 import custody.transport.SiteKeys;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,7 +73,7 @@ public final class ReplicaCommand {
             System.out.printf(
                 "  custody %s --dir %s --federation %s%n",
                 own.isSink() ? "sink" : "node",
-                own.directory().resolve("replica-" + member.getNumber()),
+                own.directory().resolve(SiteDirectory.replicaName(member.getNumber())),
                 file);
           }
           System.out.println("Then run `custody replica apply " + own.name + "`.");

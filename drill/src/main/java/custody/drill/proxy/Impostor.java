@@ -6,6 +6,7 @@ import custody.api.Member;
 import custody.api.Services;
 import custody.transport.Dialer;
 import custody.transport.Listener;
+import custody.transport.SiteDirectory;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -39,7 +40,7 @@ final class Impostor implements AutoCloseable {
     this.links = links;
     listener =
         disguises.listenAs(
-            new Caller(site, Caller.Role.PEER, "replica-" + replica.getNumber()),
+            new Caller(site, Caller.Role.PEER, SiteDirectory.replicaName(replica.getNumber())),
             Services.getDescriptor().getServices().stream().map(this::relayed).toList());
   }
 

@@ -7,6 +7,7 @@ import custody.api.Member;
 import custody.api.Site;
 import custody.transport.Addresses;
 import custody.transport.Directory;
+import custody.transport.SiteDirectory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ public final class Network implements AutoCloseable {
     String name = site.getName();
     boolean needsImpostors = intercepted.stream().anyMatch(pair -> pair.to().equals(name));
     for (Member member : site.getReplicasList()) {
-      var host = new Host(name, "replica-" + member.getNumber());
+      var host = new Host(name, SiteDirectory.replicaName(member.getNumber()));
       Impostor impostor = needsImpostors ? new Impostor(name, member, disguises, this::link) : null;
       targets.put(
           member.getAddress(), new Target(host, Addresses.resolve(member.getAddress()), impostor));
