@@ -2,6 +2,8 @@ package custody.transport;
 
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 
 /** The "host:port" addresses of replicas. */
 public final class Addresses {
@@ -17,14 +19,25 @@ public final class Addresses {
     } catch (IllegalArgumentException e) {
       throw malformed(address);
     }
-    if (!parsed.hasPort() || !parsed.getHost().matches("[A-Za-z0-9._:-]+")) {
+    // The next port has to exist too.
+    if (!parsed.hasPort() || parsed.getPort() == 0 || parsed.getPort() == HIGHEST_PORT) {
       throw malformed(address);
     }
-    // The next port has to exist too.
-    if (parsed.getPort() == 0 || parsed.getPort() == HIGHEST_PORT) {
-      throw malformed(address);
+    if (!isDiallable(parsed.getHost())) {
+      throw new IllegalArgumentException(
+          "\"%s\" is not an address: its host must be an IP address, or a name of letters, digits, dots and inner hyphens"
+              .formatted(address));
     }
     return parsed;
+  }
+
+  /** gRPC dials only what {@link URI} takes for a host, which rules out names such as "db_1". */
+  private static boolean isDiallable(String host) {
+    try {
+      return host.matches("[A-Za-z0-9.:-]+") && new URI(null, host, null, null).getHost() != null;
+    } catch (URISyntaxException e) {
+      return false;
+    }
   }
 
   /** Where the replica with this gRPC address serves HTTPS. */

@@ -3,17 +3,20 @@ package custody.transport;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
-/** Small text files, replaced whole so that a reader never sees half of one. */
+/** Small text files, replaced whole and durably, so that a reader never sees half of one. */
 final class KeyFiles {
   private KeyFiles() {}
 
@@ -55,9 +58,12 @@ final class KeyFiles {
   /** Makes a directory that only its owner may enter. */
   static Path createDirectory(Path directory) {
     try {
-      return Files.createDirectories(
-          directory,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      if (!Files.isDirectory(directory)) {
+        createDirectory(parentOf(directory));
+        Files.createDirectories(directory, mode("rwx------"));
+        sync(parentOf(directory));
+      }
+      return directory;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create " + directory + ": " + e, e);
     }
@@ -76,16 +82,27 @@ final class KeyFiles {
 
   private static void replace(Path file, String text, String permissions) {
     try {
-      Path draft =
-          Files.createTempFile(
-              file.toAbsolutePath().getParent(),
-              ".",
-              ".new",
-              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+      Path draft = Files.createTempFile(parentOf(file), ".", ".new", mode(permissions));
       Files.writeString(draft, text, WRITE, SYNC);
       Files.move(draft, file, ATOMIC_MOVE);
+      sync(parentOf(file));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file + ": " + e, e);
     }
+  }
+
+  /** Otherwise a power cut could undo the making of a key that a roster already lists. */
+  private static void sync(Path directory) throws IOException {
+    try (var channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path parentOf(Path path) {
+    return requireNonNull(path.toAbsolutePath().getParent());
+  }
+
+  private static FileAttribute<?> mode(String permissions) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
   }
 }

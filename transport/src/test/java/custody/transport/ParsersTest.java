@@ -7,13 +7,16 @@ import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.JsonFormat;
 import custody.api.CreateJobRequest;
 import custody.api.Federation;
 import custody.api.WriteRequest;
 import custody.transport.token.TokenUri;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +172,35 @@ class ParsersTest {
         {"worker":"w","writes":[{"job":"j","epoch":"1","opening":"AAEC","step":2,"effects":[{"amount":-5}]}]}
         """,
         json -> ProtoJson.merge(json, WriteRequest.newBuilder()));
+  }
+
+  @Test
+  void aHostThatGrpcCannotDialIsRefusedWhenTheSiteIsMade() {
+    for (String address : List.of("db_1:7000", "-a:7000", "a..b:7000", "10.0.1:7000")) {
+      assertThatIllegalArgumentException().isThrownBy(() -> prepareDial(address));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> SiteKeys.create(home.resolve("new"), "new", List.of(address)))
+          .withMessageContaining("its host must be");
+    }
+  }
+
+  @Test
+  void everyAddressThatParsesCanBeDialled() {
+    for (String good : List.of("[::1]:7000", "a-1.test:7000", "10.0.0.1:7000")) {
+      prepareDial(Addresses.parse(good).toString());
+      fuzz(
+          good,
+          mutant -> {
+            String address = Addresses.parse(mutant).toString();
+            assertThatNoException().as(address).isThrownBy(() -> prepareDial(address));
+          });
+    }
+  }
+
+  /** Connects to nothing: this is only where gRPC checks the host. */
+  private static void prepareDial(String address) {
+    var target = HostAndPort.fromString(address);
+    var _ = NettyChannelBuilder.forAddress(target.getHost(), target.getPort());
   }
 
   @Test
