@@ -31,6 +31,11 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   interface Handler<I> {
     void onMessage(I message);
 
+    /** The caller has sent its last message. The handler ends the stream once it owes nothing. */
+    default void onLastMessage(Runnable end) {
+      end.run();
+    }
+
     default void onClosed() {}
   }
 
@@ -126,8 +131,24 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   }
 
   @Override
+  public void onHalfClose() {
+    seat.loop()
+        .execute(() -> {
+          if (handler != null) {
+            handler.onLastMessage(() -> close(Status.OK.asException()));
+          }
+        });
+  }
+
+  @Override
   public void onCancel() {
     seat.loop().execute(this::detach);
+  }
+
+  /** This is all that gRPC says when it ends a stream whose message it cannot parse. */
+  @Override
+  public void onComplete() {
+    onCancel();
   }
 
   private void close(Throwable failure) {

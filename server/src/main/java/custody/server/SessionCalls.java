@@ -15,6 +15,8 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private final Consumer<Replies> stream;
   private final Replies.Builder waiting = Replies.newBuilder();
   private int waitingBytes;
+  private long unanswered;
+  private Runnable onAllAnswered = () -> {};
 
   SessionCalls(Caller caller, Reign reign, Consumer<Replies> stream) {
     this.caller = caller;
@@ -24,7 +26,14 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
 
   @Override
   public void onMessage(Requests requests) {
+    unanswered += requests.getRequestsCount();
     requests.getRequestsList().forEach(request -> reign.onRequest(caller, request, this));
+  }
+
+  @Override
+  public void onLastMessage(Runnable end) {
+    onAllAnswered = end;
+    send();
   }
 
   @Override
@@ -41,9 +50,13 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
 
   private void send() {
     if (waiting.getRepliesCount() > 0) {
+      unanswered -= waiting.getRepliesCount();
       stream.accept(waiting.build());
       waiting.clear();
       waitingBytes = 0;
+    }
+    if (unanswered == 0) {
+      onAllAnswered.run();
     }
   }
 }

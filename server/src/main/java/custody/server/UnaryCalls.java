@@ -2,6 +2,7 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import custody.api.Calls;
 import custody.api.Refusal;
@@ -19,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves each method of the Zone or Sink service as the {@link Request} that has its type. */
 final class UnaryCalls {
+  /** Clients take 8 KiB of trailers, where one character may need nine bytes. */
+  private static final int REFUSAL_CHARS = 800;
+
   private UnaryCalls() {}
 
   static ServerServiceDefinition of(ServiceDescriptor service, Seat seat) {
@@ -47,7 +51,8 @@ final class UnaryCalls {
                   Refusal refusal = reply.getRefusal();
                   observer.onError(
                       Status.fromCodeValue(refusal.getCodeValue())
-                          .withDescription(refusal.getMessage())
+                          .withDescription(
+                              Ascii.truncate(refusal.getMessage(), REFUSAL_CHARS, "..."))
                           .asException());
                 } else {
                   observer.onNext((O) reply.getField(result));
