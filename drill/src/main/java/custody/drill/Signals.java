@@ -10,11 +10,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The signals that the JDK cannot send. */
-final class Signals {
+public final class Signals {
   private Signals() {}
 
   /** Returns once every thread has stopped, on systems that tell. */
-  static void pause(ProcessHandle process) {
+  public static void pause(ProcessHandle process) {
     send("STOP", process);
     Await.until(
         Duration.ofSeconds(60),
@@ -25,7 +25,7 @@ final class Signals {
                 : Optional.empty());
   }
 
-  static void resume(ProcessHandle process) {
+  public static void resume(ProcessHandle process) {
     send("CONT", process);
   }
 

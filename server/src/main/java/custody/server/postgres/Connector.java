@@ -1,27 +1,40 @@
 package custody.server.postgres;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
+import org.postgresql.util.PGPropertyUtil;
 
 /** Opens connections to the ledger's database. The URL may hold a password, so none shows it. */
 final class Connector {
   private static final String LOOPBACK_HOSTS = "((localhost|127\\.0\\.0\\.1|\\[::1])(,|$))+";
 
+  /**
+   * These quote the URL, or a part of it. Held, since the JDK forgets a logger that nobody holds.
+   */
+  private static final List<Logger> INDISCREET =
+      List.of(
+          Logger.getLogger(Driver.class.getName()),
+          Logger.getLogger(PGPropertyUtil.class.getName()));
+
   private final String url;
   private final Properties defaults = new Properties();
 
   Connector(String url) {
+    INDISCREET.forEach(logger -> logger.setLevel(Level.OFF));
     Properties parsed = Driver.parseURL(url, null);
-    if (parsed == null) {
+    // The driver would take psql's ROLE:PASSWORD@HOST for a host's name, and look it up.
+    if (parsed == null || hosts(parsed).contains("@")) {
       throw new IllegalArgumentException(
           "the setting ledger must look like jdbc:postgresql://HOST:PORT/DATABASE?user=ROLE");
     }
     this.url = url;
-    boolean local =
-        Objects.toString(PGProperty.PG_HOST.getOrDefault(parsed)).matches(LOOPBACK_HOSTS);
+    boolean local = hosts(parsed).matches(LOOPBACK_HOSTS);
     // The driver's own default takes any certificate, or none.
     PGProperty.SSL_MODE.set(defaults, local ? "prefer" : "verify-full");
     PGProperty.TARGET_SERVER_TYPE.set(defaults, "primary");
@@ -30,6 +43,10 @@ final class Connector {
     PGProperty.SOCKET_TIMEOUT.set(defaults, 10);
     // The server's details of an error quote rows, which are not for logs or other zones.
     PGProperty.LOG_SERVER_ERROR_DETAIL.set(defaults, false);
+  }
+
+  private static String hosts(Properties parsed) {
+    return Objects.toString(PGProperty.PG_HOST.getOrDefault(parsed));
   }
 
   /** Fails on a wrong password, role or database, but not because the server is down. */

@@ -2,6 +2,8 @@ package custody.server.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.api.AdvanceReply;
+import custody.api.AdvanceRequest;
 import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
@@ -48,6 +50,10 @@ final class PostgresLeader implements Leader {
   private final Teller teller;
   private final Thread thread;
   private final Map<Long, Waiting> waiting = new HashMap<>();
+
+  /** The roster of each zone's last advance that the database took. */
+  private final Map<String, String> rosters = new HashMap<>();
+
   private long waitingBytes;
   private long calls;
   private List<Site> sitesProposed = List.of();
@@ -77,6 +83,14 @@ final class PostgresLeader implements Leader {
             throw Refused.unavailable(
                 "the sink cannot use its database, and keeps trying: " + outage);
           }
+          if (isProbe(request)) {
+            reply.accept(
+                Reply.newBuilder()
+                    .setId(request.getId())
+                    .setAdvance(AdvanceReply.getDefaultInstance())
+                    .build());
+            return;
+          }
           if (waitingBytes > MAX_WAITING_BYTES) {
             throw Refused.overloaded("calls are waiting for the ledger's database");
           }
@@ -85,6 +99,18 @@ final class PostgresLeader implements Leader {
           waitingBytes += next.bytes();
           teller.submit(next.call());
         });
+  }
+
+  /**
+   * A zone whose probes go unanswered for a second drops its calls and makes them again. If probes
+   * waited for a transaction, a slow database would never be heard.
+   */
+  private boolean isProbe(Request request) {
+    AdvanceRequest advance = request.getAdvance();
+    return request.hasAdvance()
+        && advance.getBundlesCount() == 0
+        && !advance.getFence()
+        && advance.getRoster().equals(rosters.get(advance.getZone()));
   }
 
   private void onCommitted(Receipt receipt) {
@@ -102,6 +128,10 @@ final class PostgresLeader implements Leader {
   private void answer(long call, Reply reply) {
     Waiting answered = requireNonNull(waiting.remove(call));
     waitingBytes -= answered.bytes();
+    if (reply.hasAdvance()) {
+      AdvanceRequest advance = answered.call().request().getAdvance();
+      rosters.put(advance.getZone(), advance.getRoster());
+    }
     answered.reply().accept(reply);
   }
 

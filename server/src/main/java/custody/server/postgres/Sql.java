@@ -1,5 +1,7 @@
 package custody.server.postgres;
 
+import com.google.common.util.concurrent.SimpleTimeLimiter;
+import com.google.common.util.concurrent.TimeLimiter;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -8,6 +10,11 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** One connection, always inside a transaction. Every method may throw {@link DatabaseFailure}. */
 final class Sql implements AutoCloseable {
@@ -15,40 +22,48 @@ final class Sql implements AutoCloseable {
     T read(ResultSet row) throws SQLException, InvalidProtocolBufferException;
   }
 
+  /**
+   * The driver's timeout covers only reads, so a write to a server that has vanished would wait a
+   * quarter of an hour for TCP. Interrupting a virtual thread closes the socket that it waits on.
+   */
+  private static final TimeLimiter LIMITER =
+      SimpleTimeLimiter.create(Executors.newVirtualThreadPerTaskExecutor());
+
   private final Connection connection;
+  private final int limitMs;
 
   Sql(Connection connection) throws SQLException {
     this.connection = connection;
+    int timeoutMs = connection.getNetworkTimeout();
+    limitMs = timeoutMs == 0 ? Integer.MAX_VALUE : timeoutMs;
     connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     connection.setAutoCommit(false);
   }
 
   void execute(String statement, Object... parameters) {
-    try (PreparedStatement prepared = prepare(statement, parameters)) {
-      prepared.execute();
-    } catch (SQLException e) {
-      throw new DatabaseFailure(e);
-    }
+    inTime(() -> {
+      try (PreparedStatement prepared = prepare(statement, parameters)) {
+        return prepared.execute();
+      }
+    });
   }
 
   <T> List<T> query(String statement, RowReader<T> reader, Object... parameters) {
-    try (PreparedStatement prepared = prepare(statement, parameters);
-        ResultSet rows = prepared.executeQuery()) {
-      var results = new ArrayList<T>();
-      while (rows.next()) {
-        results.add(reader.read(rows));
+    return inTime(() -> {
+      try (PreparedStatement prepared = prepare(statement, parameters);
+          ResultSet rows = prepared.executeQuery()) {
+        var results = new ArrayList<T>();
+        while (rows.next()) {
+          results.add(reader.read(rows));
+        }
+        return results;
       }
-      return results;
-    } catch (SQLException e) {
-      throw new DatabaseFailure(e);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("the ledger has a row that the sink did not write", e);
-    }
+    });
   }
 
   /** Returns only if the transaction is as durable as the server is set up to make it. */
   void commit() {
-    try {
+    inTime(() -> {
       connection.clearWarnings();
       connection.commit();
       // A cancelled wait for a synchronous standby is reported as a success, with a plain warning.
@@ -56,17 +71,27 @@ final class Sql implements AutoCloseable {
       if (doubt != null) {
         throw doubt;
       }
-    } catch (SQLException e) {
-      throw new DatabaseFailure(e);
-    }
+      return true;
+    });
   }
 
   @Override
   public void close() {
-    try {
+    inTime(() -> {
       connection.close();
-    } catch (SQLException e) {
-      throw new DatabaseFailure(e);
+      return true;
+    });
+  }
+
+  private <T> T inTime(Callable<T> work) {
+    try {
+      return LIMITER.callUninterruptiblyWithTimeout(work, limitMs, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new DatabaseFailure("it did not answer within " + limitMs + " ms");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof SQLException cause
+          ? new DatabaseFailure(cause)
+          : new IllegalStateException("the ledger has a row that the sink did not write", e);
     }
   }
 

@@ -164,9 +164,10 @@ final class Tables {
         """
         SELECT *, (extract(epoch FROM paid_at) * 1000)::bigint AS time_ms
         FROM (%s) AS steps, LATERAL (
-          SELECT array_agg(payer) AS payers, array_agg(payee) AS payees, array_agg(amount) AS amounts,
-            array_agg(currency) AS currencies, array_agg(reference) AS texts
-          FROM (SELECT * FROM custody.payments WHERE sequence = steps.sequence ORDER BY line) AS lines
+          SELECT array_agg(payer ORDER BY line) AS payers, array_agg(payee ORDER BY line) AS payees,
+            array_agg(amount ORDER BY line) AS amounts, array_agg(currency ORDER BY line) AS currencies,
+            array_agg(reference ORDER BY line) AS texts
+          FROM custody.payments WHERE sequence = steps.sequence
         ) AS effects
         ORDER BY sequence
         """

@@ -6,6 +6,7 @@ import static custody.api.Written.Result.REPEATED;
 import static custody.api.Written.Result.STALE;
 import static custody.server.postgres.Calls.effect;
 import static custody.server.postgres.Calls.step;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,14 +14,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import custody.api.Payment;
 import custody.api.Refusal;
 import custody.api.Reply;
+import custody.api.Request;
 import custody.drill.Await;
+import custody.drill.Signals;
 import custody.lineage.HashedRecord;
+import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -222,6 +230,70 @@ final class PostgresFaultTest {
         .hasMessageNotContaining("secret");
     assertThatThrownBy(() -> new Connector(DATABASES.server.url("absent")).check())
         .hasMessageContaining("\"absent\" does not exist");
+  }
+
+  @Test
+  void theDriverLogsNoPassword() {
+    var log = new ByteArrayOutputStream();
+    var handler = new StreamHandler(log, new SimpleFormatter());
+    handler.setLevel(Level.ALL);
+    Logger driver = Logger.getLogger("org.postgresql");
+    driver.setLevel(Level.FINE);
+    driver.addHandler(handler);
+    try {
+      for (String wrong :
+          List.of(
+              "db?password=secret", "db/a/b?password=secret", "u:secret@db/x", "u:secret@db:1/x")) {
+        assertThatThrownBy(() -> new Connector("jdbc:postgresql://" + wrong))
+            .hasMessageContaining("must look like");
+      }
+      new Connector(url + "&sslpassword=secret").check();
+    } finally {
+      driver.removeHandler(handler);
+      driver.setLevel(null);
+      handler.close();
+    }
+
+    assertThat(log.toString(UTF_8)).contains("127.0.0.1").doesNotContain("secret");
+  }
+
+  @Test
+  void aWriteToAServerThatHasStoppedReadingTimesOut() {
+    try (Sql sql = new Connector(url + "&socketTimeout=5").connect()) {
+      long pid = sql.query("SELECT pg_backend_pid()", row -> row.getLong(1)).getFirst();
+      ProcessHandle backend = ProcessHandle.of(pid).orElseThrow();
+      Signals.pause(backend);
+      try {
+        var moreThanTcpBuffers = new byte[64 << 20];
+        var write =
+            CompletableFuture.runAsync(() -> sql.execute("SELECT length(?)", moreThanTcpBuffers));
+
+        assertThatThrownBy(() -> write.get(120, SECONDS)).hasCauseInstanceOf(DatabaseFailure.class);
+        assertThat(CompletableFuture.runAsync(sql::close)).succeedsWithin(120, SECONDS);
+      } finally {
+        Signals.resume(backend);
+      }
+    }
+  }
+
+  @Test
+  void aProbeIsAnsweredWhileATransactionWaitsButAFenceIsNot() throws SQLException {
+    CompletableFuture<Reply> fence;
+    try (Connection blocker = DriverManager.getConnection(url);
+        var statement = blocker.createStatement()) {
+      blocker.setAutoCommit(false);
+      statement.execute("LOCK custody.ledger");
+
+      fence =
+          first
+              .term()
+              .call(Calls.peer(z1), Request.newBuilder().setAdvance(z1.advance().setFence(true)));
+      Reply probe = first.call(Calls.peer(z1), Request.newBuilder().setAdvance(z1.advance()));
+
+      assertThat(probe.hasAdvance()).isTrue();
+      assertThat(fence).isNotDone();
+    }
+    assertThat(fence.join().hasAdvance()).isTrue();
   }
 
   private Calls succeed(Calls leader) {
