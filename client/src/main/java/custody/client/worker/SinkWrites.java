@@ -147,7 +147,8 @@ final class SinkWrites {
     if (steps.isEmpty()) {
       return;
     }
-    var writes = WriteRequest.newBuilder().setWorker(worker);
+    var writes =
+        WriteRequest.newBuilder().setWorker(worker).setArrivals(steps.getFirst().run().arriving);
     steps.forEach(step -> writes.addWrites(step.write()));
     Requests message =
         Requests.newBuilder().addRequests(Request.newBuilder().setId(id).setWrite(writes)).build();

@@ -31,7 +31,7 @@ final class StepRunner implements AutoCloseable {
   private final Duration timeout;
   private final Runnable wake;
   private final ExecutorService threads;
-  private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+  private final Backlog tasks = new Backlog();
   private final Queue<Computed> results = new ConcurrentLinkedQueue<>();
   private final List<Lane> lanes = new ArrayList<>();
   private long checkAtMs;

@@ -17,14 +17,14 @@ public final class Task {
   final long lastStep;
   private final ByteString fromState;
   private final long fromStep;
-  private final boolean twice;
+  final boolean arriving;
 
   Task(Run run, long lastStep) {
     this.run = run;
     this.lastStep = lastStep;
     this.fromState = run.state;
     this.fromStep = run.step;
-    this.twice = run.arriving;
+    this.arriving = run.arriving;
   }
 
   public String job() {
@@ -53,7 +53,7 @@ public final class Task {
         }
       }
       Step next = checked(job.step(state, number));
-      if (twice && !agree(next, checked(job.step(state, number)))) {
+      if (arriving && !agree(next, checked(job.step(state, number)))) {
         throw new BadStep("is not deterministic: two calls with one state gave different results");
       }
       return new Computed.Stepped(this, state, number - 1, next);

@@ -95,6 +95,8 @@ class SinkWritesTest {
     bench.create("new");
     bench.compute();
     assertThat(bench.writes()).extracting(Write::getJob).containsExactly("new");
+    assertThat(bench.toSink).allMatch(sent -> sent.getRequests(0).getWrite().getArrivals());
+    assertThat(backlog).noneMatch(sent -> sent.getRequests(0).getWrite().getArrivals());
 
     bench.toSink.addAll(backlog);
     bench.runFor(0);

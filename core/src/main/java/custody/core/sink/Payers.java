@@ -5,25 +5,38 @@ import custody.api.Request;
 import custody.core.Answer;
 import custody.core.Proposals;
 import custody.core.Refused;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 
 /**
- * Queues workers' writes behind every other call. A worker resends whatever is slow, so a resend
- * shares the answer of the request that is still waiting: otherwise a backlog would feed itself.
+ * Queues workers' writes behind every other call. A job's first payment ends its blackout, so those
+ * have a line of their own, and the two lines take turns.
+ *
+ * <p>A worker resends whatever is slow, so a resend shares the answer of the request that is still
+ * waiting: otherwise a backlog would feed itself.
  */
 final class Payers {
   private static final int MAX_COPIES = 16;
+  private static final int LINE_BYTES = 24 << 20;
+  private static final int TURN_BYTES = 128 << 10;
+
+  /** Enough to keep the log busy. Nothing overtakes what has been submitted. */
+  private static final int SUBMITTED_BYTES = 1 << 20;
 
   /** Cheaper to hash than the request, which is compared only if this matches. */
   private record Label(String zone, String worker, long id) {}
 
-  private record Waiting(Request request, List<Answer> answers) {}
+  private record Waiting(Label label, Request request, List<Answer> answers) {}
 
   private final Proposals<Reply.Builder> proposals;
   private final Map<Label, Waiting> waiting = new HashMap<>();
+  private final Line arrivals = new Line();
+  private final Line periodic = new Line();
+  private long submittedBytes;
 
   Payers(Proposals<Reply.Builder> proposals) {
     this.proposals = proposals;
@@ -33,19 +46,52 @@ final class Payers {
     var label = new Label(zone, request.getWrite().getWorker(), request.getId());
     Waiting earlier = waiting.get(label);
     boolean resent = earlier != null && earlier.request().equals(request);
+    Line line = request.getWrite().getArrivals() ? arrivals : periodic;
     if (earlier != null && resent && earlier.answers().size() < MAX_COPIES) {
       earlier.answers().add(answer);
-    } else if (resent || proposals.isBulkBacklogged()) {
+    } else if (resent || line.bytes > LINE_BYTES) {
       throw Refused.overloaded("payments are waiting at the sink");
     } else {
-      var answers = new ArrayList<>(List.of(answer));
-      waiting.put(label, new Waiting(request, answers));
-      proposals.submitBulk(
-          SinkRequests.command(zone, request),
-          reply -> {
-            waiting.remove(label);
-            answers.forEach(each -> each.send(reply));
-          });
+      line.add(new Waiting(label, request, new ArrayList<>(List.of(answer))));
+    }
+  }
+
+  void flush() {
+    while (submittedBytes < SUBMITTED_BYTES && arrivals.bytes + periodic.bytes > 0) {
+      arrivals.takeTurn();
+      periodic.takeTurn();
+    }
+  }
+
+  private void submit(Waiting next) {
+    int bytes = next.request().getSerializedSize();
+    submittedBytes += bytes;
+    proposals.submitBulk(
+        SinkRequests.command(next.label().zone(), next.request()),
+        reply -> {
+          submittedBytes -= bytes;
+          waiting.remove(next.label());
+          next.answers().forEach(each -> each.send(reply));
+        });
+  }
+
+  private final class Line {
+    final Queue<Waiting> queue = new ArrayDeque<>();
+    long bytes;
+
+    void add(Waiting next) {
+      waiting.put(next.label(), next);
+      queue.add(next);
+      bytes += next.request().getSerializedSize();
+    }
+
+    void takeTurn() {
+      long rest = Math.max(0, bytes - TURN_BYTES);
+      while (bytes > rest) {
+        Waiting next = queue.remove();
+        bytes -= next.request().getSerializedSize();
+        submit(next);
+      }
     }
   }
 }

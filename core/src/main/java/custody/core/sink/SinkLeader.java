@@ -70,6 +70,7 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void flush() {
+    payers.flush();
     proposals.flush();
     barriers.flush();
   }

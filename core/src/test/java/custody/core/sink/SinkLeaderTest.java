@@ -74,6 +74,28 @@ final class SinkLeaderTest implements Host {
   }
 
   @Test
+  void firstPaymentsOvertakeAFloodOfPeriodicOnes() {
+    pay(1000);
+    replies.clear();
+    send(1, Caller.Role.WORKER, arrival(1));
+    commitAll();
+    assertThat(replies).hasSizeGreaterThan(400).allMatch(Reply::hasWrite);
+    assertThat(replies.subList(0, 30)).anyMatch(reply -> reply.getId() == 1);
+  }
+
+  @Test
+  void periodicPaymentsAreNotStarvedByAFloodOfFirstOnes() {
+    for (int id = 1000; id < 2000; id++) {
+      send(1, Caller.Role.WORKER, arrival(id));
+    }
+    replies.clear();
+    pay(1);
+    commitAll();
+    assertThat(replies).hasSizeGreaterThan(400).allMatch(Reply::hasWrite);
+    assertThat(replies.subList(0, 30)).anyMatch(reply -> reply.getId() == 100);
+  }
+
+  @Test
   void aResendSharesTheAnswerOfTheRequestThatIsStillWaiting() {
     send(3, Caller.Role.WORKER, PAYMENT);
     commitAll();
@@ -93,6 +115,13 @@ final class SinkLeaderTest implements Host {
     assertThat(replies)
         .extracting(reply -> reply.getWrite().getResultsCount())
         .containsExactly(1, 2);
+  }
+
+  private static Request arrival(long id) {
+    return PAYMENT.toBuilder()
+        .setId(id)
+        .setWrite(PAYMENT.getWrite().toBuilder().setArrivals(true))
+        .build();
   }
 
   private void pay(int requests) {

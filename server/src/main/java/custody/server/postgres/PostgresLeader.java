@@ -34,7 +34,7 @@ import java.util.function.Function;
  */
 final class PostgresLeader implements Leader {
   /** Above the bounds of the rules' own queues, so it is met only while the database stalls. */
-  private static final int MAX_WAITING_BYTES = 80 << 20;
+  private static final int MAX_WAITING_BYTES = 96 << 20;
 
   private static final int BYTES_PER_CALL = 256;
 
