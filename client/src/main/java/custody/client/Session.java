@@ -1,7 +1,6 @@
 package custody.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
 import custody.api.Limits;
@@ -32,6 +31,10 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The calls to one site, on one stream to its leader. Any thread may submit a call; everything else
  * happens on the stream's thread.
+ *
+ * <p>A stream loses nothing, so a call goes again only after a refusal, or on a new stream. A
+ * second copy would add to an overload, and could take effect after the first was answered with a
+ * no.
  */
 final class Session implements LeaderStream.Handler<Replies> {
   private static final LeaderStream.Timing TIMING =
@@ -42,10 +45,14 @@ final class Session implements LeaderStream.Handler<Replies> {
   private static final int CALL_OVERHEAD_BYTES = 512;
   private static final long MAX_PENDING_BYTES = 256 << 20;
   private static final long SWEEP_MILLIS = 50;
-  // A stream loses nothing unless something in the middle misbehaves, so this can be slow.
-  private static final long FIRST_RESEND_NANOS = SECONDS.toNanos(3);
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
   private static final int MAX_DOUBLINGS = 5;
+
+  private enum Place {
+    QUEUED,
+    ON_STREAM,
+    BACKING_OFF
+  }
 
   private static final class Call {
     final CompletableFuture<Reply> result = new CompletableFuture<>();
@@ -53,10 +60,10 @@ final class Session implements LeaderStream.Handler<Replies> {
     final Duration timeout;
     final long deadlineNanos;
     final boolean waitOutOverload;
-    // Copies sent and not refused: any of them may take effect.
-    int copies;
+    Place place = Place.QUEUED;
+    // A copy went on an earlier stream, and may take effect whatever this one's is told.
+    boolean hasStrayCopy;
     int overloads;
-    boolean queued;
     long resendNanos;
 
     Call(Request request, Duration timeout, boolean waitOutOverload) {
@@ -83,6 +90,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   private final Map<Long, Call> pending = new LinkedHashMap<>();
   private final Deque<Call> unsent = new ArrayDeque<>();
   private final Map<String, Status> failures = new TreeMap<>();
+  private Backlog backlog = new Backlog();
   private boolean sweeping;
   private volatile boolean closed;
 
@@ -108,10 +116,7 @@ final class Session implements LeaderStream.Handler<Replies> {
               "the request is over the limit of 16 MiB, and a job's state may be 4 MiB: send less"));
     }
     if (pendingBytes.addAndGet(call.bytes()) > MAX_PENDING_BYTES) {
-      fail(
-          call,
-          Status.Code.RESOURCE_EXHAUSTED,
-          "too many calls to " + site + " are unanswered: wait for some before making more");
+      refuse(call);
       return call.result;
     }
     submitted.add(call);
@@ -131,7 +136,11 @@ final class Session implements LeaderStream.Handler<Replies> {
   @Override
   public void onConnected() {
     failures.clear();
-    pending.values().forEach(this::enqueue);
+    backlog = new Backlog();
+    for (Call call : pending.values()) {
+      call.hasStrayCopy |= call.place == Place.ON_STREAM;
+      enqueue(call);
+    }
     flush();
     firstConnected.complete(true);
   }
@@ -139,11 +148,11 @@ final class Session implements LeaderStream.Handler<Replies> {
   @Override
   public void onMessage(Replies replies) {
     for (Reply reply : replies.getRepliesList()) {
+      backlog.onReply(reply);
       Call call = pending.get(reply.getId());
       if (call != null && !backOff(call, reply)) {
         pending.remove(reply.getId());
-        pendingBytes.addAndGet(-call.bytes());
-        call.result.complete(reply);
+        answer(call, reply);
       }
     }
     flush();
@@ -159,9 +168,14 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   private void admit() {
     admitting.set(false);
+    boolean isOverloaded = stream.address() != null && backlog.isLong(System.nanoTime());
     for (Call call; (call = submitted.poll()) != null; ) {
-      pending.put(call.request.getId(), call);
-      enqueue(call);
+      if (isOverloaded && !call.waitOutOverload) {
+        refuse(call);
+      } else {
+        pending.put(call.request.getId(), call);
+        unsent.add(call);
+      }
     }
     if (closed) {
       failAll(Status.Code.CANCELLED, "the client was closed before " + site + " answered");
@@ -171,27 +185,25 @@ final class Session implements LeaderStream.Handler<Replies> {
   }
 
   private void enqueue(Call call) {
-    if (!call.queued) {
-      call.queued = true;
+    if (call.place != Place.QUEUED) {
+      call.place = Place.QUEUED;
       unsent.add(call);
     }
   }
 
-  /** Sends whatever is waiting, in as few messages as it fits. */
+  /** Sends whatever is waiting, in as few messages as it fits, unless the leader is far behind. */
   private void flush() {
-    while (!unsent.isEmpty() && stream.address() != null) {
+    while (!unsent.isEmpty() && stream.address() != null && !backlog.isLong(System.nanoTime())) {
       List<Call> batch = takeBatch();
       var requests = Requests.newBuilder();
       batch.forEach(call -> requests.addRequests(call.request));
-      if (!batch.isEmpty() && !stream.send(requests.build())) {
+      Requests message = backlog.marked(requests);
+      if (!batch.isEmpty() && !stream.send(message)) {
         batch.reversed().forEach(unsent::addFirst);
         return;
       }
-      long now = System.nanoTime();
-      for (Call call : batch) {
-        call.queued = false;
-        call.resendNanos = now + (FIRST_RESEND_NANOS << Math.min(call.copies++, MAX_DOUBLINGS));
-      }
+      backlog.onSent(message, System.nanoTime());
+      batch.forEach(call -> call.place = Place.ON_STREAM);
     }
   }
 
@@ -212,14 +224,12 @@ final class Session implements LeaderStream.Handler<Replies> {
   }
 
   private boolean backOff(Call call, Reply reply) {
-    if (reply.getRefusal().getCode() != Refusal.Code.RESOURCE_EXHAUSTED) {
+    // While another copy may yet take effect, "this changed nothing" would be a lie.
+    if (reply.getRefusal().getCode() != Refusal.Code.RESOURCE_EXHAUSTED
+        || !(call.waitOutOverload || call.hasStrayCopy)) {
       return false;
     }
-    call.copies = Math.max(0, call.copies - 1);
-    // While another copy may yet take effect, "this changed nothing" would be a lie.
-    if (!call.waitOutOverload) {
-      return call.copies > 0;
-    }
+    call.place = Place.BACKING_OFF;
     long backoff = FIRST_BACKOFF_NANOS << Math.min(call.overloads++, MAX_DOUBLINGS);
     call.resendNanos =
         System.nanoTime() + ThreadLocalRandom.current().nextLong(backoff / 2, backoff);
@@ -249,7 +259,7 @@ final class Session implements LeaderStream.Handler<Replies> {
       if (call.result.isDone() || now - call.deadlineNanos >= 0) {
         calls.remove();
         expire(call);
-      } else if (now - call.resendNanos >= 0) {
+      } else if (call.place == Place.BACKING_OFF && now - call.resendNanos >= 0) {
         enqueue(call);
       }
     }
@@ -279,7 +289,7 @@ final class Session implements LeaderStream.Handler<Replies> {
           Status.Code.UNAVAILABLE,
           "cannot reach a leader of %s%s (%s): check that its replicas are running"
               .formatted(site, within, why.isEmpty() ? "no replica answered" : why));
-    } else if (call.overloads > 0) {
+    } else if (call.overloads > 0 || call.place == Place.QUEUED) {
       fail(
           call,
           Status.Code.RESOURCE_EXHAUSTED,
@@ -302,11 +312,26 @@ final class Session implements LeaderStream.Handler<Replies> {
     calls.forEach(call -> fail(call, code, message));
   }
 
+  private void answer(Call call, Reply reply) {
+    pendingBytes.addAndGet(-call.bytes());
+    call.result.complete(reply);
+  }
+
+  private void refuse(Call unsentCall) {
+    var refusal =
+        Refusal.newBuilder()
+            .setCode(Refusal.Code.RESOURCE_EXHAUSTED)
+            .setMessage("too many calls are waiting for " + site + "; try again shortly");
+    answer(
+        unsentCall,
+        Reply.newBuilder().setId(unsentCall.request.getId()).setRefusal(refusal).build());
+  }
+
   private void fail(Call call, Status.Code code, String message) {
     pendingBytes.addAndGet(-call.bytes());
     call.result.completeExceptionally(
-        call.copies == 0
-            ? CustodyException.refused(code, message)
-            : CustodyException.unanswered(code, message));
+        call.place == Place.ON_STREAM || call.hasStrayCopy
+            ? CustodyException.unanswered(code, message)
+            : CustodyException.refused(code, message));
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
 import custody.api.CreateJobReply;
+import custody.api.GetJobRequest;
+import custody.api.GetZoneRequest;
 import custody.api.Head;
 import custody.api.HeadsReply;
 import custody.api.JobInfo;
@@ -25,8 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CustodyClientTest {
   private static final Duration LONG = Duration.ofSeconds(30);
+  private static final Request INFO =
+      Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()).build();
 
   @TempDir Path home;
   private ScriptedSites sites;
@@ -92,11 +98,13 @@ class CustodyClientTest {
   }
 
   @Test
-  void repeatsACallThatTheStreamLost() {
+  void sendsNoSecondCopyOnALiveStream() {
     var seen = new AtomicInteger();
     sites.serve("z01", _ -> seen.incrementAndGet() == 1 ? null : Reply.newBuilder());
-    await(client.zone("z01").info());
-    assertThat(seen).hasValue(2);
+    await(client.connect("z01"));
+    var late = failure(client.call("z01", INFO, Duration.ofSeconds(4)));
+    assertThat(late.isRefusal()).isFalse();
+    assertThat(seen).hasValue(1);
   }
 
   @Test
@@ -116,28 +124,76 @@ class CustodyClientTest {
 
   @Test
   void aRefusalForOverloadIsNoAnswerWhileAnotherCopyMayTakeEffect() {
+    var answer = exchangeLeftUnanswered(LONG);
     var seen = new AtomicInteger();
     sites.serve(
         "z01",
         _ ->
-            switch (seen.incrementAndGet()) {
-              case 1 -> null;
-              case 2 -> refusal(Refusal.Code.RESOURCE_EXHAUSTED);
-              default -> Reply.newBuilder();
-            });
-    assertThat(await(client.exchange("z01", Request.getDefaultInstance(), LONG)).hasRefusal())
-        .isFalse();
+            seen.incrementAndGet() < 3
+                ? refusal(Refusal.Code.RESOURCE_EXHAUSTED)
+                : Reply.newBuilder());
+    assertThat(await(answer).hasRefusal()).isFalse();
   }
 
   @Test
-  void aRefusalForOverloadIsTheAnswerOnceEveryCopyHasHadOne() {
-    var seen = new AtomicInteger();
+  void norIsItOneWhenTimeRunsOut() {
+    var answer = exchangeLeftUnanswered(Duration.ofSeconds(3));
+    sites.serve("z01", _ -> refusal(Refusal.Code.RESOURCE_EXHAUSTED));
+    assertThat(failure(answer).isRefusal()).isFalse();
+  }
+
+  private CompletableFuture<Reply> exchangeLeftUnanswered(Duration timeout) {
+    var heard = new CompletableFuture<Request>();
     sites.serve(
-        "z01", _ -> seen.incrementAndGet() == 1 ? null : refusal(Refusal.Code.RESOURCE_EXHAUSTED));
-    sites.answerLate = true;
-    assertThat(await(client.exchange("z01", Request.getDefaultInstance(), LONG)).hasRefusal())
-        .isTrue();
-    assertThat(seen).hasValue(2);
+        "z01",
+        request -> {
+          heard.complete(request);
+          return null;
+        });
+    await(client.connect("z01"));
+    var answer = client.exchange("z01", INFO, timeout);
+    assertThat(heard.join().hasGetZone()).isTrue();
+    return answer;
+  }
+
+  @Test
+  void refusesOrHoldsBackNewCallsWhileTheLeaderIsFarBehind() throws Exception {
+    var flood = flood(_ -> null);
+    assertThat(await(client.exchange("z01", INFO, LONG)).getRefusal().getCode())
+        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
+    var neverSent = failure(client.call("z01", INFO, Duration.ofMillis(200)));
+    assertThat(neverSent.code()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(neverSent.isRefusal()).isTrue();
+
+    var patient = client.call("z01", INFO);
+    sites.serve("z01", _ -> Reply.newBuilder());
+    await(patient);
+    assertThat(flood).noneMatch(call -> await(call).hasRefusal());
+  }
+
+  @Test
+  void callsThatTheLeaderHasReadAreNoBacklog() throws Exception {
+    var flood = flood(request -> request.hasGetJob() ? null : Reply.newBuilder());
+    await(client.call("z01", INFO));
+    assertThat(await(client.exchange("z01", INFO, LONG)).hasRefusal()).isFalse();
+    assertThat(flood).noneMatch(CompletableFuture::isDone);
+  }
+
+  /** Returns once many calls have been at the leader for a while. */
+  private List<CompletableFuture<Reply>> flood(ScriptedSites.Script script)
+      throws InterruptedException {
+    var marks = new Semaphore(0);
+    sites.serve(
+        "z01",
+        request -> {
+          marks.release(request.getId() == 0 ? 1 : 0);
+          return script.answer(request);
+        });
+    var read = Request.newBuilder().setGetJob(GetJobRequest.getDefaultInstance()).build();
+    var calls = Stream.generate(() -> client.call("z01", read)).limit(10_000).toList();
+    marks.acquire(4);
+    Thread.sleep(600);
+    return calls;
   }
 
   @Test

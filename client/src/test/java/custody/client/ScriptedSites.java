@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,9 +38,6 @@ final class ScriptedSites implements AutoCloseable {
   final Directory directory;
   final AtomicInteger batches = new AtomicInteger();
   final Map<String, Caller> callers = new ConcurrentHashMap<>();
-
-  /** Whether an unanswered request gets its answer after all, when its next copy does. */
-  volatile boolean answerLate;
 
   private final Path home;
   private final Map<String, Listener> listeners = new HashMap<>();
@@ -98,7 +94,6 @@ final class ScriptedSites implements AutoCloseable {
     public StreamObserver<Requests> open(StreamObserver<Replies> out) {
       callers.put(site, Listener.caller());
       out.onNext(Replies.getDefaultInstance());
-      var unanswered = new HashSet<Long>();
       return new StreamObserver<>() {
         @Override
         public void onNext(Requests requests) {
@@ -106,13 +101,8 @@ final class ScriptedSites implements AutoCloseable {
           var replies = Replies.newBuilder();
           for (Request request : requests.getRequestsList()) {
             var reply = script.answer(request);
-            if (reply == null) {
-              unanswered.add(request.getId());
-            } else {
+            if (reply != null) {
               replies.addReplies(reply.setId(request.getId()));
-              if (answerLate && unanswered.remove(request.getId())) {
-                replies.addReplies(reply);
-              }
             }
           }
           out.onNext(replies.build());
