@@ -12,6 +12,7 @@
     <assembly.skipAssembly>false</assembly.skipAssembly>
     <!-- Each end-to-end test runs 15 processes or so: one at a time on a small machine. -->
     <e2e.forks>0.16C</e2e.forks>
+    <picocli.version>4.7.7</picocli.version>
   </properties>
 
   <dependencies>
@@ -33,7 +34,7 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
+      <version>${picocli.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
@@ -119,6 +120,25 @@
         <version>3.6.4</version>
         <executions>
           <execution>
+            <id>restamp-picocli</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>bash</executable>
+              <arguments>
+                <argument>-c</argument>
+                <argument>. src/main/sh/find-jdk.sh; find_jdk; "$JAVA_HOME/bin/java" "$@"</argument>
+                <argument>restamp</argument>
+                <argument>-cp</argument>
+                <classpath/>
+                <argument>custody.cli.Restamp</argument>
+                <argument>${project.build.directory}/lib/picocli-${picocli.version}.jar</argument>
+              </arguments>
+            </configuration>
+          </execution>
+          <execution>
             <id>shell-completion</id>
             <phase>package</phase>
             <goals>
@@ -170,12 +190,10 @@
           <environmentVariables>
             <!-- Halves the CPU that these short-lived processes use. -->
             <CUSTODY_JAVA_OPTS>-XX:TieredStopAtLevel=1</CUSTODY_JAVA_OPTS>
-          </environmentVariables>
-          <skipITs>${skipTests}</skipITs>
-          <!-- SoftHSM finds its tokens only through the environment. -->
-          <environmentVariables>
+            <!-- SoftHSM finds its tokens only through the environment. -->
             <SOFTHSM2_CONF>${project.build.directory}/softhsm2.conf</SOFTHSM2_CONF>
           </environmentVariables>
+          <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>
             <custody.root>${project.basedir}/..</custody.root>
             <custody.version>${project.version}</custody.version>

@@ -32,10 +32,13 @@ public final class Logging {
     public void reset() {}
   }
 
+  /** Call before anything makes a logger or a formatter, which would settle on the usual one. */
+  static void chooseManager() {
+    System.setProperty("java.util.logging.manager", LastingManager.class.getName());
+  }
+
   /** For commands that a person waits for: only errors, as plain lines. */
   static void forPeople() {
-    // Before anything makes a logger or a formatter, which would settle on the usual manager.
-    System.setProperty("java.util.logging.manager", LastingManager.class.getName());
     install(
         Level.SEVERE,
         entry -> levelOf(entry) + ": " + Text.printable(messageOf(entry)) + "\n" + traceOf(entry));

@@ -86,21 +86,31 @@ public final class Main {
   boolean version;
 
   public static void main(String[] args) {
-    Logging.forPeople();
-    int exitCode = args.length == 0 ? run("--help") : run(args);
+    var preload = new Preload(args.length == 0 ? "" : args[0]);
+    CommandLine line = parserOf(args);
+    preload.await();
+    int exitCode = args.length == 0 ? line.execute("--help") : line.execute(args);
     StandardOutput.exitIfBroken();
+    preload.beforeExit();
     System.exit(exitCode);
   }
 
   /** Runs one command, and returns its exit code. */
   static int run(String... args) {
-    // Picocli reflects on each command that it is given, which takes longer than running one.
+    return parserOf(args).execute(args);
+  }
+
+  /** Picocli reflects on each command that it is given, which takes longer than running one. */
+  private static CommandLine parserOf(String... args) {
     if (List.of(args).equals(List.of("--version"))) {
-      return with(List.of()).execute(args);
+      return with(List.of());
     }
-    List<Class<?>> named =
-        COMMANDS.stream().filter(c -> args.length > 0 && nameOf(c).equals(args[0])).toList();
-    return with(named.isEmpty() ? COMMANDS : named).execute(args);
+    return with(
+        COMMANDS.stream()
+            .filter(command -> args.length > 0 && nameOf(command).equals(args[0]))
+            .findFirst()
+            .map(List::<Class<?>>of)
+            .orElse(COMMANDS));
   }
 
   static CommandLine withEveryCommand() {

@@ -1,5 +1,8 @@
 package custody.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import custody.api.Limits;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
@@ -22,7 +25,7 @@ import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import javax.net.ssl.SSLException;
 
 /** The threads, buffers and settings that all of a process's connections share. */
-final class Network {
+public final class Network {
   /** Fixed and large, so that a big state never waits a round trip for HTTP/2's permission. */
   static final int WINDOW_BYTES = Limits.MESSAGE_BYTES;
 
@@ -42,6 +45,11 @@ final class Network {
       new PooledByteBufAllocator(true, 1, THREADS, PAGE_BYTES, CHUNK_ORDER, 64, 16, false);
 
   private Network() {}
+
+  /** For a process that is about to exit: the JVM would wait 300 ms for these threads. */
+  public static void stop() {
+    LOOPS.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly(100, MILLISECONDS);
+  }
 
   private static EventLoopGroup loops(int threads, String name) {
     return new MultiThreadIoEventLoopGroup(

@@ -8,7 +8,6 @@ import custody.cli.Failure;
 import custody.cli.Home;
 import custody.cli.output.Output;
 import custody.lineage.Chain;
-import custody.lineage.Ed25519;
 import custody.lineage.ExportVerifier;
 import custody.lineage.LineageException;
 import custody.transport.FederationFile;
@@ -40,8 +39,6 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    // Its native library takes as long to load as the federation file does to read.
-    Thread.ofPlatform().daemon().start(Ed25519::provider);
     Federation federation = FederationFile.read(home.federationFile());
     for (Path file : files) {
       try (InputStream export = open(file)) {

@@ -52,6 +52,7 @@ public record SiteStatus(
   /** Blocks until each replica, and then the leader, has answered or timed out. */
   static SiteStatus ask(CustodyClient client, Site site) {
     String name = site.getName();
+    var _ = client.connect(name);
     List<Replica> replicas = askReplicas(client, site);
     var problems = new ArrayList<String>();
     replicas.stream()

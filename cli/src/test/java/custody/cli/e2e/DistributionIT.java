@@ -32,9 +32,11 @@ class DistributionIT {
     custody.ok("demo").says("got SIGKILL", "The link heals", "none doubled", "Every check passed");
 
     assertThat(processes()).isEmpty();
-    assertThat(unpacked.resolve("lib"))
-        .isDirectoryContaining(
-            file -> file.toString().endsWith(".aot") && file.toFile().length() > 0);
+    for (String cache : List.of("custody-", "commands-")) {
+      assertThat(unpacked.resolve("lib"))
+          .isDirectoryContaining(file ->
+              file.toString().matches(".*/" + cache + "[^/]*\\.aot") && file.toFile().length() > 0);
+    }
   }
 
   @Test
