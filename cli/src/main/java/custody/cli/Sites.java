@@ -1,12 +1,17 @@
 package custody.cli;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import custody.api.Caller;
 import custody.api.Site;
 import custody.client.CustodyException;
 import custody.transport.Directory;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,18 +49,59 @@ public final class Sites {
 
   /** Goes on past a site that fails, and throws for all that did once the others are done. */
   public static void each(List<String> sites, Consumer<String> action) {
-    var messages = new ArrayList<String>();
-    int exitCode = Exit.OK;
+    var leftOut = new LeftOut();
     for (String site : sites) {
       try {
         action.accept(site);
       } catch (CustodyException e) {
-        messages.add(site + " is left out: " + e.getMessage());
-        exitCode = Math.max(exitCode, Errors.explain(e).exitCode());
+        leftOut.add(site, e);
       }
     }
-    if (!messages.isEmpty()) {
-      throw new Failure(exitCode, String.join("\n", messages));
+    leftOut.throwIfAny();
+  }
+
+  /** Like {@link #each}, but reads the sites' sorted listings side by side, and merges them. */
+  public static <T> void merge(
+      List<String> sites,
+      Function<String, Stream<T>> listing,
+      Comparator<T> order,
+      Consumer<T> action) {
+    var leftOut = new LeftOut();
+    List<Iterator<T>> listings =
+        sites.stream()
+            .map(site -> leftOut.untilFailure(site, listing.apply(site).iterator()))
+            .toList();
+    Iterators.mergeSorted(listings, order).forEachRemaining(action);
+    leftOut.throwIfAny();
+  }
+
+  private static final class LeftOut {
+    private final List<String> messages = new ArrayList<>();
+    private int exitCode = Exit.OK;
+
+    void add(String site, CustodyException failure) {
+      messages.add(site + " is left out: " + failure.getMessage());
+      exitCode = Math.max(exitCode, Errors.explain(failure).exitCode());
+    }
+
+    <T> Iterator<T> untilFailure(String site, Iterator<T> items) {
+      return new AbstractIterator<>() {
+        @Override
+        protected @Nullable T computeNext() {
+          try {
+            return items.hasNext() ? items.next() : endOfData();
+          } catch (CustodyException e) {
+            add(site, e);
+            return endOfData();
+          }
+        }
+      };
+    }
+
+    void throwIfAny() {
+      if (!messages.isEmpty()) {
+        throw new Failure(exitCode, String.join("\n", messages));
+      }
     }
   }
 

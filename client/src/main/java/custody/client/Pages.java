@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a paged listing into a stream that fetches each page as it is reached. */
+/** Turns a paged listing into a stream that asks for each page while the one before is read. */
 final class Pages {
   private Pages() {}
 
@@ -22,17 +22,16 @@ final class Pages {
       Function<P, List<T>> items) {
     var pages =
         new AbstractIterator<P>() {
-          private C cursor = first;
-          private boolean more = true;
+          private @Nullable CompletableFuture<P> coming = fetch.apply(first);
 
           @Override
           protected @Nullable P computeNext() {
-            if (!more) {
+            if (coming == null) {
               return endOfData();
             }
-            P page = CustodyClient.await(fetch.apply(cursor));
-            cursor = next.apply(page);
-            more = !Objects.equals(cursor, first);
+            P page = CustodyClient.await(coming);
+            C cursor = next.apply(page);
+            coming = Objects.equals(cursor, first) ? null : fetch.apply(cursor);
             return page;
           }
         };

@@ -19,7 +19,7 @@ import java.util.function.Function;
 
 /** Makes one call for each of many jobs, a window at a time, and accounts for every one. */
 final class Bulk {
-  private static final int IN_FLIGHT = 4000;
+  private static final int WINDOW = 4000;
   private static final int PROBLEMS_SHOWN = 100;
 
   /** A job, and the line that named it, or 0 if it came from no file. */
@@ -27,6 +27,11 @@ final class Bulk {
     String job();
 
     long line();
+
+    /** How much of the window its call takes. */
+    default int weight() {
+      return 1;
+    }
   }
 
   /** How one call ended. */
@@ -66,10 +71,10 @@ final class Bulk {
   static <T extends Item> Bulk run(
       String label, List<T> items, Function<T, CompletableFuture<Outcome>> call) {
     var bulk = new Bulk(items.size());
-    var window = new Semaphore(IN_FLIGHT);
+    var window = new Semaphore(WINDOW);
     try (var progress = new Progress(label, items.size())) {
       for (T item : items) {
-        window.acquireUninterruptibly();
+        window.acquireUninterruptibly(item.weight());
         CompletableFuture<Outcome> outcome =
             bulk.exitCode >= Exit.NO_ANSWER
                 ? CompletableFuture.completedFuture(Outcome.good("not tried"))
@@ -78,10 +83,10 @@ final class Bulk {
             outcome.thenAccept(ended -> {
               bulk.count(item, ended);
               progress.advance();
-              window.release();
+              window.release(item.weight());
             });
       }
-      window.acquireUninterruptibly(IN_FLIGHT);
+      window.acquireUninterruptibly(WINDOW);
     }
     return bulk;
   }

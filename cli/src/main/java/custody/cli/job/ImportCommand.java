@@ -2,6 +2,7 @@ package custody.cli.job;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.CreateJobRequest;
 import custody.cli.Connection;
 import custody.cli.Sites;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
 final class ImportCommand implements Callable<Integer> {
   private static final List<String> COLUMNS =
       List.of("job", "zone", "kind", "labels", RowFile.LABEL, "state", "state_base64");
+  private static final int BYTES_PER_WEIGHT = 16 << 10;
 
   @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
   Path file;
@@ -47,10 +49,12 @@ final class ImportCommand implements Callable<Integer> {
   @Mixin Connection connection;
   @Mixin Output output;
 
-  private record NewJob(long line, String zone, CreateJobRequest request) implements Bulk.Item {
+  /** The request is kept as bytes: millions of parsed ones would keep the collector busy. */
+  private record NewJob(long line, String job, String zone, ByteString request)
+      implements Bulk.Item {
     @Override
-    public String job() {
-      return request.getJob();
+    public int weight() {
+      return 1 + request.size() / BYTES_PER_WEIGHT;
     }
   }
 
@@ -75,12 +79,8 @@ final class ImportCommand implements Callable<Integer> {
     labels.putAll(labels(row));
     CreateJobRequest request =
         defaults.request(row.text("job", ""), row.text("kind", defaults.kind), labels, state(row));
-    // The same row always has the same request id, so a second import hears "created" for the
-    // jobs of the first, and "taken" only for an id that some other job has.
-    String id =
-        "import-" + Hashing.sha256().hashBytes(request.toByteArray()).toString().substring(0, 32);
     return new NewJob(
-        row.line(), Sites.zone(directory, zone), request.toBuilder().setRequestId(id).build());
+        row.line(), request.getJob(), Sites.zone(directory, zone), request.toByteString());
   }
 
   private static Map<String, String> labels(Row row) {
@@ -109,9 +109,24 @@ final class ImportCommand implements Callable<Integer> {
     }
   }
 
+  /**
+   * The same row always has the same request id, so a second import hears "created" for the jobs of
+   * the first, and "taken" only for an id that some other job has.
+   */
+  private static CreateJobRequest requestOf(NewJob job) {
+    String id =
+        "import-"
+            + Hashing.sha256().hashBytes(job.request().toByteArray()).toString().substring(0, 32);
+    try {
+      return CreateJobRequest.newBuilder().mergeFrom(job.request()).setRequestId(id).build();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError("this command wrote it", e);
+    }
+  }
+
   private static CompletableFuture<Bulk.Outcome> create(CustodyClient client, NewJob job) {
     return client
-        .create(job.zone(), job.request())
+        .create(job.zone(), requestOf(job))
         .thenApply(reply ->
             reply.getCreated()
                 ? Bulk.Outcome.good("imported")

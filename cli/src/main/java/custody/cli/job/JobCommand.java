@@ -14,6 +14,7 @@ import custody.cli.output.Output;
 import custody.cli.output.Table;
 import custody.client.CustodyClient;
 import custody.lineage.Labels;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,7 +40,7 @@ public final class JobCommand {
     }
   }
 
-  @Command(name = "list", description = "List the jobs that zones hold.")
+  @Command(name = "list", description = "List the jobs that zones hold, in order of id.")
   void list(
       @Option(names = "--zone", paramLabel = "ZONE", description = "Only this zone's.")
           @Nullable String zone,
@@ -52,10 +53,11 @@ public final class JobCommand {
           "job zone status epoch kind labels problem",
           "No jobs.",
           rows ->
-              Sites.each(
+              Sites.merge(
                   zones,
-                  name ->
-                      client.zone(name).jobs(labels.get()).forEach(job -> rows.add(cells(job)))));
+                  name -> client.zone(name).jobs(labels.get()),
+                  Comparator.comparing(JobInfo::getJob),
+                  job -> rows.add(cells(job))));
     }
   }
 

@@ -35,6 +35,15 @@ class ImportIT {
     assertThat(CLUSTER.ok("job", "list", "-l", "test=big", "--csv").out().lines())
         .hasSize(100_001)
         .doesNotHaveDuplicates();
+    assertThat(
+            CLUSTER
+                .ok("job", "list", "--csv")
+                .out()
+                .lines()
+                .filter(row -> row.startsWith("big-"))
+                .map(row -> row.substring(0, row.indexOf(','))))
+        .hasSize(100_000)
+        .isSorted();
   }
 
   @Test
@@ -53,6 +62,17 @@ class ImportIT {
             "line 4: \"gold\" is not a label",
             "line 5: a job's id");
     CLUSTER.run("job", "show", "fine").exits(2);
+  }
+
+  @Test
+  void statesThatTogetherExceedTheClientsQueueAreAllImported() throws IOException {
+    String state = "x".repeat(1 << 20);
+    String rows =
+        IntStream.range(0, 300).mapToObj(i -> "heavy-" + i + "," + state + "\n").collect(joining());
+    Path file = Files.writeString(CLUSTER.file("heavy.csv"), "job,state\n" + rows);
+    CLUSTER
+        .ok("job", "import", file, "--zone", "z01", "--kind", "idle", "--timeout", "2m")
+        .says("300 imported");
   }
 
   @Test
