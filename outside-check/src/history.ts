@@ -34,11 +34,27 @@ export interface Fault {
   to: number;
 }
 
-export interface CommandRun {
+/** The checks that are judged by trials. */
+export type Tried =
+  | 'AUDIT_AND_VERIFY_AGREE'
+  | 'HEAL_ALONE_SETTLES'
+  | 'SILENT_ZONE_GETS_NO_SEAL'
+  | 'DRAIN_TAKES_ORDERS'
+  | 'DRAIN_NEEDS_NO_SINK_LINK'
+  | 'WORKER_IS_REPLACED'
+  | 'LOST_REPLICA_IS_REPLACED'
+  | 'FAILING_JOB_IS_CONTAINED'
+  | 'STATE_GOES_NOWHERE_ELSE'
+  | 'STRANGER_GETS_NOTHING'
+  | 'HTTP_STATUS_IS_AS_LISTED';
+
+/** One thing that was tried, what the manual says must come of it, and what did. */
+export interface Trial {
+  check: Tried;
   what: string;
-  expected: number;
-  code: number;
-  output: string;
+  expected: unknown;
+  got: unknown;
+  detail?: string;
 }
 
 /** What the sites hold once everything has settled. */
@@ -46,18 +62,25 @@ export interface Evidence {
   at: number;
   federation: Federation;
   pages: Answer<'listRecords'>[];
+  zones: Answer<'getZone'>[];
+  forksRefused: number;
   heads: SinkJob[];
   held: JobInfo[];
   ledger: Payment[];
   exported: string;
-  commands: CommandRun[];
+  /** The lines of `custody lineage departures` for one zone, and of `where` for one time. */
+  departures: { zone: string; lines: string };
+  whereabouts: { at: number; jobs: string[]; lines: string };
 }
 
 /** All that the checks may look at. */
 export interface History extends Evidence {
   calls: Call[];
   faults: Fault[];
-  /** Processes that ended by themselves or logged an error, and waits that never ended. */
+  trials: Trial[];
+  /** What each process wrote, line by line. */
+  logLines: string[];
+  /** Processes that ended by themselves, and waits that never ended. */
   mishaps: string[];
   /** From each move's slot to "done", in the healthy phase of a run at peak. */
   peakHandoffsMs?: number[];

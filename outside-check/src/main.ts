@@ -51,7 +51,7 @@ function options() {
 
 async function run(plan: Plan, keep: boolean): Promise<boolean> {
   const cluster = new Cluster(mkdtempSync(`${tmpdir()}/outside-check-`));
-  const stopAll = () => Promise.all(cluster.processes.map((process) => process.stop()));
+  const stopAll = () => Promise.all(cluster.everyProcess.map((process) => process.stop()));
   process.on('exit', stopAll);
   for (const signal of ['SIGINT', 'SIGTERM', 'SIGHUP']) process.on(signal, () => process.exit(130));
   say(`starting a cluster in ${cluster.dir}`);

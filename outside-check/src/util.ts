@@ -47,6 +47,20 @@ export async function until<T>(
   throw new Error(`waited ${seconds} s for ${what}`);
 }
 
+/** Throws if the work has not ended in time. The work itself goes on. */
+export function within<T>(seconds: number, what: string, work: Promise<T>): Promise<T> {
+  const late = sleep(seconds * 1000).then(() => {
+    throw new Error(`waited ${seconds} s for ${what}`);
+  });
+  return Promise.race([work, late]);
+}
+
+export const jsonLines = <T>(text: string): T[] =>
+  text
+    .split('\n')
+    .filter(Boolean)
+    .map((line) => JSON.parse(line));
+
 const began = Date.now();
 
 export function say(text: string): void {

@@ -21,6 +21,9 @@ function shownBy(view: View, { site, answer, answeredAt }: Answered<'getJob'>) {
     case 'WAITING':
     case 'RUNNING':
       return own.find((link) => link === view.opening(answer.job, answer.epoch));
+    case 'FAILED':
+      if (answer.kind !== 'misbehaving') return undefined;
+      return own.find((link) => link === view.opening(answer.job, answer.epoch));
     case 'SEALED':
       return seals.find((seal) => seal.epoch === answer.epoch);
     case 'DEPARTED':
@@ -54,6 +57,8 @@ function knownSince(view: View): Map<Link, number> {
   return known;
 }
 
+const splits = ({ history }: View) => history.faults.filter(({ what }) => what.startsWith('split'));
+
 export const durable: Check[] = [
   {
     name: 'DONE_MOVE_IS_KEPT',
@@ -66,6 +71,7 @@ export const durable: Check[] = [
           seal?.zone === site &&
           seal.peer === asked.to &&
           seal.epoch === asked.epoch &&
+          seal.reason === (asked.reason ?? '') &&
           seal.requestedBy.startsWith(`${as}/`);
         const asAnswered =
           end?.type === (answer.outcome === 'DONE' ? 'ADMIT' : 'RETURN') &&
@@ -77,6 +83,34 @@ export const durable: Check[] = [
     },
     doctor(view) {
       erase(view.endOf(view.sealOf(view.moves('DONE')[0].asked)));
+    },
+  },
+  {
+    name: 'NO_ANSWER_WITHOUT_MAJORITY',
+    *run(view) {
+      const reads = [...view.answered('getJob'), ...view.answered('listPayments')];
+      for (const {
+        sites: [split],
+        from,
+        to,
+      } of splits(view)) {
+        for (const read of reads) {
+          if (read.site === split && from < read.sentAt && read.answeredAt < to) yield quote(read);
+        }
+        for (const move of view.moves('DONE', 'RETURNED')) {
+          const sealedAt = view.sealOf(move.asked)?.timeMs ?? 0;
+          const isNeeded = [move.site, move.asked.to, 'sink'].includes(split);
+          if (isNeeded && from < sealedAt && move.answeredAt < to)
+            yield `while ${split} was split: ${quote(move)}`;
+        }
+      }
+    },
+    doctor(view) {
+      const move = must(
+        view.answered('move').find(({ asked }) => asked.job === 'past-split-z02-0'),
+      );
+      move.answeredAt = splits(view)[0].to - 1;
+      rewrite(view.sealOf(move.asked), { timeMs: move.answeredAt });
     },
   },
   {
@@ -98,11 +132,14 @@ export const durable: Check[] = [
       }
     },
     doctor(view) {
-      const { site, asked, answeredAt } = view.moves('DONE')[0];
-      const read = view
-        .answered('getJob')
-        .find((r) => r.site === site && r.asked.job === asked.job && r.sentAt > answeredAt);
-      Object.assign(must(read).answer, { status: 'RUNNING', epoch: asked.epoch });
+      for (const { site, asked, answeredAt } of view.moves('DONE')) {
+        const read = view
+          .answered('getJob')
+          .find((r) => r.site === site && r.asked.job === asked.job && r.sentAt > answeredAt);
+        if (!read) continue;
+        Object.assign(read.answer, { status: 'RUNNING', epoch: asked.epoch });
+        return;
+      }
     },
   },
   {
@@ -144,7 +181,7 @@ export const durable: Check[] = [
             !view
               .chain(asked.job)
               .some((link) => link.zone === asked.to && link.epoch > Number(asked.epoch)),
-          GAVE_UP: answeredAt - call.sentAt < 120_000,
+          GAVE_UP: answeredAt - call.sentAt < (asked.patienceMs ?? 120_000),
           DISPUTED: true,
         };
         if (untrue[answer.outcome]) yield `untrue: ${quote(call)}`;

@@ -1,9 +1,16 @@
 import { ok } from 'node:assert';
 import { api, type Certificate } from '../api.js';
 import { OPENINGS } from '../load/jobs.js';
-import { bytes, groupBy, must } from '../util.js';
+import { bytes, groupBy, jsonLines, must } from '../util.js';
 import * as formats from './formats.js';
+import { byTrials } from './trials.js';
 import { type Check, quote, rewrite, show } from './view.js';
+
+const STATE_AFTER: Record<string, string> = {
+  SEAL: 'IN_TRANSIT',
+  ABORT: 'RETURNING',
+  RETIRE: 'RETIRED',
+};
 
 interface ExportLine {
   job?: string;
@@ -64,7 +71,9 @@ export const lineage: Check[] = [
           const fits = last
             ? link.previous === last.hash && formats.mayFollow(chain[0], last, link)
             : link.type === 'CREATE' && link.epoch === 1 && !link.previous;
-          if (!fits || link.position !== position) yield show(link);
+          if (fits && link.position === position) continue;
+          yield `${show(link)} cannot follow ${last ? show(last) : 'nothing'}`;
+          break;
         }
       }
     },
@@ -143,12 +152,55 @@ export const lineage: Check[] = [
       );
     },
   },
+  byTrials('AUDIT_AND_VERIFY_AGREE'),
   {
-    name: 'AUDIT_AND_VERIFY_AGREE',
-    run: ({ history }) =>
-      history.commands.filter(({ code, expected }) => code !== expected).map(quote),
+    name: 'HISTORY_IS_TOLD_TRULY',
+    *run(view) {
+      const { departures, whereabouts } = view.history;
+      const told = jsonLines<Record<string, unknown>>(departures.lines).map(
+        ({ job, epoch, to, outcome, requested_by, reason }) =>
+          quote([job, epoch, to, outcome, requested_by, reason]),
+      );
+      const due = view
+        .ofType('SEAL')
+        .filter(({ zone }) => zone === departures.zone)
+        .map((seal) => {
+          const outcome = view.after(seal)?.type === 'ADMIT' ? 'ADMITTED' : 'ABORTED';
+          return quote([seal.job, seal.epoch, seal.peer, outcome, seal.requestedBy, seal.reason]);
+        });
+      if (told.length !== due.length)
+        yield `${told.length} departures are listed, of ${due.length}`;
+      const listed = new Set(told);
+      yield* due.filter((line) => !listed.has(line)).map((line) => `not listed: ${line}`);
+
+      const places = jsonLines<Record<string, string>>(whereabouts.lines);
+      for (const job of whereabouts.jobs) {
+        const place = places.find((line) => line.job === job);
+        const last = view
+          .chain(job)
+          .filter(({ timeMs }) => timeMs <= whereabouts.at)
+          .at(-1);
+        const state = last ? (STATE_AFTER[last.type] ?? 'HELD') : 'NOT_CREATED';
+        const zone = last?.type === 'ABORT' ? last.peer : (last?.zone ?? '');
+        if (place?.state !== state || place.zone !== zone)
+          yield `${job} was ${state} in ${zone}, not ${quote({ place })}`;
+      }
+    },
+    doctor({ history: { departures } }) {
+      departures.lines = departures.lines.replace('ADMITTED', 'ABORTED');
+    },
+  },
+  {
+    name: 'NO_DISPUTE_OR_ALARM',
+    *run({ history: { zones, forksRefused } }) {
+      for (const { site, disputed, alarms } of zones) {
+        if (disputed) yield `${site?.name} disputes ${disputed} jobs`;
+        yield* alarms.map(({ description }) => `${site?.name}: ${description}`);
+      }
+      if (forksRefused) yield `the sink refused ${forksRefused} forks`;
+    },
     doctor({ history }) {
-      must(history.commands.find(({ expected }) => expected === 1)).code = 0;
+      history.zones[0].disputed++;
     },
   },
 ];

@@ -1,52 +1,43 @@
+import type { Asked } from '../api.js';
 import type { Call } from '../history.js';
 import { ruleAgainst } from '../load/operator.js';
 import { must } from '../util.js';
-import { type Answered, type Check, type Link, quote, rewrite, show, type View } from './view.js';
+import { mayBeClosed, mayForbid } from './rules.js';
+import { byTrials } from './trials.js';
+import { type Check, quote, rewrite, show, type View } from './view.js';
 
 const RULES = { CREATE: ['stay'], SEAL: ['leave'], ADMIT: ['enter', 'stay'] } as const;
-
-const colourOf = (view: View, job: string) => view.chain(job)[0].labels.replace('colour=', '');
 
 const policiesOf = (view: View, zone: string) =>
   view.answered('setPolicy').filter(({ site }) => site === zone);
 
-/** Each drain, whether an operator or a `stay` rule began it, with the report of its end. */
-function drains(view: View) {
-  const byOperator = view.answered('startDrain').map(({ site, asked, sentAt }) => {
-    const { id, labels, to } = must(asked.plan);
-    return {
-      site,
-      id,
-      to,
-      sentAt,
-      takes: (colour: string) => (labels?.colour ?? colour) === colour,
-    };
-  });
-  const byPolicy = view
-    .answered('setPolicy')
-    .filter(({ asked }) => asked.policy?.stay)
-    .map(({ site, asked, answer, sentAt }) => {
-      const takes = (colour: string) => asked.policy?.stay === ruleAgainst(colour);
-      return { site, id: answer.drain, to: undefined, sentAt, takes };
-    });
-  const ends = view.answered('getDrain').filter(({ answer }) => answer.drain?.state === 'FINISHED');
-  return [...byOperator, ...byPolicy].map((drain) => ({
-    ...drain,
-    end: ends.find(({ site, asked }) => site === drain.site && asked.id === drain.id),
-  }));
-}
+const periodOf = ({ sentAt, answeredAt = Infinity }: Call) => ({ from: sentAt, to: answeredAt });
 
-/** The time in which a drain of a whole zone surely had it closed. */
-function closures(view: View) {
-  return view
-    .answered('startDrain')
-    .filter(({ asked }) => !asked.plan?.labels)
-    .map(({ site, answeredAt }) => {
-      const reopen = view
-        .answered('reopen')
-        .find((call) => call.site === site && call.sentAt > answeredAt);
-      return { site, from: answeredAt, to: reopen?.sentAt ?? Infinity };
-    });
+/** Whether the manual gives a cause for refusing this well-formed call. */
+function mayBeRefused(view: View, call: Call): boolean {
+  if (call.refusal?.code === 'RESOURCE_EXHAUSTED') return true;
+  if (call.refusal?.code !== 'FAILED_PRECONDITION') return false;
+  const { job, labels, id } = call.asked as Asked<'createJob'> & Asked<'updateDrain'>;
+  if (call.name === 'updateDrain') {
+    const { to } = periodOf(call);
+    return view
+      .answered('getDrain')
+      .some(
+        ({ asked, answer: { drain } }) =>
+          asked.id === id && drain?.state === 'FINISHED' && drain.endedMs <= to,
+      );
+  }
+  if (call.name !== 'createJob') return false;
+  const hasRival = view.history.calls.some(
+    ({ name, site, asked }) =>
+      name === 'createJob' && site !== call.site && 'job' in asked && asked.job === job,
+  );
+  const period = periodOf(call);
+  return (
+    hasRival ||
+    mayBeClosed(view, call.site, period) ||
+    mayForbid(view, labels?.colour, '', call.site, period)
+  );
 }
 
 export const operating: Check[] = [
@@ -57,7 +48,7 @@ export const operating: Check[] = [
         for (const link of view.ofType(type)) {
           const sets = policiesOf(view, link.zone);
           const applied = sets.find(({ answer }) => answer.policy?.version === link.policyVersion);
-          const against = ruleAgainst(colourOf(view, link.job));
+          const against = ruleAgainst(view.colourOf(link.job));
           if (rules.some((rule) => applied?.asked.policy?.[rule] === against)) {
             yield `${show(link)} breaks ${quote(must(applied))}`;
           }
@@ -75,7 +66,7 @@ export const operating: Check[] = [
       );
       const create = view
         .ofType('CREATE')
-        .find(({ job }) => ruleAgainst(colourOf(view, job)) === asked.policy?.enter);
+        .find(({ job }) => ruleAgainst(view.colourOf(job)) === asked.policy?.enter);
       const policyVersion = must(answer.policy).version;
       rewrite(view.ofType('ADMIT')[0], { job: must(create).job, zone: site, policyVersion });
     },
@@ -83,26 +74,17 @@ export const operating: Check[] = [
   {
     name: 'ONLY_A_RULE_FORBIDS',
     *run(view) {
-      const mayHold = (move: Answered<'move'>, sets: Call[], lifts: Call[]) =>
-        sets.some((set) => {
-          const lift = lifts.find(({ site, sentAt }) => site === set.site && sentAt > set.sentAt);
-          return set.sentAt <= move.answeredAt && (lift?.answeredAt ?? Infinity) >= move.sentAt;
-        });
-      const policies = view.answered('setPolicy');
-      for (const move of view.moves('FORBIDDEN')) {
-        const against = ruleAgainst(colourOf(view, must(move.asked.job)));
-        const sets = policies.filter(({ site, asked: { policy } }) =>
-          site === move.site
-            ? policy?.leave === against
-            : site === move.asked.to && [policy?.enter, policy?.stay].includes(against),
-        );
-        if (!mayHold(move, sets, policies)) yield quote(move);
-      }
-      for (const move of view.moves('DESTINATION_CLOSED')) {
-        const sets = view
-          .answered('startDrain')
-          .filter(({ site, asked }) => site === move.asked.to && !asked.plan?.labels);
-        if (!mayHold(move, sets, view.answered('reopen'))) yield quote(move);
+      for (const move of view.moves('FORBIDDEN', 'DESTINATION_CLOSED')) {
+        const {
+          site,
+          asked: { job = '', to = '' },
+          answer,
+        } = move;
+        const hasCause =
+          answer.outcome === 'FORBIDDEN'
+            ? mayForbid(view, view.colourOf(job), site, to, periodOf(move))
+            : mayBeClosed(view, to, periodOf(move));
+        if (!hasCause) yield quote(move);
       }
     },
     doctor(view) {
@@ -111,61 +93,13 @@ export const operating: Check[] = [
     },
   },
   {
-    name: 'DRAIN_MOVES_OR_NAMES',
-    *run(view) {
-      for (const { site, id, to, sentAt, takes, end } of drains(view)) {
-        if (!end) {
-          yield `drain ${id} of ${site} never ended`;
-          continue;
-        }
-        const { drain, leftJobs, next } = end.answer;
-        if (!next && drain?.left !== leftJobs.length) yield `miscounted: ${quote(end)}`;
-        const moved = view
-          .ofType('SEAL')
-          .filter((seal) => seal.reason === id && view.after(seal)?.type === 'ADMIT');
-        if (
-          moved.length > must(drain).moved ||
-          must(drain).moved + must(drain).left > must(drain).total
-        )
-          yield `miscounted: ${quote(end)}`;
-        const named = new Set(leftJobs.filter(({ reason }) => reason).map(({ job }) => job));
-        const leaves = (link: Link) => link.type === 'RETIRE' || link.type === 'ADMIT';
-        for (const [job, chain] of view.chains) {
-          const isTaken = takes(colourOf(view, job));
-          const before = chain.filter((link) => link.timeMs < sentAt).at(-1);
-          const wasHere =
-            before?.type !== 'RETIRE' &&
-            (before?.type === 'ABORT' ? before.peer : before?.zone) === site;
-          const left = chain.some(
-            (link) => link.timeMs >= sentAt && link.timeMs <= end.answeredAt && leaves(link),
-          );
-          if (isTaken && wasHere && !left && !named.has(job) && !next) yield `${id} forgot ${job}`;
-          const strays = (link: Link) =>
-            link.type === 'SEAL' &&
-            link.reason === id &&
-            !(isTaken && (to?.includes(link.peer) ?? true));
-          yield* chain.filter(strays).map((link) => `${id} had no business with ${show(link)}`);
-        }
-      }
-    },
+    name: 'GOOD_CALL_IS_SERVED',
+    run: (view) =>
+      view.history.calls
+        .filter((call) => call.refusal && !call.expect && !mayBeRefused(view, call))
+        .map(quote),
     doctor(view) {
-      const { site, sentAt } = must(drains(view).find(({ takes }) => takes('unheard-of')));
-      rewrite(view.ofType('CREATE')[0], { job: 'forgotten', zone: site, timeMs: sentAt - 1 });
-    },
-  },
-  {
-    name: 'CLOSED_ZONE_TAKES_NOTHING',
-    *run(view) {
-      for (const { site, from, to } of closures(view)) {
-        const arrivals = [...view.ofType('ADMIT'), ...view.ofType('CREATE')];
-        yield* arrivals
-          .filter(({ zone, timeMs }) => zone === site && from < timeMs && timeMs < to)
-          .map(show);
-      }
-    },
-    doctor(view) {
-      const { site, from } = closures(view)[0];
-      rewrite(view.ofType('ADMIT')[0], { zone: site, timeMs: from + 1 });
+      view.answered('move')[0].refusal = { code: 'INVALID_ARGUMENT', message: 'no' };
     },
   },
   {
@@ -181,4 +115,27 @@ export const operating: Check[] = [
       must(history.calls.find(({ expect }) => expect === 'PERMISSION_DENIED')).refusal = undefined;
     },
   },
+  byTrials('STRANGER_GETS_NOTHING'),
+  byTrials('STATE_GOES_NOWHERE_ELSE'),
+  byTrials('HTTP_STATUS_IS_AS_LISTED'),
+  byTrials('SILENT_ZONE_GETS_NO_SEAL'),
+  byTrials('WORKER_IS_REPLACED'),
+  byTrials('LOST_REPLICA_IS_REPLACED'),
+  byTrials('FAILING_JOB_IS_CONTAINED'),
+  {
+    name: 'LOGS_ARE_JSON',
+    run: ({ history }) => history.logLines.filter((line) => !isLogEntry(line)),
+    doctor({ history }) {
+      history.logLines.push('{"level":"info"}');
+    },
+  },
 ];
+
+function isLogEntry(line: string): boolean {
+  try {
+    const entry = JSON.parse(line);
+    return ['time', 'level', 'process', 'logger', 'message'].every((field) => entry[field]);
+  } catch {
+    return false;
+  }
+}

@@ -1,5 +1,6 @@
 import type { History } from '../history.js';
 import { groupBy } from '../util.js';
+import { draining } from './drains.js';
 import { durable } from './durable.js';
 import { lineage } from './lineage.js';
 import { oneRunner } from './one-runner.js';
@@ -16,8 +17,9 @@ export function report(history: History): boolean {
     3: lineage,
     4: settling,
     5: history.peakHandoffsMs ? speed : [],
-    manual: operating,
+    manual: [...draining, ...operating],
   };
+  const broken: string[] = [];
   let passed = true;
   for (const [promise, checks] of Object.entries(promises)) {
     for (const check of checks) {
@@ -26,14 +28,17 @@ export function report(history: History): boolean {
         ? `BROKEN ${found.length} times`
         : canFail(check, history)
           ? 'held'
-          : 'NOT TESTED: it passes a doctored record';
-      console.log(`${promise.padEnd(7)} ${check.name.padEnd(26)} ${result}`);
+          : 'NOT TESTED: this run gave it nothing to judge';
+      console.log(`${promise.padEnd(7)} ${check.name.padEnd(30)} ${result}`);
       for (const violation of found.slice(0, 5)) console.log(`          ${violation}`);
+      if (found.length) broken.push(check.name);
       passed &&= result === 'held';
     }
   }
   printCounts(view);
-  console.log(passed ? 'PASSED, and each check caught its doctored record' : 'FAILED');
+  console.log(
+    passed ? 'PASSED, and each check caught its doctored record' : `FAILED ${broken.join(' ')}`,
+  );
   return passed;
 }
 

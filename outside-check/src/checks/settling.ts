@@ -1,5 +1,6 @@
 import { OPENINGS } from '../load/jobs.js';
 import { must } from '../util.js';
+import { byTrials } from './trials.js';
 import { type Check, erase, type Link, quote, show, type View } from './view.js';
 
 /**
@@ -44,7 +45,8 @@ export const settling: Check[] = [
         const ends = view
           .chain(seal.job)
           .filter(({ type, epoch }) => OPENINGS.includes(type) && epoch === seal.epoch + 1);
-        if (ends.length !== 1) yield `${show(seal)} has ${ends.length} ends`;
+        if (ends.length !== 1)
+          yield `${show(seal)} has ${ends.length} ends: ${ends.map(show).join(' and ')}`;
       }
     },
     doctor(view) {
@@ -60,6 +62,7 @@ export const settling: Check[] = [
       for (const move of view.moves('DONE')) move.answeredAt = view.history.at + 30_001;
     },
   },
+  byTrials('HEAL_ALONE_SETTLES'),
   {
     name: 'EVERY_CALL_IS_ANSWERED',
     run: ({ history }) => history.calls.filter((call) => !call.answeredAt).map(quote),
@@ -85,7 +88,10 @@ export const settling: Check[] = [
   },
   {
     name: 'NOTHING_CRASHES_OR_HANGS',
-    run: ({ history }) => history.mishaps,
+    run: ({ history: { mishaps, logLines } }) => [
+      ...mishaps,
+      ...logLines.filter((line) => line.includes('"level":"error"')),
+    ],
     doctor({ history }) {
       history.mishaps.push('z01/replica-1 ended with 70');
     },

@@ -29,6 +29,7 @@ export class View {
   readonly links: Link[];
   readonly chains: Map<string, Link[]>;
   readonly payments: Map<string, Payment[]>;
+  private readonly types: Map<string, Link[]>;
   private readonly answers: Map<string, Call[]>;
 
   constructor(readonly history: History) {
@@ -44,6 +45,7 @@ export class View {
       )
       .sort((a, b) => a.position - b.position);
     this.chains = groupBy(this.links, (link) => link.job);
+    this.types = groupBy(this.links, (link) => link.type);
     this.answers = groupBy(history.calls, (call) => (call.answer ? call.name : ''));
     this.payments = groupBy(history.ledger, (payment) => payment.job);
   }
@@ -57,11 +59,15 @@ export class View {
   }
 
   ofType(type: string): Link[] {
-    return this.links.filter((link) => link.type === type);
+    return this.types.get(type) ?? [];
   }
 
   chain(job = ''): Link[] {
     return this.chains.get(job) ?? [];
+  }
+
+  colourOf(job: string): string {
+    return this.chain(job)[0].labels.replace('colour=', '');
   }
 
   after(link: Link | undefined): Link | undefined {

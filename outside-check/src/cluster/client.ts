@@ -1,14 +1,16 @@
 import type { Answer, Asked, CallName } from '../api.js';
-import type { Call } from '../history.js';
+import type { Call, Trial, Tried } from '../history.js';
 import { must } from '../util.js';
 import type { Cluster } from './cluster.js';
 import type { Process } from './process.js';
 import { Session } from './session.js';
 
-/** Makes calls, and keeps the record of them. */
+/** Makes calls and runs commands, and keeps the record of them. */
 export class Client {
   readonly calls: Call[] = [];
+  readonly trials: Trial[] = [];
   private readonly sessions = new Map<string, Session>();
+  private halted = false;
 
   constructor(private readonly cluster: Cluster) {}
 
@@ -19,6 +21,7 @@ export class Client {
     asked: Asked<K>,
     { as = `${site}/operator`, expect }: { as?: string; expect?: string } = {},
   ): Promise<Answer<K> | undefined> {
+    if (this.halted) return new Promise(() => {});
     const call: Call<K> = { name, site, as, asked, expect, sentAt: Date.now(), resentAt: 0 };
     this.calls.push(call);
     const reply = await this.session(site, as).exchange({ [name]: asked }, () => {
@@ -28,6 +31,11 @@ export class Client {
     call.answer = reply[name] as Answer<K>;
     call.refusal = reply.refusal;
     return call.answer;
+  }
+
+  /** Later calls are never sent, so that whatever is still running leaves the evidence alone. */
+  halt(): void {
+    this.halted = true;
   }
 
   /** For reading evidence and progress: not recorded, and never refused. */
@@ -41,6 +49,7 @@ export class Client {
 
   /** Asks one replica, leader or not, over HTTP/JSON. Recorded only if that replica answers. */
   async askReplica<K extends 'getJob' | 'move'>(replica: Process, name: K, asked: Asked<K>) {
+    if (this.halted) return;
     const sentAt = Date.now();
     const path = `/custody.v1.Zone/${name[0].toUpperCase()}${name.slice(1)}`;
     const body = await this.cluster.http(replica, path, asked, 20_000);
@@ -49,6 +58,17 @@ export class Client {
     const { site } = replica;
     const times = { sentAt, resentAt: sentAt, answeredAt: Date.now() };
     this.calls.push({ name, site, as: `${site}/operator`, asked, answer, ...times });
+  }
+
+  expect(check: Tried, what: string, expected: unknown, got: unknown, detail?: string): void {
+    this.trials.push({ check, what, expected, got, detail });
+  }
+
+  /** Runs `custody`, and gives its standard output. */
+  async expectExit(check: Tried, expected: number, ...args: string[]): Promise<string> {
+    const { code, out, errors } = await this.cluster.command(...args);
+    this.expect(check, `custody ${args.join(' ')}`, expected, code, (out + errors).slice(-500));
+    return out;
   }
 
   private session(site: string, as: string): Session {

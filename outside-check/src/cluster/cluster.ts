@@ -1,7 +1,7 @@
 import { execFile } from 'node:child_process';
-import { randomInt } from 'node:crypto';
+import { createPrivateKey, randomInt, X509Certificate } from 'node:crypto';
 import { mkdirSync, readFileSync } from 'node:fs';
-import { request } from 'node:https';
+import { type RequestOptions, request } from 'node:https';
 import { createServer } from 'node:net';
 import { text } from 'node:stream/consumers';
 import type { PeerCertificate } from 'node:tls';
@@ -22,10 +22,12 @@ const NODE = ['node', '--set=reclaim_after_ms=4000'];
 /** Three zones and a sink on loopback, set up as docs/deploying.md says. */
 export class Cluster {
   readonly network = new Network((a, b) => Math.abs(PLACE_MS[a] - PLACE_MS[b]));
-  readonly replicas: Process[] = [];
+  replicas: Process[] = [];
   readonly workers: Process[] = [];
   readonly home: string;
-  private readonly sites = new Map<string, Site>();
+  /** Every process that was ever started. */
+  readonly everyProcess: Process[] = [];
+  private readonly keyPairs = new Map<string, { key: Buffer; cert: Buffer }>();
   private spareAddresses: string[] = [];
 
   constructor(readonly dir: string) {
@@ -38,7 +40,7 @@ export class Cluster {
   }
 
   async start(): Promise<void> {
-    this.spareAddresses = await freeAddresses(SITES.length * 3 + 2);
+    this.spareAddresses = await freeAddresses(SITES.length * 3 + 3);
     for (const site of SITES) await this.succeed('init', site, ...this.spareAddresses.splice(0, 3));
     await this.succeed(
       'federation',
@@ -48,16 +50,21 @@ export class Cluster {
     for (const site of SITES) await this.startReplicas(site);
     for (const [index, zone] of [...ZONES, ZONES[0]].entries()) {
       const jar = `--jobs=${checkout}outside-check/build/job.jar`;
-      this.workers.push(await this.process(zone, `worker-${index + 1}`, 'worker', 'worker', jar));
+      this.workers.push(await this.process(zone, `worker-${index + 1}`, 'worker', ['worker', jar]));
     }
     for (const worker of this.workers) worker.start();
     await this.ready(this.replicas);
   }
 
-  /** Starts two more replicas, which wait for `custody replica apply`. */
-  async addReplicas(site: string): Promise<void> {
-    await this.succeed('replica', 'add', site, ...this.spareAddresses.splice(0, 2));
+  /** Starts more replicas, which wait for `custody replica apply`. */
+  async addReplicas(site: string, count: number): Promise<void> {
+    await this.succeed('replica', 'add', site, ...this.spareAddresses.splice(0, count));
     await this.startReplicas(site);
+  }
+
+  async lose(replica: Process): Promise<void> {
+    this.replicas = this.replicas.filter((other) => other !== replica);
+    await replica.stop();
   }
 
   federation(): Federation {
@@ -65,7 +72,7 @@ export class Cluster {
   }
 
   addresses(site: string): string[] {
-    return must(this.sites.get(site)).replicas.map((replica) => replica.address);
+    return this.replicasOf(site).map((replica) => replica.address);
   }
 
   replicasOf(site: string): Process[] {
@@ -74,31 +81,39 @@ export class Cluster {
 
   tls(site: string, as: string) {
     return {
-      ca: Buffer.from(must(this.sites.get(site)).tlsAuthority),
-      key: readFileSync(`${this.home}/${as}/tls.key`),
-      cert: readFileSync(`${this.home}/${as}/tls.crt`),
+      ca: Buffer.from(this.site(site).tlsAuthority),
+      ...this.keyPair(as),
       checkServerIdentity: (_host: string, { subject }: PeerCertificate) =>
         subject.O === site && subject.OU === 'peer' ? undefined : new Error(`not ${site}`),
     };
   }
 
-  /** Asks one replica over HTTP/JSON. Gives the body of a 200, and otherwise nothing. */
-  http(replica: Process, path: string, body?: object, timeoutMs = 2000) {
-    const address = this.addresses(replica.site)[this.replicasOf(replica.site).indexOf(replica)];
-    return new Promise<string | undefined>((resolve) => {
-      const options = {
-        ...this.tls(replica.site, `${replica.site}/operator`),
-        method: body ? 'POST' : 'GET',
-        headers: { 'content-type': 'application/json' },
-        signal: AbortSignal.timeout(timeoutMs),
-      };
-      request(`https://127.0.0.1:${+address.split(':')[1] + 1}${path}`, options, async (reply) => {
-        const answer = await text(reply).catch(() => undefined);
-        resolve(reply.statusCode === 200 ? answer : undefined);
-      })
-        .on('error', () => resolve(undefined))
-        .end(body && JSON.stringify(body));
+  /** Sends one replica an HTTP request, by default as its operator. Gives nothing for no answer. */
+  send(replica: Process, path: string, body?: string, more: RequestOptions = {}) {
+    const options = {
+      ...this.tls(replica.site, `${replica.site}/operator`),
+      method: body ? 'POST' : 'GET',
+      headers: { 'content-type': 'application/json' },
+      signal: AbortSignal.timeout(20_000),
+      ...more,
+    };
+    return new Promise<{ status?: number; location?: string; body: string } | undefined>((done) => {
+      request(httpUrl(replica, path), options, (reply) =>
+        text(reply).then(
+          (body) => done({ status: reply.statusCode, location: reply.headers.location, body }),
+          () => done(undefined),
+        ),
+      )
+        .on('error', () => done(undefined))
+        .end(body);
     });
+  }
+
+  /** Asks one replica over HTTP/JSON. Gives the body of a 200, and otherwise nothing. */
+  async http(replica: Process, path: string, body?: object, timeoutMs = 2000) {
+    const signal = AbortSignal.timeout(timeoutMs);
+    const reply = await this.send(replica, path, body && JSON.stringify(body), { signal });
+    return reply?.status === 200 ? reply.body : undefined;
   }
 
   async ready(replicas: Process[], path = '/readyz'): Promise<void> {
@@ -116,33 +131,59 @@ export class Cluster {
     });
   }
 
-  command(...args: string[]): Promise<{ code: number; output: string }> {
+  /** A command that takes five minutes is ended, with the code -1. */
+  command(...args: string[]): Promise<{ code: number; out: string; errors: string }> {
     const env = { ...process.env, CUSTODY_HOME: this.home };
     return new Promise((resolve) =>
-      execFile(custody, args, { env }, (error, out, err) =>
-        resolve({ code: error ? Number(error.code ?? -1) : 0, output: out + err }),
+      execFile(custody, args, { env, maxBuffer: 1 << 28, timeout: 300_000 }, (error, out, errors) =>
+        resolve({ code: error ? Number(error.code ?? -1) : 0, out, errors }),
       ),
     );
   }
 
-  async succeed(...args: string[]): Promise<void> {
-    const { code, output } = await this.command(...args);
-    if (code !== 0) throw new Error(`custody ${args.join(' ')}: ${output}`);
+  async succeed(...args: string[]): Promise<string> {
+    const { code, out, errors } = await this.command(...args);
+    if (code !== 0) throw new Error(`custody ${args.join(' ')}: ${out}${errors}`);
+    return out;
+  }
+
+  private site(name: string): Site {
+    return JSON.parse(readFileSync(`${this.home}/${name}/site.json`, 'utf8'));
+  }
+
+  /** A renewal replaces two files, so the last pair is kept until both are new. */
+  private keyPair(as: string) {
+    const [key, cert] = ['key', 'crt'].map((end) => readFileSync(`${this.home}/${as}/tls.${end}`));
+    if (new X509Certificate(cert).checkPrivateKey(createPrivateKey(key))) {
+      this.keyPairs.set(as, { key, cert });
+    }
+    return must(this.keyPairs.get(as));
   }
 
   private async startReplicas(name: string): Promise<void> {
-    const site: Site = JSON.parse(readFileSync(`${this.home}/${name}/site.json`, 'utf8'));
-    this.sites.set(name, site);
-    for (const { number, address } of site.replicas.slice(this.replicasOf(name).length)) {
+    for (const { number, address } of this.site(name).replicas) {
+      if (this.network.replicas.has(address)) continue;
       const dir = `replica-${number}`;
-      const replica = await this.process(name, dir, dir, ...(name === 'sink' ? ['sink'] : NODE));
+      const replica = await this.process(
+        name,
+        dir,
+        dir,
+        name === 'sink' ? ['sink'] : NODE,
+        address,
+      );
       this.replicas.push(replica);
       this.network.replicas.set(address, replica);
       replica.start();
     }
   }
 
-  private async process(site: string, name: string, keys: string, ...command: string[]) {
+  private async process(
+    site: string,
+    name: string,
+    keys: string,
+    command: string[],
+    address?: string,
+  ) {
     const dir = `${this.home}/${site}/${keys}`;
     const proxy = await this.network.proxyFor({ site, name: `${site}/${name}` });
     const args = [
@@ -152,9 +193,15 @@ export class Cluster {
       `--proxy=${proxy}`,
       '--proxy-own-site',
     ];
-    return new Process(site, `${site}/${name}`, dir, args, `${this.dir}/logs/${site}-${name}.log`);
+    const log = `${this.dir}/logs/${site}-${name}.log`;
+    const process = new Process(site, `${site}/${name}`, dir, args, log, address);
+    this.everyProcess.push(process);
+    return process;
   }
 }
+
+export const httpUrl = ({ address }: Process, path: string) =>
+  `https://127.0.0.1:${+address.split(':')[1] + 1}${path}`;
 
 /** Below the kernel's own range, so that no outgoing connection takes a dead replica's port. */
 async function freeAddresses(count: number): Promise<string[]> {

@@ -7,7 +7,8 @@ export const custody = `${checkout}custody`;
 
 /** A replica or a worker, which can be stopped and started again. */
 export class Process {
-  private readonly crashes: string[] = [];
+  /** Each time that it ended by itself. */
+  readonly crashes: string[] = [];
   private child?: ChildProcess;
 
   constructor(
@@ -16,6 +17,7 @@ export class Process {
     readonly dir: string,
     private readonly args: string[],
     private readonly log: string,
+    readonly address = '',
   ) {}
 
   start(): void {
@@ -30,10 +32,8 @@ export class Process {
     });
   }
 
-  /** Each time that it ended by itself, and the first error that it logged. */
-  mishaps(): string[] {
-    const error = /^.*"level":"error".*$/m.exec(readFileSync(this.log, 'utf8'));
-    return [...this.crashes, ...(error ?? [])];
+  logLines(): string[] {
+    return readFileSync(this.log, 'utf8').split('\n').filter(Boolean);
   }
 
   signal(signal: NodeJS.Signals): void {

@@ -1,10 +1,11 @@
-import { existsSync, readFileSync, writeFileSync } from 'node:fs';
 import type { Answer, JobInfo, Payment, SinkJob } from '../api.js';
 import type { Client } from '../cluster/client.js';
-import { type Cluster, ZONES } from '../cluster/cluster.js';
+import { ZONES } from '../cluster/cluster.js';
 import { LAST_STEP } from '../hash-chain.js';
-import type { CommandRun, Evidence } from '../history.js';
-import { sleep, until } from '../util.js';
+import type { Evidence } from '../history.js';
+import { sleep, until, within } from '../util.js';
+import { audit, revokeSigningKeys } from './audit.js';
+import type { Stage } from './stage.js';
 
 /** Waits until the zones say that all is quiet. Whether they are right is for the checks. */
 export async function settle(client: Client): Promise<boolean> {
@@ -20,26 +21,38 @@ export async function settle(client: Client): Promise<boolean> {
   return until('the zones to settle', staysQuiet, 60).catch(() => false);
 }
 
-/** The parts are read one after another, so it starts again if a zone wrote a record meanwhile. */
-export async function collect(cluster: Cluster, client: Client, jobs: string[]): Promise<Evidence> {
+/**
+ * The parts are read one after another, so it starts again if a zone wrote a record meanwhile. A part
+ * that cannot be had is left empty, so that the checks still judge the rest.
+ */
+export async function collect(stage: Stage): Promise<Evidence> {
+  const { cluster, client, stalls } = stage;
   const at = Date.now();
+  const get = <T>(what: string, work: Promise<T>, otherwise: T) =>
+    within(120, what, work).catch((error: Error) => {
+      stalls.push(error.message);
+      return otherwise;
+    });
   const inEachZone = async <T>(read: (client: Client, zone: string) => Promise<T[]>) =>
-    (await Promise.all(ZONES.map((zone) => read(client, zone)))).flat();
+    (await Promise.all(ZONES.map((zone) => get(zone, read(client, zone), [])))).flat();
+  const sizes = (zones: Answer<'getZone'>[]) => zones.map(({ treeSize }) => treeSize).join();
   for (let attempt = 1; ; attempt++) {
-    await awaitPayments(client);
-    const before = await inEachZone(treeSize);
-    const settled = await settle(client);
-    const evidence = {
-      at,
-      pages: await inEachZone(recordsOf),
-      held: await inEachZone(jobsOf),
-      heads: await heads(client),
-      ledger: await ledger(client),
-      federation: cluster.federation(),
-      ...(await audit(cluster, jobs.slice(0, 20))),
-    };
-    if (!settled || attempt === 5 || before.join() === (await inEachZone(treeSize)).join())
-      return evidence;
+    const quiet = awaitPayments(client).then(() => settle(client));
+    const settled = await get('the zones to settle', stage.unlessDisputed(quiet), false);
+    const zones = await inEachZone(infoOf);
+    const [pages, held, sinkHeads, sink, audited] = await Promise.all([
+      inEachZone(recordsOf),
+      inEachZone(jobsOf),
+      get("the sink's heads", heads(client), []),
+      get('the sink', client.read('sink', 'getSink', {}), undefined),
+      audit(stage),
+    ]);
+    const payments = await get('the ledger', ledger(client), []);
+    if (settled && attempt < 5 && sizes(zones) !== sizes(await inEachZone(infoOf))) continue;
+    const federation = cluster.federation();
+    if (settled) await get('keys to be revoked', revokeSigningKeys(stage), undefined);
+    const ofSink = { heads: sinkHeads, ledger: payments, forksRefused: sink?.forksRefused ?? 0 };
+    return { at, federation, zones, pages, held, ...ofSink, ...audited };
   }
 }
 
@@ -52,8 +65,8 @@ async function awaitPayments(client: Client): Promise<void> {
   while (Date.now() < deadline && (await heads(client)).some(owes)) await sleep(500);
 }
 
-async function treeSize(client: Client, zone: string): Promise<number[]> {
-  return [(await client.read(zone, 'getZone', {})).treeSize];
+async function infoOf(client: Client, zone: string): Promise<Answer<'getZone'>[]> {
+  return [await client.read(zone, 'getZone', {})];
 }
 
 async function recordsOf(client: Client, zone: string): Promise<Answer<'listRecords'>[]> {
@@ -94,30 +107,3 @@ const ledger = (client: Client) =>
   paged<number, Payment>(0, (after) =>
     client.read('sink', 'listPayments', { after }).then((page) => [page.payments, page.next]),
   );
-
-/** Runs an auditor's commands, on the cluster and on an export that is whole, altered and cut. */
-async function audit(cluster: Cluster, jobs: string[]) {
-  const commands: CommandRun[] = [];
-  const run = async (what: string, expected: number, ...args: string[]) => {
-    commands.push({ what, expected, ...(await cluster.command(...args)) });
-  };
-  const file = `${cluster.dir}/export.jsonl`;
-  await run('export', 0, 'lineage', 'export', ...jobs, '--out', file);
-  const exported = existsSync(file) ? readFileSync(file, 'utf8') : '';
-  const verify = (what: string, expected: number, text: string) => {
-    writeFileSync(`${cluster.home}/${what}.jsonl`, text);
-    return run(`verify ${what}`, expected, 'verify', `${cluster.home}/${what}.jsonl`);
-  };
-  await Promise.all([
-    run('audit', 0, 'audit'),
-    verify('whole', 0, exported),
-    verify(
-      'misplaced',
-      1,
-      exported.replace(/"index":(\d+)/, (_, index) => `"index":${+index + 1}`),
-    ),
-    verify('beheaded', 1, exported.replace(/^\{"record".*\n/m, '')),
-    verify('undersigned', 1, exported.replace(/(\\n\\n— z\d+\/[^\\]*\\n)(— [^\\]*\\n)+/, '$1')),
-  ]);
-  return { exported, commands };
-}

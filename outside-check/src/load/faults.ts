@@ -1,8 +1,8 @@
 import { randomInt } from 'node:crypto';
 import { existsSync } from 'node:fs';
-import { cp, mkdir, rm } from 'node:fs/promises';
+import { cp, mkdir, readFile, rm, writeFile } from 'node:fs/promises';
 import { type Cluster, SITES, ZONES } from '../cluster/cluster.js';
-import type { Cut } from '../cluster/network.js';
+import type { Cut, End } from '../cluster/network.js';
 import type { Process } from '../cluster/process.js';
 import type { Fault } from '../history.js';
 import { chance, pick, say, shuffled, sleep } from '../util.js';
@@ -34,6 +34,7 @@ export class Faults {
       stop: (leader) => this.restart([leader], 'SIGTERM'),
       pause: (leader) => this.pause(leader),
       isolate: (leader) => this.cut((from, to) => [from.name, to.name].includes(leader.name)),
+      corrupt: (leader) => this.corrupt(leader),
       wipe: (leader) => this.replaceDisk(leader),
       'roll back': (leader) => this.replaceDisk(leader, `${leader.dir}.backup`),
       'kill the site, and wipe': async (leader) => {
@@ -41,11 +42,22 @@ export class Faults {
         await Promise.all([this.restart(others), this.replaceDisk(leader)]);
       },
     };
-    return Object.entries(harms).map(([what, harm]) => async () => {
-      const leader = await this.cluster.leader(pick(sites));
-      await this.during(`${what} leader ${leader.name}`, [leader.site], () => harm(leader));
-      await this.cluster.ready(this.cluster.replicasOf(leader.site));
+    const ofLeaders = Object.entries(harms).map(([what, harm]) => async (site: string) => {
+      const leader = await this.cluster.leader(site);
+      await this.during(`${what} leader ${leader.name}`, [site], () => harm(leader));
     });
+    return [...ofLeaders, (site: string) => this.split(site, aWhile)].map((harm) => async () => {
+      const site = pick(sites);
+      await harm(site);
+      await this.cluster.ready(this.cluster.replicasOf(site));
+    });
+  }
+
+  /** No replica of the site hears another, though everyone else still reaches each. */
+  split(site: string, lasting: Action): Promise<void> {
+    const isReplica = ({ name }: End) => name.startsWith(`${site}/replica-`);
+    const cut: Cut = (from, to) => isReplica(from) && isReplica(to);
+    return this.during(`split ${site}`, [site], () => this.cut(cut, lasting));
   }
 
   ofWorkers(): Action[] {
@@ -84,19 +96,25 @@ export class Faults {
     );
   }
 
-  private async during(what: string, sites: string[], harm: Action): Promise<void> {
+  async during(what: string, sites: string[], harm: Action): Promise<void> {
     say(what);
     const from = Date.now();
-    await harm();
-    this.record.push({ what, sites, from, to: Date.now() });
+    try {
+      await harm();
+    } finally {
+      this.record.push({ what, sites, from, to: Date.now() });
+    }
   }
 
   private async cut(cut: Cut, lasting: Action = aWhile): Promise<void> {
     const { network } = this.cluster;
     network.cuts.add(cut);
-    await lasting();
-    if (chance(0.3)) network.reset(cut);
-    network.cuts.delete(cut);
+    try {
+      await lasting();
+    } finally {
+      if (chance(0.3)) network.reset(cut);
+      network.cuts.delete(cut);
+    }
   }
 
   private async pause(process: Process): Promise<void> {
@@ -114,8 +132,17 @@ export class Faults {
     });
   }
 
+  private corrupt(replica: Process): Promise<void> {
+    const file = `${replica.dir}/data/replica/state`;
+    return this.restart([replica], 'SIGKILL', async () => {
+      const content = await readFile(file);
+      content[content.length - 1] ^= 1;
+      await writeFile(file, content);
+    });
+  }
+
   /** A replica's fault has healed once it listens again. */
-  private async restart(processes: Process[], signal?: NodeJS.Signals, meanwhile?: Action) {
+  async restart(processes: Process[], signal?: NodeJS.Signals, meanwhile?: Action) {
     await Promise.all(processes.map((process) => process.stop(signal)));
     await Promise.all([sleep(randomInt(2000)), meanwhile?.()]);
     for (const process of processes) process.start();

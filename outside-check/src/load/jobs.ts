@@ -8,6 +8,8 @@ import { chance, pick, sleep } from '../util.js';
 export const COLOURS = ['red', 'green', 'blue', 'white', 'black', 'grey'];
 export const OPENINGS = ['CREATE', 'ADMIT', 'RETURN', 'REASSIGN'];
 
+const REASONS = ['', 'maintenance', 'née "Zürich",\n=1+1 \u{1F4B6}'];
+
 export const another = (zone: string) => pick(ZONES.filter((other) => other !== zone));
 
 /** What clients do to single jobs. */
@@ -111,7 +113,10 @@ export class Jobs {
     const found = await this.locate(job);
     if (!found) return undefined;
     const { zone, epoch } = found;
-    return { zone, move: { job, epoch, to: another(zone), requestId: randomUUID() } };
+    return {
+      zone,
+      move: { job, epoch, to: another(zone), requestId: randomUUID(), reason: pick(REASONS) },
+    };
   }
 
   private async send(zone: string, move: Asked<'move'> & { job: string }) {

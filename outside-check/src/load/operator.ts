@@ -1,8 +1,9 @@
 import { randomUUID } from 'node:crypto';
+import { rm } from 'node:fs/promises';
 import type { Asked, CallName } from '../api.js';
 import type { Client } from '../cluster/client.js';
 import { type Cluster, ZONES } from '../cluster/cluster.js';
-import { pick, say, sleep, until } from '../util.js';
+import { must, pick, say, sleep, until } from '../util.js';
 import { another, COLOURS } from './jobs.js';
 
 /** The only rule that the check sets, so that it needs no CEL of its own. */
@@ -11,6 +12,7 @@ export const ruleAgainst = (colour: string) => `labels.colour != "${colour}"`;
 /** What operators and auditors do to whole zones. */
 export class Operator {
   private readonly treeSizes = new Map<string, number>();
+  private isRevokedAdmitted?: () => Promise<boolean>;
 
   constructor(
     private readonly cluster: Cluster,
@@ -50,15 +52,45 @@ export class Operator {
     await this.client.call('sink', 'listPayments', { after: payments - 1, limit: 20 });
   }
 
-  async rotateKeys(zone: string): Promise<void> {
+  async rotateKeys(zone: string, ...options: string[]): Promise<void> {
     const dirs = this.cluster.replicasOf(zone).map((replica) => replica.dir);
     await this.cluster.succeed('keys', 'add-signing', ...dirs);
-    await this.insist('keys', 'rotate-signing', zone);
+    await this.insist('keys', 'rotate-signing', zone, ...options);
   }
 
   async grow(site: string): Promise<void> {
-    await this.cluster.addReplicas(site);
+    await this.cluster.addReplicas(site, 2);
     await this.insist('replica', 'apply', site);
+  }
+
+  /** Replaces a site's authority, to lock out one holder. */
+  async revokeHolder(site: string): Promise<void> {
+    await this.cluster.succeed('keys', 'issue', site, 'operator', 'alice');
+    const { key, cert } = this.cluster.tls(site, `${site}/alice`);
+    const admitted = async () => {
+      const leader = await this.cluster.leader(site);
+      const reply = await this.cluster.send(leader, '/metrics', undefined, { key, cert });
+      return reply?.status === 200;
+    };
+    await until('a new certificate to be admitted', admitted);
+    await rm(`${this.cluster.home}/${site}/alice`, { recursive: true });
+    await this.insist('keys', 'rotate-tls', site);
+    await this.insist('keys', 'revoke-old-tls', site);
+    this.isRevokedAdmitted = admitted;
+  }
+
+  /** Waits for the faults to end, since until then no answer may only mean a dead replica. */
+  async tryRevokedHolder(): Promise<void> {
+    const admitted = await must(this.isRevokedAdmitted, 'a revoked certificate')();
+    this.client.expect('STRANGER_GETS_NOTHING', 'a revoked certificate is served', false, admitted);
+  }
+
+  /** Amid faults an audit may be incomplete, but it must find nothing wrong. */
+  async audit(): Promise<void> {
+    const { code, out, errors } = await this.cluster.command('audit');
+    const what = 'an audit amid moves and faults exits with 0 or 3';
+    const detail = `${code}: ${(out + errors).slice(-1000)}`;
+    this.client.expect('AUDIT_AND_VERIFY_AGREE', what, true, [0, 3].includes(code), detail);
   }
 
   /** Calls with the wrong role or bad input, each of which must be refused. */
@@ -79,7 +111,19 @@ export class Operator {
       refuse('INVALID_ARGUMENT', 'createJob', { ...create, job: 'x'.repeat(129) }),
       refuse('INVALID_ARGUMENT', 'move', { ...move, epoch: 0 }),
       refuse('INVALID_ARGUMENT', 'setPolicy', { policy: { enter: 'labels.colour ==' } }),
+      refuse('INVALID_ARGUMENT', 'createJob', { ...create, labels: { colour: 'x'.repeat(129) } }),
+      refuse('INVALID_ARGUMENT', 'move', { ...move, reason: 'x'.repeat(1025) }),
+      refuse('INVALID_ARGUMENT', 'move', { ...move, requestId: '' }),
+      refuse('PERMISSION_DENIED', 'startDrain', { plan: { id: 'blunder' } }, `${other}/operator`),
+      refuse('PERMISSION_DENIED', 'abort', { job }, `${zone}/auditor`),
+      refuse('PERMISSION_DENIED', 'reopen', {}, `${zone}/auditor`),
       refuse('NOT_FOUND', 'getDrain', { id: 'blunder' }),
+      this.client.call(
+        'sink',
+        'advance',
+        {},
+        { as: `${zone}/worker`, expect: 'PERMISSION_DENIED' },
+      ),
       this.client.call('sink', 'write', {}, { as: 'sink/operator', expect: 'PERMISSION_DENIED' }),
       this.client.call(
         'sink',
@@ -91,18 +135,20 @@ export class Operator {
   }
 
   /** Faults make a command fail, and the manual says that running it again is safe. */
-  private async insist(...args: string[]): Promise<void> {
+  async insist(...args: string[]): Promise<void> {
     await until(`custody ${args.join(' ')}`, async () => {
-      const { code, output } = await this.cluster.command(...args);
-      say(`custody ${args.join(' ')}: ${code === 0 ? 'done' : output.trim().split('\n').at(-1)}`);
+      const { code, errors } = await this.cluster.command(...args);
+      say(
+        `custody ${args.slice(0, 3).join(' ')}: ${code === 0 ? 'done' : errors.trim().split('\n').at(-1)}`,
+      );
       return code === 0 || sleep(2000, false);
     });
   }
 
-  private async awaitDrain(zone: string, id: string): Promise<void> {
-    await until(`drain ${id} to end`, async () => {
+  awaitDrain(zone: string, id: string) {
+    return until(`drain ${id} to end`, async () => {
       const reply = await this.client.call(zone, 'getDrain', { id });
-      return reply?.drain?.state === 'FINISHED';
+      return reply?.drain?.state === 'FINISHED' && reply.drain;
     });
   }
 }

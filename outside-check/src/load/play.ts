@@ -1,12 +1,12 @@
 import { randomInt } from 'node:crypto';
-import { Client } from '../cluster/client.js';
 import { type Cluster, SITES, ZONES } from '../cluster/cluster.js';
 import type { History } from '../history.js';
-import { must, pick, range, say, shuffled, sleep } from '../util.js';
+import { playScenes } from '../scenes/scenes.js';
+import { pick, range, say, shuffled, sleep, within } from '../util.js';
 import { collect, settle } from './evidence.js';
-import { type Action, Faults } from './faults.js';
-import { Jobs } from './jobs.js';
-import { Operator } from './operator.js';
+import type { Action } from './faults.js';
+import type { Jobs } from './jobs.js';
+import { Stage } from './stage.js';
 
 export interface Plan {
   jobs: number;
@@ -16,22 +16,51 @@ export interface Plan {
   peakSeconds: number;
 }
 
-/** Runs the traffic and the faults, and returns the record. */
+/** Runs the scenes, then the traffic and the faults. Whatever goes wrong, it returns the record. */
 export async function play(cluster: Cluster, plan: Plan): Promise<History> {
-  const client = new Client(cluster);
-  const jobs = new Jobs(cluster, client);
-  const operator = new Operator(cluster, client);
-  const faults = new Faults(cluster);
+  const stage = new Stage(cluster);
+  const { client, jobs, faults, stalls } = stage;
+  process.on('unhandledRejection', (error) => stalls.push(String(error)));
+  let peakHandoffsMs: number[] | undefined;
+  try {
+    await populate(stage, plan);
+    if (plan.peakSeconds) {
+      const limit = 2 * plan.peakSeconds + 150;
+      peakHandoffsMs = await within(limit, 'the moves at peak', peak(jobs, plan.peakSeconds));
+    }
+    await stage.unlessDisputed(playScenes(stage));
+    await storm(stage, plan);
+  } catch (error) {
+    say(`the run ends early: ${(error as Error).message}`);
+    stalls.push(`the run ended early: ${(error as Error).message}`);
+    cluster.network.cuts.clear();
+    client.halt();
+  }
+  const evidence = await collect(stage);
+  return {
+    ...evidence,
+    calls: client.calls,
+    trials: client.trials,
+    faults: faults.record,
+    mishaps: [...cluster.everyProcess.flatMap((process) => process.crashes), ...stalls],
+    logLines: cluster.everyProcess.flatMap((process) => process.logLines()),
+    peakHandoffsMs,
+  };
+}
 
+async function populate({ client, jobs }: Stage, plan: Plan): Promise<void> {
   const stateBytes = (n: number) =>
     n === plan.jobs >> 2 ? 4 << 20 : n % 100 === 9 ? 100_000 : 256;
-  await Promise.all(range(plan.jobs).map((n) => jobs.create([pick(ZONES)], stateBytes(n))));
+  const creates = range(plan.jobs).map((n) => jobs.create([pick(ZONES)], stateBytes(n)));
+  await within(180, 'the jobs to be created', Promise.all(creates));
   await settle(client);
   say(`${plan.jobs} jobs are paying`);
-  const peakHandoffsMs = plan.peakSeconds ? await peak(jobs, plan.peakSeconds) : undefined;
-  await Promise.all([faults.backUp(), operator.blunder(jobs.any())]);
+}
 
-  const stalls: string[] = [];
+/** Random traffic, operations and faults, all at once. */
+async function storm(stage: Stage, plan: Plan): Promise<void> {
+  const { jobs, operator, faults, stalls } = stage;
+  await faults.backUp();
   const stalled = (error: Error) => stalls.push(error.message);
   let harming = true;
   let loading = true;
@@ -72,6 +101,8 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
     operator
       .rotateKeys(pick(ZONES))
       .then(() => operator.grow(pick(SITES)))
+      .then(() => operator.revokeHolder(pick(SITES)))
+      .then(() => operator.audit())
       .catch(stalled),
   ]);
   const faultMs = plan.faultSeconds * 1000;
@@ -87,17 +118,13 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
       harming = false;
     }),
   ]);
-  await faults.killEverything();
-  loading = false;
+  await faults.killEverything().finally(() => {
+    loading = false;
+  });
 
   say('every fault has healed');
-  await Promise.race([Promise.all([traffic, operations]), sleep(150_000)]);
-  const evidence = must(
-    await Promise.race([collect(cluster, client, jobs.ids), sleep(600_000, undefined)]),
-    'evidence, since a site did not answer for ten minutes',
-  );
-  const mishaps = [...cluster.processes.flatMap((process) => process.mishaps()), ...stalls];
-  return { ...evidence, calls: client.calls, faults: faults.record, mishaps, peakHandoffsMs };
+  const ended = Promise.all([traffic, operations]).then(() => operator.tryRevokedHolder());
+  await stage.unlessDisputed(within(150, 'the calls and operations to end', ended));
 }
 
 /** Starts the action at a fixed rate, whether or not earlier ones have ended. */

@@ -1,0 +1,99 @@
+import { randomBytes, randomUUID } from 'node:crypto';
+import type { Asked } from '../api.js';
+import { Client } from '../cluster/client.js';
+import { type Cluster, ZONES } from '../cluster/cluster.js';
+import { must, range, sleep, until } from '../util.js';
+import { Faults } from './faults.js';
+import { Jobs } from './jobs.js';
+import { Operator } from './operator.js';
+
+/** Everyone who acts on the cluster, and the steps that scenes are made of. */
+export class Stage {
+  readonly client: Client;
+  readonly jobs: Jobs;
+  readonly operator: Operator;
+  readonly faults: Faults;
+  /** Waits that never ended. */
+  readonly stalls: string[] = [];
+  private readonly dispute: Promise<never>;
+
+  constructor(readonly cluster: Cluster) {
+    this.client = new Client(cluster);
+    this.jobs = new Jobs(cluster, this.client);
+    this.operator = new Operator(cluster, this.client);
+    this.faults = new Faults(cluster);
+    this.dispute = Promise.race(ZONES.map((zone) => this.awaitDispute(zone)));
+    this.dispute.catch(() => {});
+  }
+
+  /** A disputed job never runs or moves again, so from then on waiting only delays the report. */
+  unlessDisputed<T>(work: Promise<T>): Promise<T> {
+    return Promise.race([work, this.dispute]);
+  }
+
+  /** Creates jobs that random traffic leaves alone, and waits until they run. */
+  cast(zone: string, colour: string, count: number): Promise<string[]> {
+    return Promise.all(
+      range(count).map(async (n) => {
+        const job = await this.create(zone, `${colour}-${n}`, colour);
+        await this.awaitStatus(zone, job, 'RUNNING');
+        return job;
+      }),
+    );
+  }
+
+  async create(
+    zone: string,
+    job: string,
+    colour: string,
+    kind = 'hash-chain',
+    state = randomBytes(256),
+  ) {
+    const create = { job, kind, labels: { colour }, state: state.toString('base64') };
+    await this.client.call(zone, 'createJob', { ...create, requestId: randomUUID() });
+    return job;
+  }
+
+  async info(zone: string, job: string) {
+    return must(await this.client.call(zone, 'getJob', { job }));
+  }
+
+  awaitStatus(zone: string, job: string, ...statuses: string[]) {
+    return until(`${job} to be ${statuses.join(' or ')} in ${zone}`, async () => {
+      const info = await this.info(zone, job);
+      return statuses.includes(info.status) && info;
+    });
+  }
+
+  /** Gives the outcome. */
+  async move(zone: string, job: string, to: string) {
+    const { epoch } = await this.info(zone, job);
+    const move = { job, epoch, to, requestId: randomUUID() };
+    return (await this.client.call(zone, 'move', move))?.outcome;
+  }
+
+  /** Starts a drain of one colour, and waits for its end. */
+  async drain(zone: string, colour: string, more: NonNullable<Asked<'startDrain'>['plan']> = {}) {
+    const plan = { id: colour, reason: colour, labels: { colour }, ...more };
+    await this.client.call(zone, 'startDrain', { plan });
+    return this.operator.awaitDrain(zone, colour);
+  }
+
+  async lastSteps(jobs: string[]): Promise<number[]> {
+    const heads = await this.client.read('sink', 'getHeads', { jobs });
+    return heads.jobs.map(({ lastStep }) => lastStep);
+  }
+
+  /** Two payments each, since one may have been on its way already. */
+  async awaitPayments(jobs: string[]): Promise<void> {
+    const before = await this.lastSteps(jobs);
+    await until(`${jobs} to pay`, async () =>
+      (await this.lastSteps(jobs)).every((step, n) => step > before[n] + 1),
+    );
+  }
+
+  private async awaitDispute(zone: string): Promise<never> {
+    while ((await this.client.read(zone, 'getZone', {})).disputed === 0) await sleep(1000);
+    throw new Error(`${zone} has a disputed job`);
+  }
+}

@@ -1,0 +1,90 @@
+import { must, sleep, until } from '../util.js';
+import type { Scene } from './scenes.js';
+
+export const failingJobs: Scene = {
+  check: 'FAILING_JOB_IS_CONTAINED',
+  async play(stage, expect) {
+    const zone = 'z02';
+    const failing = await Promise.all(
+      ['throw', 'hang', 'random', 'too many effects'].map((how, n) =>
+        stage.create(zone, `failing-${n}`, 'failing', 'misbehaving', Buffer.from(how)),
+      ),
+    );
+    const orphan = await stage.create(zone, 'orphan', 'failing', 'no-worker-has-this');
+    await stage.awaitPayments([await stage.create(zone, 'sound', 'failing', 'misbehaving')]);
+    for (const job of failing) {
+      const { problem } = await stage.awaitStatus(zone, job, 'FAILED');
+      expect(`${job} has a reason`, true, problem !== '');
+    }
+    expect('a job that no worker can run', 'WAITING', (await stage.info(zone, orphan)).status);
+    expect('the move of a failed job', 'DONE', await stage.move(zone, failing[0], 'z03'));
+    await stage.awaitStatus('z03', failing[0], 'FAILED');
+    const idle = [...failing, orphan];
+    for (const job of idle) {
+      const reply = await stage.client.call(job === failing[0] ? 'z03' : zone, 'retireJob', {
+        job,
+      });
+      expect(`${job} is retired`, true, reply?.retired);
+    }
+    expect('their payments', [0, 0, 0, 0, 0], await stage.lastSteps(idle));
+  },
+};
+
+/** z01 has two workers. While one is paused, the other takes its jobs. */
+export const pausedWorker: Scene = {
+  check: 'WORKER_IS_REPLACED',
+  async play(stage, expect) {
+    const { client, cluster, faults } = stage;
+    const { jobs } = await client.read('z01', 'listJobs', {});
+    expect('workers with jobs', 2, new Set(jobs.map(({ worker }) => worker)).size);
+    const worker = must(cluster.workers.find(({ site }) => site === 'z01'));
+    await faults.during(`pause ${worker.name}`, [worker.name], async () => {
+      worker.signal('SIGSTOP');
+      await stage.awaitPayments(jobs.map(({ job }) => job)).finally(() => worker.signal('SIGCONT'));
+    });
+  },
+};
+
+/** Gives `NO_ANSWER_WITHOUT_MAJORITY` a move to judge, into a split zone and with a split sink. */
+export const noMajority: Scene = {
+  check: 'HEAL_ALONE_SETTLES',
+  async play(stage, expect) {
+    for (const site of ['z02', 'sink']) {
+      const [job] = await stage.cast('z01', `past-split-${site}`, 1);
+      let moved: Promise<unknown> | undefined;
+      await stage.faults.split(site, async () => {
+        moved = stage.move('z01', job, 'z02');
+        await sleep(1500);
+      });
+      const outcome = String(await moved);
+      expect(`the move was settled (${outcome})`, true, ['DONE', 'RETURNED'].includes(outcome));
+    }
+  },
+};
+
+/** The runbook's way back when a whole site goes down, and one machine never returns. */
+export const lostReplica: Scene = {
+  check: 'LOST_REPLICA_IS_REPLACED',
+  async play(stage, expect) {
+    const { client, cluster, faults } = stage;
+    const zone = 'z03';
+    const jobs = await stage.cast(zone, 'survivor', 2);
+    const [lost, ...others] = cluster.replicasOf(zone);
+    await faults.during(`kill the site, and lose ${lost.name}`, [zone], async () => {
+      await Promise.all([cluster.lose(lost), faults.restart(others)]);
+      await stage.awaitPayments(jobs);
+      for (const replica of others) {
+        const ready = await until('an answer', () => cluster.send(replica, '/readyz'));
+        expect(`/readyz of ${replica.name}, before anyone vouches`, 503, ready.status);
+      }
+      const vouch = (number: string) =>
+        client.expectExit(this.check, 0, 'replica', 'vouch', zone, number, '--accept-risk');
+      await Promise.all(['2', '3'].map(vouch));
+      await cluster.ready(others);
+    });
+    await cluster.addReplicas(zone, 1);
+    await stage.operator.insist('replica', 'remove', zone, '1');
+    await cluster.ready(cluster.replicasOf(zone));
+    expect('a move out of the mended zone', 'DONE', await stage.move(zone, jobs[0], 'z01'));
+  },
+};

@@ -1,0 +1,50 @@
+import type { Tried } from '../history.js';
+import { exportAs } from '../load/audit.js';
+import type { Stage } from '../load/stage.js';
+import { say, within } from '../util.js';
+import { drainByOrders, drainThroughPeers } from './drains.js';
+import { httpStatuses, stateStaysHome, strangers } from './guards.js';
+import { failingJobs, lostReplica, noMajority, pausedWorker } from './processes.js';
+import { silentZone, stalledMoves } from './stalls.js';
+
+export type Expect = (what: string, expected: unknown, got: unknown) => void;
+
+/** A script for one promise. It is broken if the script does not reach its end. */
+export interface Scene {
+  check: Tried;
+  play(stage: Stage, expect: Expect): Promise<void>;
+}
+
+/** The scenes of one act do not disturb each other, and run together. */
+const ACTS: Scene[][] = [
+  [httpStatuses, strangers, stateStaysHome],
+  [stalledMoves, failingJobs],
+  [silentZone],
+  [drainThroughPeers, pausedWorker],
+  [drainByOrders],
+  [noMajority],
+  [lostReplica],
+];
+
+/**
+ * Plays each scene on an otherwise calm cluster. Random faults reach these situations only by luck,
+ * and each new leader that they bring gives a stuck move a second chance.
+ */
+export async function playScenes(stage: Stage): Promise<void> {
+  await within(120, 'bad calls to be refused', stage.operator.blunder(stage.jobs.any()));
+  for (const act of ACTS) await Promise.all(act.map((scene) => playScene(stage, scene)));
+  await exportAs(stage, 'early');
+}
+
+async function playScene(stage: Stage, scene: Scene): Promise<void> {
+  const { check } = scene;
+  const expect: Expect = (...trial) => stage.client.expect(check, ...trial);
+  say(`scene: ${check}`);
+  try {
+    await within(200, 'the scene to end', scene.play(stage, expect));
+    expect('the scene', 'ended', 'ended');
+  } catch (error) {
+    expect('the scene', 'ended', (error as Error).message);
+    throw error;
+  }
+}
