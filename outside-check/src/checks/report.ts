@@ -11,6 +11,7 @@ import { type Check, View } from './view.js';
 /** Prints each check's result, and says whether all passed. */
 export function report(history: History): boolean {
   const view = new View(history);
+  const saved = JSON.stringify(history);
   const promises = {
     1: oneRunner,
     2: durable,
@@ -26,7 +27,7 @@ export function report(history: History): boolean {
       const found = violations(check, view);
       const result = found.length
         ? `BROKEN ${found.length} times`
-        : canFail(check, history)
+        : canFail(check, JSON.parse(saved))
           ? 'held'
           : 'NOT TESTED: this run gave it nothing to judge';
       console.log(`${promise.padEnd(7)} ${check.name.padEnd(30)} ${result}`);
@@ -51,8 +52,7 @@ function violations(check: Check, view: View): string[] {
 }
 
 /** False too if the run had nothing for the check to judge, and so nothing to doctor. */
-function canFail(check: Check, history: History): boolean {
-  const copy = structuredClone(history);
+function canFail(check: Check, copy: History): boolean {
   try {
     check.doctor(new View(copy));
   } catch {

@@ -34,6 +34,8 @@ export function settleTimes(view: View): Map<Link, number> {
   return new Map(view.ofType('SEAL').map((seal) => [seal, timeOf(seal)]));
 }
 
+const isSetAside = (logLine: string) => logLine.includes('/data/damaged');
+
 export const p99 = (values: number[]) =>
   [...values].sort((a, b) => a - b)[Math.ceil(values.length * 0.99) - 1];
 
@@ -90,10 +92,25 @@ export const settling: Check[] = [
     name: 'NOTHING_CRASHES_OR_HANGS',
     run: ({ history: { mishaps, logLines } }) => [
       ...mishaps,
-      ...logLines.filter((line) => line.includes('"level":"error"')),
+      ...logLines.filter((line) => line.includes('"level":"error"') && !isSetAside(line)),
     ],
     doctor({ history }) {
       history.mishaps.push('z01/replica-1 ended with 70');
+    },
+  },
+  {
+    name: 'CORRUPT_DISK_IS_SET_ASIDE',
+    *run({ history: { faults, logLines } }) {
+      const corrupted = faults.flatMap(({ what }) => /^corrupt leader (.*)/.exec(what)?.[1] ?? []);
+      const setAside = logLines
+        .filter(isSetAside)
+        .map((line) => JSON.parse(line).process.replace('/peer', ''));
+      if (corrupted.sort().join() !== setAside.sort().join()) {
+        yield `corrupted: ${corrupted}; set aside: ${setAside}`;
+      }
+    },
+    doctor({ history }) {
+      history.logLines = history.logLines.filter((line) => !isSetAside(line));
     },
   },
 ];

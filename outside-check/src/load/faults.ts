@@ -132,7 +132,7 @@ export class Faults {
     });
   }
 
-  private corrupt(replica: Process): Promise<void> {
+  corrupt(replica: Process): Promise<void> {
     const file = `${replica.dir}/data/replica/state`;
     return this.restart([replica], 'SIGKILL', async () => {
       const content = await readFile(file);

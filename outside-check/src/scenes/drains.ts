@@ -1,7 +1,7 @@
 import { sleep } from '../util.js';
 import type { Scene } from './scenes.js';
 
-/** A slow drain of a whole zone is paused, loses its leader, goes on, and is cancelled. */
+/** A slow drain of a whole zone is paused, loses its leader and that one's disk, goes on, and is cancelled. */
 export const drainByOrders: Scene = {
   check: 'DRAIN_TAKES_ORDERS',
   async play(stage, expect) {
@@ -27,7 +27,7 @@ export const drainByOrders: Scene = {
     await client.call(zone, 'updateDrain', { id, state: 'PAUSED' });
     await client.call(zone, 'reopen', {}, { expect: 'FAILED_PRECONDITION' });
     const leader = await cluster.leader(zone);
-    await faults.during(`kill leader ${leader.name}`, [zone], () => faults.restart([leader]));
+    await faults.during(`corrupt leader ${leader.name}`, [zone], () => faults.corrupt(leader));
     expect(
       'the same drain, started again',
       'PAUSED',
