@@ -2,6 +2,7 @@ package custody.cli.zone;
 
 import static custody.client.CustodyClient.await;
 
+import com.google.common.base.Throwables;
 import custody.api.Caller;
 import custody.api.LinkInfo;
 import custody.api.Member;
@@ -33,8 +34,29 @@ public record SiteStatus(
     List<String> problems) {
   private static final long LONG_UNSETTLED_MS = 30_000;
 
-  /** One replica: its answer, or why there is none. */
-  public record Replica(int number, String address, @Nullable ReplicaInfo info, String error) {
+  /**
+   * One replica: its answer, or why there is none.
+   *
+   * @param distrusted it runs, but one end would not accept the other's certificate
+   */
+  public record Replica(
+      int number, String address, @Nullable ReplicaInfo info, String error, boolean distrusted) {
+    static Replica answered(Member member, ReplicaInfo info) {
+      return new Replica(member.getNumber(), member.getAddress(), info, "", false);
+    }
+
+    static Replica failed(Member member, Throwable error) {
+      boolean refused =
+          Throwables.getCausalChain(error).stream()
+              .anyMatch(it -> it instanceof CustodyException e && e.isRefusal());
+      return new Replica(
+          member.getNumber(),
+          member.getAddress(),
+          null,
+          Errors.messageOf(Errors.explain(error)),
+          refused);
+    }
+
     boolean is(ReplicaInfo.Role role) {
       return info != null && info.getRole() == role;
     }
@@ -45,7 +67,10 @@ public record SiteStatus(
 
     /** Why it does not serve. */
     public String obstacle() {
-      return info == null ? "is down: " + error : "waits for " + info.getWaitingFor();
+      if (info != null) {
+        return "waits for " + info.getWaitingFor();
+      }
+      return (distrusted ? "runs, but cannot be asked: " : "is down: ") + error;
     }
   }
 
@@ -63,7 +88,10 @@ public record SiteStatus(
     try {
       if (replicas.stream().noneMatch(Replica::serves)
           || replicas.stream().filter(it -> it.info() != null).count() <= replicas.size() / 2) {
-        problems.add("it has no leader, and serves nothing until enough replicas are back");
+        problems.add(
+            replicas.stream().anyMatch(Replica::distrusted)
+                ? "its state is unknown, and it may be well: check your credentials and the federation file"
+                : "it has no leader, and serves nothing until enough replicas are back");
       } else if (name.equals(Caller.SINK)) {
         sink = await(client.sink().info());
       } else {
@@ -86,11 +114,7 @@ public record SiteStatus(
     return client
         .replica(site, member.getAddress(), client.timeout())
         .handle((info, error) ->
-            new Replica(
-                member.getNumber(),
-                member.getAddress(),
-                info,
-                error == null ? "" : Errors.messageOf(Errors.explain(error))));
+            error == null ? Replica.answered(member, info) : Replica.failed(member, error));
   }
 
   boolean answered() {

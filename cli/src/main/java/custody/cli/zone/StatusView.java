@@ -95,7 +95,7 @@ final class StatusView {
     for (SiteStatus.Replica replica : site.replicas()) {
       ReplicaInfo info = replica.info();
       if (info == null) {
-        table.add(replica.number(), replica.address(), "down");
+        table.add(replica.number(), replica.address(), replica.distrusted() ? "unknown" : "down");
       } else {
         table.add(
             replica.number(),
@@ -152,7 +152,7 @@ final class StatusView {
   private static String state(SiteStatus site) {
     ZoneInfo zone = site.zone();
     if (!site.answered()) {
-      return "down";
+      return site.replicas().stream().anyMatch(SiteStatus.Replica::distrusted) ? "unknown" : "down";
     } else if (zone == null) {
       return "up";
     } else if (!zone.getDrainsList().stream().allMatch(Drains::hasEnded)) {

@@ -70,7 +70,10 @@ class KeysIT {
       traffic.awaitMore();
 
       for (String asked : List.of("z01", "z02", "sink")) {
-        cluster.run("status", asked, "--credentials", stolen).exits(1).says("certificate");
+        cluster
+            .run("status", asked, "--credentials", stolen)
+            .exits(1)
+            .says("certificate", "its state is unknown");
       }
       // Every connection to the site is now made afresh.
       try (LocalCluster processes = cluster.processes()) {
