@@ -55,11 +55,12 @@ class ConsoleBenchmark {
         var browser = new Browser();
         var mover = Executors.newSingleThreadScheduledExecutor()) {
       populate(client);
+      // Begun early, so that each zone's percentiles have forgotten its cold start.
+      var _ = mover.scheduleAtFixedRate(() -> moveOne(client), 0, 5, TimeUnit.MILLISECONDS);
       for (int hop = 1; hop <= HOPS; hop++) {
         var reply = await(client.move("traveller", ClusterPlan.zoneName(hop % 4 + 1), "rebalance"));
         assertThat(reply.getOutcome()).isEqualTo(MoveReply.Outcome.DONE);
       }
-      var _ = mover.scheduleAtFixedRate(() -> moveOne(client), 0, 5, TimeUnit.MILLISECONDS);
       browser.driver.get(Browser.linkOf(console));
       Thread.sleep(Duration.ofSeconds(15));
       var plan =
