@@ -3,6 +3,7 @@ package beside;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** The baseline, in one of its modes. */
 record Etcd(Path program, String mode) implements Contender {
@@ -13,21 +14,7 @@ record Etcd(Path program, String mode) implements Contender {
 
   @Override
   public Drain drain(int jobs, long seed, Path report) throws IOException {
-    JsonObject result =
-        Programs.run(
-            report,
-            program,
-            "--mode",
-            mode,
-            "--zones",
-            ZONES,
-            "--jobs",
-            jobs,
-            "--seed",
-            seed,
-            "--warmup",
-            WARMUP_SECONDS,
-            "--drain");
+    JsonObject result = run(jobs, seed, report, "--drain");
     return new Drain(
         result.get("drain_s").getAsDouble(), result.get("cpu_s_per_1000").getAsDouble());
   }
@@ -36,8 +23,18 @@ record Etcd(Path program, String mode) implements Contender {
   public Steady steady(int jobs, int perSecond, int seconds, long seed, Path report)
       throws IOException {
     JsonObject result =
-        Programs.run(
-            report,
+        run(jobs, seed, report, "--zipf", SKEW, "--rate", perSecond, "--seconds", seconds);
+    return new Steady(
+        perSecond,
+        result.get("moves_per_s").getAsDouble(),
+        result.get("p99_ms").getAsDouble(),
+        result.get("cpu_s_per_1000").getAsDouble());
+  }
+
+  private JsonObject run(int jobs, long seed, Path report, Object... experiment)
+      throws IOException {
+    Stream<Object> common =
+        Stream.of(
             program,
             "--mode",
             mode,
@@ -48,17 +45,7 @@ record Etcd(Path program, String mode) implements Contender {
             "--seed",
             seed,
             "--warmup",
-            WARMUP_SECONDS,
-            "--zipf",
-            SKEW,
-            "--rate",
-            perSecond,
-            "--seconds",
-            seconds);
-    return new Steady(
-        perSecond,
-        result.get("moves_per_s").getAsDouble(),
-        result.get("p99_ms").getAsDouble(),
-        result.get("cpu_s_per_1000").getAsDouble());
+            WARMUP_SECONDS);
+    return Programs.run(report, Stream.concat(common, Stream.of(experiment)).toArray());
   }
 }

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * @param <R> the result of applying a command
  */
 public final class Proposals<R> {
-  private static final int ENTRIES_IN_FLIGHT = 4;
+  static final int ENTRIES_IN_FLIGHT = 4;
 
   /** Fewer than all, so that an urgent command seldom waits for a place in the pipeline. */
   private static final int BULK_ENTRIES_IN_FLIGHT = 3;
@@ -68,11 +68,6 @@ public final class Proposals<R> {
 
   public boolean isBulkBacklogged() {
     return bulk.bytes > BACKLOG_BYTES;
-  }
-
-  /** Whether a command submitted now would go into the next entry. */
-  public boolean hasRoom() {
-    return inFlightHasBulk.size() < ENTRIES_IN_FLIGHT && ordered.bytes < ENTRY_BYTES;
   }
 
   public void flush() {

@@ -31,14 +31,13 @@ class ProposalsTest {
 
   @Test
   void aFullPipelineHoldsCommandsUntilAnEntryIsApplied() {
-    int submitted = 0;
-    for (; proposals.hasRoom(); submitted++) {
+    for (int submitted = 0; submitted < Proposals.ENTRIES_IN_FLIGHT; submitted++) {
       proposals.submit(command("early"));
       proposals.flush();
     }
     proposals.submit(command("late"));
     proposals.flush();
-    assertThat(host.proposed).hasSize(submitted);
+    assertThat(host.proposed).hasSize(Proposals.ENTRIES_IN_FLIGHT);
 
     proposals.onApplied(List.of("ok"));
     proposals.flush();

@@ -45,7 +45,7 @@ record Catalogue(Term term, Links links, SinkLink sink, Crew crew, Latencies lat
     return (switch (row.getStanding()) {
           case HELD -> describeHeld(row, info);
           case SEALED -> {
-            boolean admitted = links.isAdmitted(term.state().transfers().get(job, head.getEpoch()));
+            boolean admitted = links.isAdmitted(head);
             yield info.setStatus(admitted && ended ? Status.DEPARTED : Status.SEALED)
                 .setDestination(head.getPeer());
           }

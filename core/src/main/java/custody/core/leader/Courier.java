@@ -85,7 +85,7 @@ final class Courier {
         && !queue.isEmpty()
         && queue.element().transfer.getLeaf() < certificate.getSize()) {
       Outgoing next = queue.remove();
-      if (next.verdict == null) {
+      if (next.verdict == null && !next.settled) {
         batch.put(next.transfer.getLeaf(), next);
         bytes += bytes(next);
         addUnconfirmed(next, certificate, earlier);

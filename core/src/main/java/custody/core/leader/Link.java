@@ -10,12 +10,9 @@ import custody.core.zone.Applied;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -25,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Link {
   static final int IDLE_PING_MS = 1000;
 
-  /** A fence's answer is what shows that the envelopes before it were lost. */
-  private static final int BUSY_PING_MS = 200;
+  private static final int NEW_ROSTER_PING_MS = 200;
 
   private final Term term;
   private final String zone;
@@ -35,7 +31,7 @@ final class Link {
   private final Courier bulk;
   private final SequencedMap<Long, Outgoing> byLeaf = new LinkedHashMap<>();
   private final SequencedSet<Outgoing> notYetReclaimed = new LinkedHashSet<>();
-  private final Map<Lane, Long> pingedMs = new EnumMap<>(Lane.class);
+  private long pingedMs = Long.MIN_VALUE / 2;
 
   Link(Term term, String zone) {
     this.term = term;
@@ -55,7 +51,7 @@ final class Link {
 
   void afterRefresh(Runnable action) {
     neighbour.afterRefresh(action);
-    ping(Lane.EXPRESS, 1);
+    ping(1);
   }
 
   boolean isIdle() {
@@ -78,24 +74,24 @@ final class Link {
     courier(lane).add(outgoing);
   }
 
-  /** R2: this only asks. A reclaim takes the express lane if that lets it pass its big envelope. */
+  /** R2: this only asks. */
   void reclaim(Outgoing outgoing) {
     outgoing.reclaiming = true;
-    (Lane.isBig(outgoing.transfer.getStay()) ? express : bulk).add(outgoing);
+    resend(outgoing);
   }
 
   void onSettled(Transfer transfer) {
     Outgoing outgoing = byLeaf.remove(transfer.getLeaf());
     if (outgoing != null) {
       notYetReclaimed.remove(outgoing);
-      outgoing.verdict = Objects.requireNonNullElse(outgoing.verdict, RecordType.UNRECOGNIZED);
+      outgoing.settled = true;
     }
   }
 
   void onConnected(Lane lane) {
     neighbour.onHeard();
     if (lane == Lane.EXPRESS) {
-      ping(lane, 0);
+      ping(0);
     }
     courier(lane).onConnected();
     courier(lane).unanswered().removeAll(this::resend);
@@ -113,8 +109,7 @@ final class Link {
   /** A certified Admit is final, so its move is done without waiting for this zone's log. */
   void onVerdicts(OpenBundle verdicts) {
     if (!term.state().trust().certifies(verdicts.bundle().getCertificate())) {
-      // The peer may have a new roster.
-      ping(Lane.EXPRESS, BUSY_PING_MS);
+      ping(NEW_ROSTER_PING_MS);
       return;
     }
     neighbour.onHeard();
@@ -161,25 +156,21 @@ final class Link {
       reclaim(notYetReclaimed.removeFirst());
     }
     for (Lane lane : Lane.values()) {
-      boolean waiting = isLate(lane);
-      if (waiting || lane == Lane.EXPRESS) {
-        ping(lane, waiting ? BUSY_PING_MS : IDLE_PING_MS);
-      }
+      courier(lane)
+          .unanswered()
+          .fenceIfLate(
+              nowMs,
+              neighbour.roundTripMs(),
+              () -> term.host().toPeer(zone, lane, neighbour.ping(true)));
     }
+    ping(IDLE_PING_MS);
   }
 
-  private void ping(Lane lane, int unlessWithinMs) {
-    long nowMs = term.nowMs();
-    if (nowMs - pingedMs.getOrDefault(lane, nowMs - unlessWithinMs) >= unlessWithinMs) {
-      pingedMs.put(lane, nowMs);
-      term.host().toPeer(zone, lane, neighbour.ping(isLate(lane)));
+  private void ping(int unlessWithinMs) {
+    if (term.nowMs() - pingedMs >= unlessWithinMs) {
+      pingedMs = term.nowMs();
+      term.host().toPeer(zone, Lane.EXPRESS, neighbour.ping(false));
     }
-  }
-
-  private boolean isLate(Lane lane) {
-    return courier(lane)
-        .unanswered()
-        .hasOlderThan(term.nowMs() - neighbour.roundTripMs() - BUSY_PING_MS / 2);
   }
 
   void flush() {
@@ -191,8 +182,9 @@ final class Link {
     }
   }
 
+  /** A reclaim takes the express lane if that lets it pass its big envelope. */
   private void resend(Outgoing outgoing) {
-    bulk.add(outgoing);
+    (outgoing.reclaiming && Lane.isBig(outgoing.transfer.getStay()) ? express : bulk).add(outgoing);
   }
 
   private Courier courier(Lane lane) {

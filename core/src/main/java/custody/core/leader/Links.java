@@ -2,6 +2,7 @@ package custody.core.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.api.Head;
 import custody.api.RecordType;
 import custody.core.rows.Transfer;
 import java.util.ArrayList;
@@ -63,7 +64,11 @@ final class Links {
     busy.add(link);
   }
 
-  /** Whether the transfer is unsettled, though a certified Admit has been heard. */
+  /** Whether the transfer of this Seal is unsettled, though a certified Admit has been heard. */
+  boolean isAdmitted(Head seal) {
+    return isAdmitted(term.state().transfers().get(seal.getJob(), seal.getEpoch()));
+  }
+
   boolean isAdmitted(@Nullable Transfer transfer) {
     Outgoing outgoing = transfer == null ? null : of(transfer).find(transfer);
     return outgoing != null && outgoing.verdict == RecordType.ADMIT;

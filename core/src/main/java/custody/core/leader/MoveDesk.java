@@ -204,7 +204,7 @@ final class MoveDesk {
     return switch (row.getStanding()) {
       case HELD -> here(row, Outcome.EPOCH_NOT_HELD, "the job is at epoch " + head.getEpoch());
       case SEALED ->
-          isAdmitted(head)
+          links.isAdmitted(head)
               ? elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build()
               : here(row, Outcome.IN_ANOTHER_MOVE, "the job is sealed to " + head.getPeer());
       case DEPARTED -> elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build();
@@ -212,10 +212,6 @@ final class MoveDesk {
       case STRANGER, RETIRED, UNRECOGNIZED ->
           MoveReply.newBuilder().setOutcome(Outcome.EPOCH_NOT_HELD).build();
     };
-  }
-
-  private boolean isAdmitted(Head seal) {
-    return links.isAdmitted(term.state().transfers().get(seal.getJob(), seal.getEpoch()));
   }
 
   private MoveReply here(JobRow row, Outcome outcome, String detail) {

@@ -9,6 +9,7 @@ final class Outgoing {
   final Transfer transfer;
   final long sealedMs;
   boolean reclaiming;
+  boolean settled;
 
   /** A certified verdict that the log may not have yet. */
   @Nullable RecordType verdict;

@@ -11,10 +11,8 @@ import java.util.Map;
 /** Makes calls to the sink, directly or through a peer, and says when one is lost. */
 final class SinkLink {
   private static final int IDLE_PROBE_MS = 500;
-  private static final int BUSY_PROBE_MS = 200;
+
   private static final int UNREACHABLE_AFTER_MS = 1500;
-  private static final int LEAST_RELAY_TIMEOUT_MS = 1500;
-  private static final int MOST_RELAY_TIMEOUT_MS = 12_000;
 
   /** What to do with a call's reply. Exactly one method is called. */
   interface Outcome {
@@ -39,13 +37,12 @@ final class SinkLink {
   private final Unanswered<Call> direct = new Unanswered<>();
   private final Unanswered<Call> relayed = new Unanswered<>();
   private final Lru<Long, Long> probesSentMs = new Lru<>(64);
-  private final Lru<Long, Long> fencesSentMs = new Lru<>(1024);
+
   private long lastId;
   private long heardMs;
   private long probedMs = Long.MIN_VALUE / 2;
-  private long fencedMs = Long.MIN_VALUE / 2;
+
   private int roundTripMs;
-  private int relayTimeoutMs = LEAST_RELAY_TIMEOUT_MS;
 
   SinkLink(Term term, Links links) {
     this.term = term;
@@ -63,7 +60,7 @@ final class SinkLink {
 
   /** The weight of the calls that await a reply. */
   long inFlight() {
-    return (isReachable() ? direct : relayed).weight();
+    return way().weight();
   }
 
   AdvanceRequest.Builder emptyAdvance() {
@@ -104,10 +101,7 @@ final class SinkLink {
     if (probeMs != null) {
       roundTripMs = Math.clamp(heardMs - probeMs, 0, Integer.MAX_VALUE);
     }
-    Long fenceMs = fencesSentMs.get(reply.getId());
-    if (fenceMs != null && reply.hasAdvance()) {
-      direct.removeBefore(fenceMs, this::lose);
-    }
+
     Call call = calls.get(reply.getId());
     if (call != null && direct.contains(call)) {
       end(call, direct).onReply(reply, false);
@@ -123,30 +117,35 @@ final class SinkLink {
 
   void tick() {
     long nowMs = term.nowMs();
-    if (isReachable()) {
-      relayed.removeAll(this::lose);
-      relayTimeoutMs = LEAST_RELAY_TIMEOUT_MS;
-    } else {
-      direct.removeAll(this::lose);
-    }
-    if (relayed.hasOlderThan(nowMs - relayTimeoutMs)) {
-      // A relay has no fence, so its copies back off instead.
-      relayed.removeBefore(nowMs - relayTimeoutMs, this::lose);
-      relayTimeoutMs = Math.min(2 * relayTimeoutMs, MOST_RELAY_TIMEOUT_MS);
-    }
-    boolean waiting = direct.hasOlderThan(nowMs - roundTripMs - BUSY_PROBE_MS / 2);
-    if (waiting && nowMs - fencedMs >= BUSY_PROBE_MS) {
-      fencedMs = nowMs;
-      fencesSentMs.put(++lastId, nowMs);
-      term.host()
-          .toSink(
-              Request.newBuilder().setId(lastId).setAdvance(emptyAdvance().setFence(true)).build());
-    }
+    (isReachable() ? relayed : direct).removeAll(this::lose);
+    way()
+        .fenceIfLate(
+            nowMs,
+            roundTripMs,
+            () -> advance(emptyAdvance().setFence(true), 0, fence(way(), nowMs)));
     if (nowMs - probedMs >= IDLE_PROBE_MS) {
       probedMs = nowMs;
       probesSentMs.put(++lastId, nowMs);
       term.host().toSink(Request.newBuilder().setId(lastId).setAdvance(emptyAdvance()).build());
     }
+  }
+
+  private Unanswered<Call> way() {
+    return isReachable() ? direct : relayed;
+  }
+
+  private Outcome fence(Unanswered<Call> way, long sentMs) {
+    return new Outcome() {
+      @Override
+      public void onReply(Reply reply, boolean relayed) {
+        if (reply.hasAdvance()) {
+          way.removeBefore(sentMs, SinkLink.this::lose);
+        }
+      }
+
+      @Override
+      public void onLost() {}
+    };
   }
 
   private boolean await(Call call, Unanswered<Call> way, int weight) {

@@ -12,10 +12,16 @@ import java.util.function.Consumer;
  * @param <T> an item, compared by identity
  */
 final class Unanswered<T> {
+  /** An answer is late this long after the round trip. */
+  private static final int GRACE_MS = 100;
+
+  private static final int FENCE_EVERY_MS = 200;
+
   private record Sent(long timeMs, int weight) {}
 
   private final SequencedMap<T, Sent> items = new LinkedHashMap<>();
   private long weight;
+  private long fencedMs = Long.MIN_VALUE / 2;
 
   void add(T item, int itemWeight, long nowMs) {
     remove(item);
@@ -38,7 +44,15 @@ final class Unanswered<T> {
     return items.containsKey(item);
   }
 
-  boolean hasOlderThan(long timeMs) {
+  /** Has a fence sent if an answer is late, unless one has just been. */
+  void fenceIfLate(long nowMs, int roundTripMs, Runnable sendFence) {
+    if (hasOlderThan(nowMs - roundTripMs - GRACE_MS) && nowMs - fencedMs >= FENCE_EVERY_MS) {
+      fencedMs = nowMs;
+      sendFence.run();
+    }
+  }
+
+  private boolean hasOlderThan(long timeMs) {
     return !items.isEmpty() && items.firstEntry().getValue().timeMs() < timeMs;
   }
 

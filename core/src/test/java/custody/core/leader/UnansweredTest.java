@@ -36,6 +36,20 @@ class UnansweredTest {
   }
 
   @Test
+  void aFenceGoesOnlyWhileAnAnswerIsLateAndThenAtIntervals() {
+    var fencedMs = new ArrayList<Long>();
+    sent.add("slow", 1, 0);
+
+    for (long nowMs : new long[] {100, 400, 401, 500, 601}) {
+      sent.fenceIfLate(nowMs, 300, () -> fencedMs.add(nowMs));
+    }
+    sent.remove("slow");
+    sent.fenceIfLate(5000, 300, () -> fencedMs.add(5000L));
+
+    assertThat(fencedMs).containsExactly(401L, 601L);
+  }
+
+  @Test
   void aNewStreamLosesEverythingInOrder() {
     sent.add("first", 1, 0);
     sent.add("second", 1, 10);
