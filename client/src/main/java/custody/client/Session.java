@@ -44,6 +44,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   // Each call counts for this much beside its request, so one bound limits their number too.
   private static final int CALL_OVERHEAD_BYTES = 512;
   private static final long MAX_PENDING_BYTES = 256 << 20;
+  private static final long CROWDED_BYTES = 256 * CALL_OVERHEAD_BYTES;
   private static final long SWEEP_MILLIS = 50;
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
   private static final int MAX_DOUBLINGS = 5;
@@ -121,7 +122,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     }
     submitted.add(call);
     if (!admitting.getAndSet(true)) {
-      stream.executor().execute(this::admit);
+      admitSoon();
     }
     return call.result;
   }
@@ -164,6 +165,16 @@ final class Session implements LeaderStream.Handler<Replies> {
   @Override
   public void onAttemptFailed(String address, Status status) {
     failures.put(address, Failures.explain(status));
+  }
+
+  /** A caller with many calls open is after throughput, so its calls wait to share a message. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Admitting cannot fail.
+  private void admitSoon() {
+    if (pendingBytes.get() < CROWDED_BYTES) {
+      stream.executor().execute(this::admit);
+    } else {
+      dialer.scheduler().schedule(() -> stream.executor().execute(this::admit), 1, MILLISECONDS);
+    }
   }
 
   private void admit() {

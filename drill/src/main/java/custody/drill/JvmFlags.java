@@ -9,7 +9,10 @@ import java.util.Objects;
 /** The JVM flags of a local cluster's processes, which all share one machine. */
 final class JvmFlags {
   private static final long BASE_HEAP_MIB = 192;
+  private static final long LEAST_HEAP_LIMIT_MIB = 2048;
   private static final long HEAP_BYTES_PER_JOB = 4096;
+
+  private static final int CORES_FOR_FULL_INLINING = 5;
 
   private JvmFlags() {}
 
@@ -29,17 +32,22 @@ final class JvmFlags {
                 "-XX:+UseTransparentHugePages",
                 // What outlives one collection is a held job, so copying it again is waste.
                 "-XX:MaxTenuringThreshold=1",
-                // Shallow inlining makes compiling 6 times cheaper, in every process.
-                "-XX:FreqInlineSize=35",
-                "-XX:MaxInlineLevel=4",
-                "-XX:InlineSmallCode=400",
-                "-XX:LoopOptsCount=5",
-                "-Xmx" + heapMib + "m",
+                // For a cluster that is given more jobs than were planned.
+                "-Xmx" + Math.max(heapMib, LEAST_HEAP_LIMIT_MIB) + "m",
                 "-XX:ActiveProcessorCount=" + processors,
                 // Writing this file's mapped pages can stall a safepoint behind others' fsyncs.
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
+    if (processors < CORES_FOR_FULL_INLINING) {
+      // Shallow inlining makes compiling 6 times cheaper, and the code about a tenth slower.
+      flags.addAll(
+          List.of(
+              "-XX:FreqInlineSize=35",
+              "-XX:MaxInlineLevel=4",
+              "-XX:InlineSmallCode=400",
+              "-XX:LoopOptsCount=5"));
+    }
     if (!isSink(node) && plan.zones() > Runtime.getRuntime().availableProcessors() / 2) {
       // Each of so many zones is too idle to repay profiling and optimising its code.
       flags.addAll(

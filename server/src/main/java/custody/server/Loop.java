@@ -26,6 +26,7 @@ final class Loop implements Executor, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Thread thread = Thread.ofPlatform().name("loop").daemon().unstarted(this::run);
   private final Consumer<Throwable> onFailure;
+  private final Stride stride = new Stride(System.nanoTime());
   private @Nullable Chores chores;
   private volatile boolean sleeping;
   private volatile boolean closed;
@@ -58,7 +59,9 @@ final class Loop implements Executor, AutoCloseable {
   private void run() {
     try {
       for (long tickAt = System.nanoTime(); !closed; ) {
-        runBatch();
+        long began = System.nanoTime();
+        long strideNanos = stride.nanos();
+        runBatch(began + Math.max(BATCH_NANOS, strideNanos));
         if (chores != null) {
           if (System.nanoTime() - tickAt >= 0) {
             tickAt = System.nanoTime() + TICK_NANOS;
@@ -66,6 +69,9 @@ final class Loop implements Executor, AutoCloseable {
           }
           chores.flush();
         }
+        long ended = System.nanoTime();
+        stride.onTurn(began, ended);
+        LockSupport.parkNanos(began + strideNanos - ended);
         sleep(chores == null ? Long.MAX_VALUE : tickAt - System.nanoTime());
       }
     } catch (RuntimeException | Error e) {
@@ -73,10 +79,9 @@ final class Loop implements Executor, AutoCloseable {
     }
   }
 
-  private void runBatch() {
-    long start = System.nanoTime();
+  private void runBatch(long untilNanos) {
     Runnable task;
-    while (System.nanoTime() - start < BATCH_NANOS && (task = tasks.poll()) != null) {
+    while (System.nanoTime() - untilNanos < 0 && (task = tasks.poll()) != null) {
       task.run();
     }
   }
