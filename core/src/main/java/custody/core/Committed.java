@@ -7,8 +7,10 @@ import custody.core.log.Command;
 import custody.core.log.Entry;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A log entry, with the work on it that needs no state already done, so any thread can do that. */
@@ -18,6 +20,8 @@ public final class Committed {
   private final Entry entry;
   private final IdentityHashMap<Bundle, OpenBundle> opened = new IdentityHashMap<>();
 
+  private final List<OpenBundle> toCertify = new ArrayList<>();
+
   public Committed(Entry entry) {
     if (entry.getFormat() != FORMAT) {
       throw new IllegalStateException(
@@ -26,12 +30,17 @@ public final class Committed {
     this.entry = entry;
     for (Command command : entry.getCommandsList()) {
       if (command.hasReceive()) {
-        open(command.getReceive().getSeals());
+        openToCertify(command.getReceive().getSeals());
         command.getReceive().getUnconfirmedList().forEach(this::open);
       } else if (command.hasSettle()) {
-        open(command.getSettle());
+        openToCertify(command.getSettle());
       } else if (command.hasSinkCall()) {
-        command.getSinkCall().getRequest().getAdvance().getBundlesList().forEach(this::open);
+        command
+            .getSinkCall()
+            .getRequest()
+            .getAdvance()
+            .getBundlesList()
+            .forEach(this::openToCertify);
       }
     }
   }
@@ -69,6 +78,16 @@ public final class Committed {
   /** As {@link #tryOpen}, for a bundle in this entry. */
   public @Nullable OpenBundle opened(Bundle bundle) {
     return opened.get(bundle);
+  }
+
+  /** The bundles whose certificates applying the entry will check. */
+  public List<OpenBundle> toCertify() {
+    return toCertify;
+  }
+
+  private void openToCertify(Bundle bundle) {
+    open(bundle);
+    Stream.ofNullable(opened(bundle)).forEach(toCertify::add);
   }
 
   private void open(Bundle bundle) {

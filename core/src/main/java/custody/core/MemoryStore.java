@@ -11,7 +11,7 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in memory, for the simulator and for tests. */
-public class MemoryStore implements Store {
+public final class MemoryStore implements Store {
   private final NavigableMap<ByteString, ByteString> rows =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
@@ -27,8 +27,8 @@ public class MemoryStore implements Store {
   }
 
   @Override
-  public void put(ByteString key, MessageLite value) {
-    rows.put(key, value.toByteString());
+  public void put(ByteString key, byte[] encoded) {
+    rows.put(key, ByteString.copyFrom(encoded));
   }
 
   @Override

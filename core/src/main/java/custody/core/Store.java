@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 public interface Store {
   <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);
 
-  void put(ByteString key, MessageLite value);
+  void put(ByteString key, byte[] encoded);
+
+  default void put(ByteString key, MessageLite value) {
+    put(key, value.toByteArray());
+  }
 
   void delete(ByteString key);
 

@@ -6,12 +6,13 @@ import custody.api.Federation;
 import custody.api.Site;
 import custody.core.rows.TrustRow;
 import custody.lineage.LineageException;
+import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Trust {
   private final Map<String, Site> sites = new TreeMap<>();
-  private final Map<String, Roster> rosters = new HashMap<>();
+  private final Map<String, Roster> rosters = new ConcurrentHashMap<>();
   private final Consumer<TrustRow> save;
   private int revision;
 
@@ -128,6 +129,14 @@ public final class Trust {
     } catch (LineageException _) {
       return false;
     }
+  }
+
+  /**
+   * Does the slow part of {@link #certifies} beforehand, since a roster remembers what it has
+   * checked. Only this method may be called from any thread.
+   */
+  public void checkAhead(OpenBundle bundle) {
+    var _ = certifies(bundle.bundle().getCertificate());
   }
 
   private void save(Site site) {

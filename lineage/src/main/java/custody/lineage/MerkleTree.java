@@ -12,8 +12,8 @@ import java.util.Objects;
  * only recently used tiles, which include the right edge, are kept. Not thread-safe.
  */
 public final class MerkleTree {
-  /** Covers the newest 15,000 leaves or so, in about 2 MiB. */
-  private static final int CACHED_TILES = 1024;
+  /** Covers the newest 3,500 leaves or so. More would outlive a young collection. */
+  private static final int CACHED_TILES = 256;
 
   private record TileId(int level, long index) {}
 

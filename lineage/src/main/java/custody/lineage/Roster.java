@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The keys that may certify a zone's records, as its root key signed them. Thread-safe. */
 public final class Roster {
   private static final int MAX_KEYS = 32;
-  private static final int REMEMBERED_CERTIFICATES = 32;
+  private static final int REMEMBERED_CERTIFICATES = 64;
   private static final Pattern TEXT =
       Pattern.compile(
           "custody-roster/v1\nzone ([!-~]+)\nversion ([1-9][0-9]{0,17})\nquorum ([1-9][0-9]?)\n"

@@ -7,14 +7,14 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine's sorted rows, for use on the loop. Writes are encoded and stored behind it;
- * the log makes them durable. Keys that begin with a zero byte are reserved.
+ * The state machine's sorted rows, for use on the loop. Writes are stored behind it; the log makes
+ * them durable. Keys that begin with a zero byte are reserved.
  */
 public interface Database {
   <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);
 
   /** Only while applying an entry. */
-  void put(ByteString key, MessageLite value);
+  void put(ByteString key, byte[] encoded);
 
   /** Only while applying an entry. */
   void delete(ByteString key);

@@ -42,7 +42,7 @@ final class Notebook implements StateMachine<ByteString> {
   @Override
   public void apply(ByteString entry) {
     Database rows = requireNonNull(database);
-    rows.put(key(notes.size()), BytesValue.of(entry));
+    rows.put(key(notes.size()), BytesValue.of(entry).toByteArray());
     String note = note(entry);
     if (note.equals("poison")) {
       throw new IllegalStateException("poisoned");

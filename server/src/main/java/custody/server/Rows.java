@@ -16,8 +16,8 @@ record Rows(Database database) implements Store {
   }
 
   @Override
-  public void put(ByteString key, MessageLite value) {
-    database.put(key, value);
+  public void put(ByteString key, byte[] encoded) {
+    database.put(key, encoded);
   }
 
   @Override

@@ -6,6 +6,7 @@ import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Committed;
+import custody.core.Trust;
 import custody.replication.Database;
 import custody.replication.Replica;
 import custody.replication.ReplicaConfig;
@@ -31,6 +32,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
   private final Machine machine;
   private final Replica replica;
   private @Nullable Reign reign;
+  private volatile @Nullable Trust trust;
   private int sitesRevision;
 
   Seat(
@@ -88,12 +90,18 @@ final class Seat implements StateMachine<Committed>, Siblings {
 
   @Override
   public Committed decode(ByteString entry) {
-    return Committed.parse(entry);
+    Committed committed = Committed.parse(entry);
+    Trust known = trust;
+    if (known != null) {
+      committed.toCertify().forEach(known::checkAhead);
+    }
+    return committed;
   }
 
   @Override
   public void load(Database database) {
     machine.load(new Rows(database));
+    trust = machine.trust();
     publishSites();
   }
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A zone: its state, its signing key and, while it leads, its streams to other sites. */
 final class ZoneMachine implements Machine {
+  /** Spares a job that comes back a read from the disk. It fills only as jobs leave. */
+  private static final long PAST_JOBS_CACHE_BYTES = 32 << 20;
+
   private final String name;
   private final Federation federation;
   private final String foundingRoster;
@@ -56,7 +59,7 @@ final class ZoneMachine implements Machine {
 
   @Override
   public void load(Store store) {
-    state = new ZoneState(name, store);
+    state = new ZoneState(name, store, PAST_JOBS_CACHE_BYTES);
   }
 
   @Override

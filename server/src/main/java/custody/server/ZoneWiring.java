@@ -138,7 +138,7 @@ final class ZoneWiring implements ZoneHost, AutoCloseable {
               PeersGrpc.getLinkMethod(),
               () -> onConnected(zone, lane),
               answer -> {
-                Heard heard = Heard.of(answer);
+                Heard heard = leader.hear(answer);
                 return () -> leader.onPeerAnswer(zone, lane, heard);
               });
       peers.put(zone, lane, stream);

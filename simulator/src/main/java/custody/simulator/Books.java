@@ -3,7 +3,6 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import custody.api.CustodyRecord;
 import custody.api.Payment;
 import custody.api.RecordType;
@@ -42,10 +41,8 @@ final class Books {
     firstStates.put(Hashes.sha256(state), state);
   }
 
-  void onRow(MessageLite row) {
-    if (row instanceof Payment payment) {
-      onPayment(payment);
-    } else if (row instanceof SinkJob job && job.hasHead()) {
+  void onJob(SinkJob job) {
+    if (job.hasHead()) {
       extend(account(job.getJob()), job.getHead().getHash());
     }
   }
@@ -67,7 +64,7 @@ final class Books {
     }
   }
 
-  private void onPayment(Payment payment) {
+  void onPayment(Payment payment) {
     String job = payment.getJob();
     Account account = account(job);
     CustodyRecord head = account.head;

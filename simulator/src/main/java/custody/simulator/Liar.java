@@ -37,7 +37,7 @@ final class Liar {
     List<Transfer> undecided = victim.state().transfers().all().toList();
     List<Head> heads =
         world.zones().stream()
-            .flatMap(any -> any.state().jobs().active().values().stream())
+            .flatMap(any -> any.state().jobs().active())
             .filter(JobRow::hasHead)
             .map(JobRow::getHead)
             .toList();

@@ -191,15 +191,15 @@ final class Settling {
     zone.state()
         .jobs()
         .active()
-        .forEach((job, row) ->
+        .forEach(row ->
             Promise.DRAINS_END.require(
                 row.getStay().getArrival() >= drain.getHorizon()
                     || !selector.test(row.getHead())
-                    || named.contains(job),
+                    || named.contains(row.getHead().getJob()),
                 "%s of %s finished without moving or naming %s",
                 plan.getId(),
                 zone.name,
-                job));
+                row.getHead().getJob()));
   }
 
   /** Reads the chains as an auditor would, trusting only the root keys. */

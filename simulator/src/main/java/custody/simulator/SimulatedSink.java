@@ -2,11 +2,11 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import custody.api.Advanced;
 import custody.api.Caller;
+import custody.api.Payment;
 import custody.api.Reply;
+import custody.api.SinkJob;
 import custody.api.Written;
 import custody.core.Committed;
 import custody.core.Leader;
@@ -26,19 +26,22 @@ final class SimulatedSink extends SimulatedSite<Term> {
   }
 
   @Override
-  MemoryStore newStore() {
-    return new MemoryStore() {
-      @Override
-      public void put(ByteString key, MessageLite row) {
-        world.books.onRow(row);
-        super.put(key, row);
-      }
-    };
-  }
-
-  @Override
   Consumer<Committed> load(MemoryStore rows) {
-    state = new SinkState(new StoredLedger(rows));
+    state =
+        new SinkState(
+            new StoredLedger(rows) {
+              @Override
+              public void putJob(SinkJob job) {
+                world.books.onJob(job);
+                super.putJob(job);
+              }
+
+              @Override
+              public void addPayment(Payment payment) {
+                world.books.onPayment(payment);
+                super.addPayment(payment);
+              }
+            });
     return state::apply;
   }
 

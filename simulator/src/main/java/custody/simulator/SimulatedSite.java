@@ -187,13 +187,9 @@ abstract class SimulatedSite<T extends Term> {
   }
 
   Consumer<Committed> restart(Map<ByteString, ByteString> rows) {
-    store = newStore();
+    store = new MemoryStore();
     store.rows().putAll(rows);
     return load(store);
-  }
-
-  MemoryStore newStore() {
-    return new MemoryStore();
   }
 
   void heal() {

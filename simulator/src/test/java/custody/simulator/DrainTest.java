@@ -47,7 +47,7 @@ class DrainTest extends Script {
     z1.operator.create("later", "us").await();
 
     assertThat(awaitEnd(z1, "us").getDrain().getMoved()).isEqualTo(10);
-    assertThat(z1.state().jobs().active()).containsKeys(JOB, "later");
+    assertThat(z1.state().jobs().activeIds()).contains(JOB, "later");
     assertThat(held(z1)).isEqualTo(2);
   }
 

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 
 /** Takes every record that the sink has not confirmed to it, until it has. */
 final class Advancer {
-  private static final int RECORDS_PER_CALL = 768;
+  private static final int RECORDS_PER_CALL = 512;
   private static final int JOBS_IN_FLIGHT = 40_000;
   private static final int RETRY_MS = 250;
   private static final int PAUSE_WHEN_FULL_MS = 50;
@@ -46,8 +46,7 @@ final class Advancer {
     this.onAnswered = onAnswered;
     this.retryAtMs = term.nowMs();
     // Jobs that arrived together go together, so that each peer's bundle is opened about once.
-    term.state().jobs().active().entrySet().stream()
-        .filter(job -> job.getValue().getUnconfirmedCount() > 0)
+    term.state().jobs().unconfirmed().entrySet().stream()
         .sorted(Comparator.comparingLong(job -> newestCopy(job.getValue())))
         .forEach(job -> again.add(job.getKey()));
   }
@@ -79,9 +78,11 @@ final class Advancer {
         && sink.inFlight() < JOBS_IN_FLIGHT
         && term.nowMs() < turnEndsMs) {
       var batch = new Batch(certificate);
-      while (!batch.isFull()
-          && !fresh.isEmpty()
-          && fresh.element().size() <= certificate.getSize()) {
+      long lastSize = 0;
+      while (!fresh.isEmpty()
+          && fresh.element().size() <= certificate.getSize()
+          && !(fresh.element().size() == lastSize ? batch.isOverfull() : batch.isFull())) {
+        lastSize = fresh.element().size();
         batch.add(fresh.remove().job());
       }
       while (!batch.isFull() && !again.isEmpty()) {
@@ -114,6 +115,11 @@ final class Advancer {
 
     boolean isFull() {
       return places.all.size() >= RECORDS_PER_CALL || places.areTooScattered();
+    }
+
+    /** One entry's jobs go together, since cutting a peer's bundle means hashing it again. */
+    boolean isOverfull() {
+      return places.all.size() >= 4 * RECORDS_PER_CALL || places.areTooScattered();
     }
 
     void add(String job) {

@@ -188,11 +188,9 @@ final class Crew {
 
   private void bringInLine(String job) {
     Placement placement = placed.get(job);
-    JobRow logged = term.state().jobs().active().get(job);
+    JobRow logged = term.state().jobs().getActive(job);
     JobRow row =
-        logged == null || logged.getStanding() != JobRow.Standing.HELD
-            ? JobRow.getDefaultInstance()
-            : term.jobs().get(job);
+        logged.getStanding() == JobRow.Standing.HELD ? term.jobs().confirmed(job, logged) : logged;
     if (placement != null && !isRightful(row, placement.hand(), placement.epoch())) {
       takeAway(job, placement);
       placement = null;
@@ -256,12 +254,11 @@ final class Crew {
   }
 
   private void reviewAll() {
-    toReview.addAll(term.state().jobs().active().keySet());
+    term.state().jobs().activeIds().forEach(toReview::add);
   }
 
   private boolean isRightful(Hand hand, String job, long epoch) {
-    return isRightful(
-        term.state().jobs().active().getOrDefault(job, JobRow.getDefaultInstance()), hand, epoch);
+    return isRightful(term.state().jobs().getActive(job), hand, epoch);
   }
 
   private static boolean isRightful(JobRow row, Hand hand, long epoch) {

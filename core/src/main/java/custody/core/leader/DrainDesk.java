@@ -98,7 +98,8 @@ final class DrainDesk {
     state
         .jobs()
         .active()
-        .forEach((job, row) -> {
+        .forEach(row -> {
+          String job = row.getHead().getJob();
           if (row.getStanding() != JobRow.Standing.HELD || !selector.test(row.getHead())) {
             return;
           }

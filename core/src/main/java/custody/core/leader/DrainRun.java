@@ -22,7 +22,6 @@ import custody.core.zone.Routing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,6 +47,7 @@ final class DrainRun {
   private final DrainFeed feed;
   private final String id;
   private final long horizon;
+  private final Predicate<Head> selector;
   private final List<Outlet> outlets;
   private final Deque<String> todo = new ArrayDeque<>();
   private final List<String> later = new ArrayList<>();
@@ -76,13 +76,8 @@ final class DrainRun {
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
     this.progressMs = term.nowMs();
-    Predicate<Head> selector = term.state().routing().selector(plan);
-    // In order of arrival, which is the order of their states on the disk.
-    term.state().jobs().active().values().stream()
-        .filter(row ->
-            row.hasStay() && row.getStay().getArrival() < horizon && selector.test(row.getHead()))
-        .sorted(Comparator.comparingLong(row -> row.getStay().getArrival()))
-        .forEach(row -> todo.add(row.getHead().getJob()));
+    this.selector = term.state().routing().selector(plan);
+    term.state().jobs().activeIds().forEach(todo::add);
   }
 
   void flush() {
@@ -102,9 +97,10 @@ final class DrainRun {
       later.clear();
     }
     while (!todo.isEmpty()
-        && slotMs <= nowMs
-        && sealer.hasRoomForDrain()
-        && consider(todo.element(), drain, gapMs)) {
+        && (!takes(term.state().jobs().get(todo.element()))
+            || (slotMs <= nowMs
+                && sealer.hasRoomForDrain()
+                && consider(todo.element(), drain, gapMs)))) {
       todo.remove();
     }
     if (slotMs > nowMs && !todo.isEmpty()) {
@@ -117,13 +113,15 @@ final class DrainRun {
     }
   }
 
+  private boolean takes(JobRow row) {
+    return row.hasStay() && row.getStay().getArrival() < horizon && selector.test(row.getHead());
+  }
+
   /** Deals with the job, or returns false if it should stay at the head of the line. */
   private boolean consider(String job, DrainInfo drain, double gapMs) {
     JobRow row = term.state().jobs().get(job);
     Head head = row.getHead();
-    if (row.getStay().getArrival() >= horizon) {
-      return true;
-    }
+
     switch (row.getStanding()) {
       case SEALED, DEPARTED -> {
         open.add(job);
@@ -273,11 +271,10 @@ final class DrainRun {
         .flatMap(Collection::stream)
         .forEach(job -> {
           JobRow row = term.state().jobs().get(job);
-          if (row.getStanding() == JobRow.Standing.SEALED) {
+          if (takes(row) && row.getStanding() == JobRow.Standing.SEALED) {
             blocked.put(
                 job, "sealed to " + row.getHead().getPeer() + ", which has given no verdict");
-          } else if (row.getStanding() == JobRow.Standing.HELD
-              && row.getStay().getArrival() < horizon) {
+          } else if (takes(row) && row.getStanding() == JobRow.Standing.HELD) {
             blocked.put(
                 job,
                 sink.isReachable()

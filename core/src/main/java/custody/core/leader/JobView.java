@@ -24,9 +24,13 @@ final class JobView {
   }
 
   JobRow get(String job) {
-    JobRow row = jobs.get(job);
+    return confirmed(job, jobs.get(job));
+  }
+
+  /** The job's logged row, with what the sink has confirmed since. */
+  JobRow confirmed(String job, JobRow logged) {
     Advanced answer = unlogged.get(job);
-    return answer == null ? row : Confirmations.after(row, answer);
+    return answer == null ? logged : Confirmations.after(logged, answer);
   }
 
   /** The highest epoch that the sink is known to have ended, given the job's logged row. */

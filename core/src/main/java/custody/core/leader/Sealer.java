@@ -129,6 +129,7 @@ final class Sealer {
   private void stop(Move move, JobRow row) {
     move.bigBytes = Lane.isBig(row.getStay()) ? row.getStay().getStateBytes() : 0;
     count(move, 1);
+    term.state().jobs().keepAtHand(move.seal.getJob());
     move.seal.setStoppedMs(term.host().wallMs());
     if (crew.stop(move.seal.getJob(), report -> onStopped(move, report))) {
       move.stopByMs = term.nowMs() + STOP_TIMEOUT_MS;

@@ -152,6 +152,15 @@ public final class ZoneLeader implements Leader {
     links.to(zone).onConnected(lane);
   }
 
+  /** Does the work on a peer's answer that needs no state. Any thread may call this. */
+  public Heard hear(PeerAnswer answer) {
+    Heard heard = Heard.of(answer);
+    if (heard.verdicts() != null) {
+      term.state().trust().checkAhead(heard.verdicts());
+    }
+    return heard;
+  }
+
   public void onPeerAnswer(String zone, Lane lane, Heard heard) {
     Link link = links.to(zone);
     PeerAnswer answer = heard.answer();
@@ -224,7 +233,7 @@ public final class ZoneLeader implements Leader {
   }
 
   private void onSinkAnswer(String job) {
-    JobRow row = term.state().jobs().active().getOrDefault(job, JobRow.getDefaultInstance());
+    JobRow row = term.state().jobs().getActive(job);
     if (row.getStanding() == JobRow.Standing.HELD
         || row.getStanding() == JobRow.Standing.DISPUTED) {
       crew.review(job);

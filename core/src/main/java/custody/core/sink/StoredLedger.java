@@ -8,6 +8,7 @@ import com.google.protobuf.UInt64Value;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
+import custody.core.CachedRows;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.LedgerMark;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The ledger in the sink's own replicated rows. Payments are keyed by sequence, so they are only
  * ever appended and cost the same however many there are. Each links to its job's one before.
  */
-public final class StoredLedger implements Ledger {
+public class StoredLedger implements Ledger {
   /** The row that a sink has if its ledger is in a database instead. */
   public static final ByteString MARK = Key.of('m');
 
@@ -37,11 +38,10 @@ public final class StoredLedger implements Ledger {
   private static final int MILESTONE_STEPS = 64;
 
   private final Store store;
-  private final RowCache jobs;
+  private final CachedRows jobs;
 
-  /** With a cache so small that any test makes it forget. */
   public StoredLedger(Store store) {
-    this(store, 1 << 10);
+    this(store, CachedRows.TINY_BYTES);
   }
 
   public StoredLedger(Store store, long cacheBytes) {
@@ -49,7 +49,7 @@ public final class StoredLedger implements Ledger {
       throw isElsewhere();
     }
     this.store = store;
-    jobs = new RowCache(cacheBytes);
+    jobs = new CachedRows(store, cacheBytes);
   }
 
   /** Whether these rows hold a ledger. */
@@ -87,22 +87,12 @@ public final class StoredLedger implements Ledger {
 
   @Override
   public @Nullable SinkJob job(String id) {
-    ByteString key = Key.of(JOBS, id);
-    SinkJob job = jobs.get(key, SinkJob.parser());
-    if (job == null) {
-      job = store.get(key, SinkJob.parser());
-      if (job != null) {
-        jobs.put(key, job);
-      }
-    }
-    return job;
+    return jobs.get(Key.of(JOBS, id), SinkJob.parser());
   }
 
   @Override
   public void putJob(SinkJob job) {
-    ByteString key = Key.of(JOBS, job.getJob());
-    store.put(key, job);
-    jobs.put(key, job);
+    jobs.put(Key.of(JOBS, job.getJob()), job);
   }
 
   @Override

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The zone's history: its own records in a Merkle tree, and copies of its peers' with proofs. */
 public final class Archive {
-  private static final int CACHED_COPIED_RECORDS = 16_384;
+  private static final int CACHED_COPIED_RECORDS = 4096;
 
   private final Store store;
   private final MerkleTree tree;
@@ -85,7 +85,6 @@ public final class Archive {
       if (number == 0) {
         number = ++copies;
         store.put(Key.of(Keys.COPIES, number), bundle.bundle());
-        recentCopies.put(number, bundle);
       }
       return Place.newBuilder().setCopy(number).setIndex(offset).build();
     }
@@ -130,23 +129,26 @@ public final class Archive {
     var bundles = new ArrayList<Bundle>(byCopy.size());
     byCopy.forEach((number, unsorted) -> {
       long[] indexes = unsorted.build().sorted().distinct().toArray();
-      bundles.add(number == 0 ? prove(certificate, indexes) : select(copy(number), indexes));
+      bundles.add(number == 0 ? prove(certificate, indexes) : select(number, indexes));
     });
     return bundles;
   }
 
-  private static Bundle select(OpenBundle bundle, long[] offsets) {
-    return offsets.length == bundle.records().size()
-        ? bundle.bundle()
-        : bundle.select(Arrays.stream(offsets).mapToInt(Math::toIntExact).toArray());
+  /** A whole bundle, which is the usual case, need not be opened. */
+  private Bundle select(long number, long[] offsets) {
+    OpenBundle open = recentCopies.get(number);
+    Bundle whole = open == null ? storedCopy(number) : open.bundle();
+    return offsets.length == whole.getRecordsCount()
+        ? whole
+        : copy(number).select(Arrays.stream(offsets).mapToInt(Math::toIntExact).toArray());
+  }
+
+  private Bundle storedCopy(long number) {
+    return requireNonNull(store.get(Key.of(Keys.COPIES, number), Bundle.parser()));
   }
 
   private OpenBundle copy(long number) {
-    return recentCopies.get(
-        number,
-        _ ->
-            OpenBundle.open(
-                requireNonNull(store.get(Key.of(Keys.COPIES, number), Bundle.parser()))));
+    return recentCopies.get(number, _ -> OpenBundle.open(storedCopy(number)));
   }
 
   void putEnding(String job, long epoch, Episode.Builder episode) {

@@ -92,10 +92,13 @@ public record Governance(ZoneState zone, long timeMs) {
     zone.routing().destinations(plan);
     Predicate<Head> selector = zone.routing().selector(plan);
     long total =
-        zone.jobs().active().values().stream()
-            .filter(
-                row -> row.getStanding() == JobRow.Standing.HELD && selector.test(row.getHead()))
-            .count();
+        Drains.takesEverything(plan)
+            ? zone.jobs().countHeld()
+            : zone.jobs()
+                .active()
+                .filter(row ->
+                    row.getStanding() == JobRow.Standing.HELD && selector.test(row.getHead()))
+                .count();
     zone.drains()
         .start(
             asked.toBuilder().setTotal(total).setStartedMs(timeMs), zone.archive().tree().size());

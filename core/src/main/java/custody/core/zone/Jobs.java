@@ -1,57 +1,106 @@
 package custody.core.zone;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.InvalidProtocolBufferException;
+import custody.core.CachedRows;
 import custody.core.Key;
-import custody.core.Lru;
 import custody.core.Store;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Each job's row and stored state. Only jobs that may still need work are held in memory. */
+/**
+ * Each job's row and stored state. Active jobs, which are held, sealed or disputed or have
+ * unconfirmed records, are all in memory.
+ */
 public final class Jobs {
-  private static final int PAST_ROWS_CACHED = 20_000;
-
   private final Store store;
-  private final Map<String, JobRow> active = new LinkedHashMap<>();
-  private final Lru<String, JobRow> recentlyLeft = new Lru<>(PAST_ROWS_CACHED);
+  private final CachedRows past;
+
+  /** The active jobs that are not simply running here. They are few, and are read many times. */
+  private final Map<String, JobRow> busy = new HashMap<>();
+
+  /** The rest, encoded: a parsed row is twenty objects for the collector to copy. */
+  private final Map<String, byte[]> running = new LinkedHashMap<>();
+
   private final int[] counts = new int[Standing.values().length];
   private int unconfirmed;
 
-  Jobs(Store store) {
+  /** One step of a move reads a row several times over. */
+  private String lastJob = "";
+
+  private JobRow lastRow = JobRow.getDefaultInstance();
+
+  Jobs(Store store, long cacheBytes) {
     this.store = store;
+    this.past = new CachedRows(store, cacheBytes);
+    var arrivals = new TreeMap<Long, Map.Entry<String, byte[]>>();
     store.forEach(
         Key.of(Keys.ACTIVE_JOBS),
         JobRow.parser(),
         (key, row) -> {
-          active.put(Key.name(key), row);
           count(row, 1);
+          if (Confirmations.mayRun(row)) {
+            arrivals.put(row.getStay().getArrival(), Map.entry(Key.name(key), row.toByteArray()));
+          } else {
+            busy.put(Key.name(key), row);
+          }
         });
+    arrivals.values().forEach(job -> running.put(job.getKey(), job.getValue()));
   }
 
   /** The job's row, which is an empty one, of a stranger, if the zone has never heard of it. */
   public JobRow get(String job) {
-    JobRow row = active.get(job);
-    return row != null ? row : recentlyLeft.get(job, this::readPast);
+    if (!job.equals(lastJob)) {
+      JobRow row = findActive(job);
+      lastRow =
+          row != null
+              ? row
+              : Objects.requireNonNullElse(
+                  past.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser()),
+                  JobRow.getDefaultInstance());
+      lastJob = job;
+    }
+    return lastRow;
   }
 
-  private JobRow readPast(String job) {
-    return Objects.requireNonNullElse(
-        store.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser()), JobRow.getDefaultInstance());
+  /** As {@link #get}, but a job that is not active counts as a stranger, so no disk is read. */
+  public JobRow getActive(String job) {
+    return Objects.requireNonNullElse(findActive(job), JobRow.getDefaultInstance());
   }
 
-  /**
-   * Jobs that are held, sealed or disputed, or have unconfirmed records. Replicas differ in their
-   * order.
-   */
-  public Map<String, JobRow> active() {
-    return Collections.unmodifiableMap(active);
+  /** Keeps the job's row parsed until it is next written. Only speed depends on this. */
+  public void keepAtHand(String job) {
+    JobRow row = get(job);
+    if (running.remove(job) != null) {
+      busy.put(job, row);
+    }
+  }
+
+  /** Roughly in order of arrival, which is that of their states on the disk. Replicas differ. */
+  public Stream<String> activeIds() {
+    return Stream.concat(running.keySet().stream(), busy.keySet().stream());
+  }
+
+  public Stream<JobRow> active() {
+    return Stream.concat(running.values().stream().map(Jobs::parse), busy.values().stream());
+  }
+
+  /** The jobs that have records which the sink has not confirmed. */
+  public Map<String, JobRow> unconfirmed() {
+    return Maps.filterValues(
+        Collections.unmodifiableMap(busy), row -> row.getUnconfirmedCount() > 0);
   }
 
   /** Visits a page of active jobs in order. Returns the job to go on after, or "" at the end. */
@@ -84,20 +133,25 @@ public final class Jobs {
           case HELD, SEALED, DISPUTED -> true;
           case STRANGER, DEPARTED, RETIRED, UNRECOGNIZED -> row.getUnconfirmedCount() > 0;
         };
-    JobRow replaced = isActive ? active.put(job, row) : active.remove(job);
-    if (replaced != null) {
-      count(replaced, -1);
-    }
-    if (isActive) {
-      count(row, 1);
-      if (replaced == null) {
-        recentlyLeft.remove(job);
+    JobRow wasBusy = busy.remove(job);
+    if (wasBusy != null) {
+      count(wasBusy, -1);
+    } else if (running.containsKey(job)) {
+      counts[Standing.HELD_VALUE]--;
+      // A checkpoint leaves the job its place in the order.
+      if (!Confirmations.mayRun(row)) {
+        running.remove(job);
       }
-      store.put(Key.of(Keys.ACTIVE_JOBS, job), row);
+    }
+    lastJob = job;
+    lastRow = row;
+    if (isActive) {
+      byte[] encoded = row.toByteArray();
+      remember(job, row, encoded);
+      store.put(Key.of(Keys.ACTIVE_JOBS, job), encoded);
     } else {
-      recentlyLeft.put(job, row);
       store.delete(Key.of(Keys.ACTIVE_JOBS, job));
-      store.put(Key.of(Keys.PAST_JOBS, job), row);
+      past.put(Key.of(Keys.PAST_JOBS, job), row);
     }
   }
 
@@ -120,6 +174,29 @@ public final class Jobs {
   /** Residency rules apply to a job's state, so it goes when the job does. */
   void eraseState(Stay stay) {
     store.delete(Key.of(Keys.STATES, stay.getArrival()));
+  }
+
+  private @Nullable JobRow findActive(String job) {
+    JobRow row = busy.get(job);
+    byte[] encoded = row == null ? running.get(job) : null;
+    return encoded == null ? row : parse(encoded);
+  }
+
+  private void remember(String job, JobRow row, byte[] encoded) {
+    count(row, 1);
+    if (Confirmations.mayRun(row)) {
+      running.put(job, encoded);
+    } else {
+      busy.put(job, row);
+    }
+  }
+
+  private static JobRow parse(byte[] row) {
+    try {
+      return JobRow.parseFrom(row);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a job's row cannot be read", e);
+    }
   }
 
   private void count(JobRow row, int change) {

@@ -11,7 +11,7 @@ import custody.core.rows.LeafPage;
 /** The bytes of the zone's own records, by leaf. They are stored in pages, since rows are dear. */
 final class Leaves {
   private static final int PAGE = 16;
-  private static final int CACHED_BYTES = 4 << 20;
+  private static final int CACHED_BYTES = 512 << 10;
 
   private final Store store;
   private final Lru<Long, LeafPage> recent = new Lru<>(CACHED_BYTES, LeafPage::getSerializedSize);

@@ -66,7 +66,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   }
 
   void reclaim(String job) {
-    for (Transfer transfer : List.copyOf(zone.transfers().of(job))) {
+    for (Transfer transfer : zone.transfers().of(job)) {
       zone.transfers().remove(transfer);
       zone.transfers().add(transfer.toBuilder().setReclaim(true).build());
     }

@@ -6,7 +6,6 @@ import custody.core.Store;
 import custody.core.rows.Transfer;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -80,16 +79,19 @@ public final class Transfers {
   void remove(Transfer transfer) {
     store.delete(key(transfer));
     String job = transfer.getSeal().getJob();
-    List<Transfer> ofJob = Objects.requireNonNull(byJob.get(job));
-    ofJob.removeIf(other -> other.getLeaf() == transfer.getLeaf());
-    if (ofJob.isEmpty()) {
-      byJob.remove(job);
+    List<Transfer> ofJob = Objects.requireNonNull(byJob.remove(job));
+    if (ofJob.size() > 1) {
+      byJob.put(
+          job, ofJob.stream().filter(other -> other.getLeaf() != transfer.getLeaf()).toList());
     }
     countByDestination.merge(transfer.getSeal().getPeer(), -1, Integer::sum);
   }
 
   private void remember(Transfer transfer) {
-    byJob.computeIfAbsent(transfer.getSeal().getJob(), _ -> new ArrayList<>(1)).add(transfer);
+    byJob.merge(
+        transfer.getSeal().getJob(),
+        List.of(transfer),
+        (older, next) -> Stream.concat(older.stream(), next.stream()).toList());
     countByDestination.merge(transfer.getSeal().getPeer(), 1, Integer::sum);
   }
 

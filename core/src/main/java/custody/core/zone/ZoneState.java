@@ -8,6 +8,7 @@ import custody.api.Certificate;
 import custody.api.Envelopes;
 import custody.api.Policy;
 import custody.api.Site;
+import custody.core.CachedRows;
 import custody.core.Committed;
 import custody.core.Key;
 import custody.core.Refused;
@@ -45,6 +46,11 @@ public final class ZoneState {
   private final Routing routing = new Routing(this);
 
   public ZoneState(String name, Store store) {
+    this(name, store, CachedRows.TINY_BYTES);
+  }
+
+  /** The cache is for the rows of jobs that have left. */
+  public ZoneState(String name, Store store, long cacheBytes) {
     this.name = name;
     this.store = store;
     ZoneRow stored =
@@ -55,7 +61,7 @@ public final class ZoneState {
     row = stored.toBuilder();
     trust = new Trust(sites, site -> store.put(Key.of(Keys.TRUST, site.getSite().getName()), site));
     archive = new Archive(store, stored);
-    jobs = new Jobs(store);
+    jobs = new Jobs(store, cacheBytes);
     transfers = new Transfers(store);
     workers = new Workforce(stored.getWorkersList());
     peers = new Peers(store);

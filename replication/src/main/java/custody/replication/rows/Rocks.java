@@ -37,7 +37,8 @@ import org.rocksdb.WriteOptions;
  * flush, each one whole. Thread-safe, even against {@link #close}.
  */
 final class Rocks implements AutoCloseable {
-  private static final long MEMTABLE_BYTES = 16 << 20;
+  /** Less than a batch, so that each batch goes into an empty memtable and becomes one file. */
+  private static final long MEMTABLE_BYTES = 4 << 20;
 
   private interface Call<T extends @Nullable Object> {
     T call() throws RocksDBException;
@@ -192,7 +193,7 @@ final class Rocks implements AutoCloseable {
         .setAllowConcurrentMemtableWrite(false)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setLevel0FileNumCompactionTrigger(6)
+        .setLevel0FileNumCompactionTrigger(10)
         .setMaxBackgroundJobs(2)
         .setMaxOpenFiles(512)
         .setMaxFileOpeningThreads(1)

@@ -3,6 +3,8 @@ package custody.replication.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -11,8 +13,8 @@ import custody.replication.Database;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Snapshot;
 import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
@@ -26,11 +28,10 @@ public final class WriteBehind implements Database {
   private static final byte[] APPLIED_KEY = {0, 'a'};
   private static final byte[] FIRST_KEY = {1};
 
-  /** The log makes writes durable, so nothing is gained by waking the writer for less. */
-  private static final long BATCH_BYTES = 1 << 20;
-
-  /** Beyond this the loop waits for the writer. */
-  private static final long LIMIT_BYTES = 16 << 20;
+  /**
+   * A batch this big fills an empty memtable in order, and most rewrites of a row fall within it.
+   */
+  private static final int BATCH_BYTES = 12 << 20;
 
   private final Rocks rocks;
   private final Executor writer;
@@ -66,8 +67,7 @@ public final class WriteBehind implements Database {
     if (record.hasMembership()) {
       applied.setMembership(record.getMembership());
     }
-    if (fresh.bytes() >= (written.isDone() ? BATCH_BYTES : LIMIT_BYTES)
-        || written.isCompletedExceptionally()) {
+    if (fresh.bytes() >= BATCH_BYTES || written.isCompletedExceptionally()) {
       handOver();
     }
   }
@@ -85,28 +85,20 @@ public final class WriteBehind implements Database {
 
   @Override
   public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
-    var row = new Overlay.Row(key.toByteArray());
-    MessageLite recent = fresh.get(row);
-    if (recent == null) {
-      recent = writing.get(row);
-    }
-    if (recent != null) {
-      return Overlay.isDeleted(recent) ? null : as(recent, parser);
-    }
-    byte[] stored = rocks.get(row.key);
-    return stored == null ? null : parse(stored, parser);
+    byte[] row = read(key.toByteArray());
+    return row == null ? null : parse(row, parser);
   }
 
   @Override
-  public void put(ByteString key, MessageLite value) {
+  public void put(ByteString key, byte[] encoded) {
     checkWritable(key);
-    fresh.put(key, value);
+    fresh.put(key.toByteArray(), encoded);
   }
 
   @Override
   public void delete(ByteString key) {
     checkWritable(key);
-    fresh.delete(key);
+    fresh.delete(key.toByteArray());
   }
 
   @Override
@@ -114,53 +106,67 @@ public final class WriteBehind implements Database {
       ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
     byte[] common = prefix.toByteArray();
     byte[] start = higher(higher(common, from.toByteArray()), FIRST_KEY);
-    var merge = new Merge<>(parser, visitor);
     byte[] limit = firstKeyAfter(common);
-    writing.collect(start, limit, merge.recent);
-    fresh.collect(start, limit, merge.recent);
+    var merge =
+        new Merge(
+            Iterators.mergeSorted(
+                List.of(fresh.keysFrom(start, limit), writing.keysFrom(start, limit)),
+                Arrays::compareUnsigned),
+            (key, row) -> visitor.test(ByteString.copyFrom(key), parse(row, parser)));
     rocks.scan(start, limit, merge::visitStored);
     merge.visitRecentThrough(null);
   }
 
   /** Interleaves the overlays' rows with the stored ones, which they hide. */
-  private static final class Merge<V extends MessageLite> {
-    final NavigableMap<byte[], MessageLite> recent = new TreeMap<>(Arrays::compareUnsigned);
-    private final Parser<V> parser;
-    private final BiPredicate<ByteString, V> visitor;
+  private final class Merge {
+    private final PeekingIterator<byte[]> recent;
+    private final BiPredicate<byte[], byte[]> visitor;
+    private byte[] lastRecent = {};
     private boolean wanted = true;
 
-    Merge(Parser<V> parser, BiPredicate<ByteString, V> visitor) {
-      this.parser = parser;
+    Merge(Iterator<byte[]> recentKeys, BiPredicate<byte[], byte[]> visitor) {
+      this.recent = Iterators.peekingIterator(recentKeys);
       this.visitor = visitor;
     }
 
     boolean visitStored(byte[] key, byte[] value) {
-      boolean hidden = recent.containsKey(key);
       visitRecentThrough(key);
-      if (wanted && !hidden) {
-        wanted = visitor.test(ByteString.copyFrom(key), parse(value, parser));
+      if (wanted && !Arrays.equals(key, lastRecent)) {
+        wanted = visitor.test(key, value);
       }
       return wanted;
     }
 
     void visitRecentThrough(byte @Nullable [] last) {
       while (wanted
-          && !recent.isEmpty()
-          && (last == null || Arrays.compareUnsigned(recent.firstKey(), last) <= 0)) {
-        var row = recent.pollFirstEntry();
-        if (!Overlay.isDeleted(row.getValue())) {
-          wanted = visitor.test(ByteString.copyFrom(row.getKey()), as(row.getValue(), parser));
+          && recent.hasNext()
+          && (last == null || Arrays.compareUnsigned(recent.peek(), last) <= 0)) {
+        byte[] key = recent.next();
+        // Both overlays may have the key.
+        byte[] row = Arrays.equals(key, lastRecent) ? null : read(key);
+        lastRecent = key;
+        if (row != null) {
+          wanted = visitor.test(key, row);
         }
       }
     }
+  }
+
+  private byte @Nullable [] read(byte[] key) {
+    Overlay.Write recent = fresh.get(key);
+    if (recent == null) {
+      recent = writing.get(key);
+    }
+    return recent == null ? rocks.get(key) : recent.value();
   }
 
   private void handOver() {
     written.join();
     Overlay batch = fresh;
     byte[] snapshot = applied.build().toByteArray();
+    fresh = writing;
+    fresh.clear();
     writing = batch;
-    fresh = new Overlay();
     Runnable write =
         () ->
             rocks.write(sink -> {
@@ -189,11 +195,6 @@ public final class WriteBehind implements Database {
       }
     }
     return null;
-  }
-
-  @SuppressWarnings("unchecked")
-  private static <V extends MessageLite> V as(MessageLite value, Parser<V> parser) {
-    return value.getParserForType().equals(parser) ? (V) value : parse(value.toByteArray(), parser);
   }
 
   private static <V extends MessageLite> V parse(byte[] bytes, Parser<V> parser) {

@@ -90,7 +90,7 @@ class RowStoreTest {
     long index = rows.appliedIndex() + 1;
     rows.apply(
         LogRecord.newBuilder().setIndex(index).build(),
-        () -> rows.put(key(index), Int64Value.of(index)));
+        () -> rows.put(key(index), Int64Value.of(index).toByteArray()));
   }
 
   private static void assertWhole(WriteBehind rows) {

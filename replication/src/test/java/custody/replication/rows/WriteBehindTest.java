@@ -54,7 +54,7 @@ class WriteBehindTest {
       model.remove(key);
     } else {
       var value = Int32Value.of(random.nextInt(4));
-      rows.put(key, value);
+      rows.put(key, value.toByteArray());
       model.put(key, value);
     }
   }

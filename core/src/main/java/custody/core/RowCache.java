@@ -1,4 +1,4 @@
-package custody.core.sink;
+package custody.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -58,8 +58,7 @@ final class RowCache {
     }
   }
 
-  void put(ByteString key, MessageLite value) {
-    byte[] bytes = value.toByteArray();
+  void put(ByteString key, byte[] bytes) {
     int slot = find(key);
     if (slot < 0 || page(offset(slot)).getChar(within(offset(slot)) + ROOM_BYTES) < bytes.length) {
       slot = slot < 0 ? oldestSlot(key) : slot;

@@ -1,4 +1,4 @@
-package custody.core.sink;
+package custody.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,7 +30,7 @@ final class RowCacheTest {
         forgotten++;
       }
       var value = StringValue.of(turn + "x".repeat(random.nextInt(longest)));
-      cache.put(key, value);
+      cache.put(key, value.toByteArray());
       truth.put(key, value);
     }
     assertThat(hits).isGreaterThan(1000);
@@ -42,7 +42,7 @@ final class RowCacheTest {
     var cache = new RowCache(1 << 20);
     for (int round = 0; round < 50; round++) {
       for (int n = 0; n < 3000; n++) {
-        cache.put(key(n), StringValue.of("x".repeat(100) + round));
+        cache.put(key(n), StringValue.of("x".repeat(100) + round).toByteArray());
       }
     }
     assertThat(
