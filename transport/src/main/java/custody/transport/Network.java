@@ -70,7 +70,8 @@ public final class Network {
     try {
       var context = GrpcSslContexts.configure(builder).protocols("TLSv1.3").build();
       if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
-        // A resumed session would keep presenting a certificate that has since been replaced.
+        // Our dials never resume, which would present a certificate that has since been replaced.
+        // Other clients may, by a ticket: Listener checks each call.
         sessions.setSessionCacheEnabled(false);
       }
       return context;
