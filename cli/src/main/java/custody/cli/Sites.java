@@ -24,10 +24,13 @@ public final class Sites {
     return Stream.concat(zones(directory, null).stream(), Stream.of(Caller.SINK)).toList();
   }
 
-  /** The zone that was asked for, or every zone if none was. */
+  /** The zone that was asked for, or else every zone that is not written off. */
   public static List<String> zones(Directory directory, @Nullable String asked) {
     return asked == null
-        ? directory.zones().stream().map(Site::getName).toList()
+        ? directory.zones().stream()
+            .filter(zone -> !zone.getWrittenOff())
+            .map(Site::getName)
+            .toList()
         : List.of(zone(directory, asked));
   }
 

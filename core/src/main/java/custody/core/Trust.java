@@ -3,14 +3,18 @@ package custody.core;
 import custody.api.Caller;
 import custody.api.Certificate;
 import custody.api.Federation;
+import custody.api.Head;
 import custody.api.Site;
 import custody.core.rows.TrustRow;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
+import custody.lineage.Succession;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Trust {
   private final Map<String, Site> sites = new TreeMap<>();
   private final Map<String, Roster> rosters = new ConcurrentHashMap<>();
+  private final Set<String> writtenOff = new HashSet<>();
   private final Consumer<TrustRow> save;
   private int revision;
 
@@ -30,7 +35,7 @@ public final class Trust {
     this.save = save;
     for (TrustRow row : rows) {
       Site site = row.getSite();
-      sites.put(site.getName(), site);
+      put(site);
       if (!row.getRoster().isEmpty()) {
         rosters.put(
             site.getName(), Roster.open(row.getRoster(), site.getName(), site.getRootKey()));
@@ -80,6 +85,9 @@ public final class Trust {
       throw Refused.notNow(
           site.getName() + " is known by another root key; give a new zone a new name");
     }
+    if (known.getWrittenOff()) {
+      throw Refused.notNow(site.getName() + " is written off; give a new zone a new name");
+    }
     if (known.getVersion() >= site.getVersion()) {
       throw Refused.notNow(
           "version %d of %s is already known; send a higher one"
@@ -89,8 +97,13 @@ public final class Trust {
 
   public void learn(Site site) {
     check(site);
-    sites.put(site.getName(), site);
+    put(site);
     save(site);
+  }
+
+  /** Whether a written-off zone has a part in the job, which may since have been made anew. */
+  public boolean isStranded(Head head) {
+    return Succession.involves(head, writtenOff);
   }
 
   /** Takes a roster that the zone's root key signed, if it is newer, and says whether it was. */
@@ -137,6 +150,13 @@ public final class Trust {
    */
   public void checkAhead(OpenBundle bundle) {
     var _ = certifies(bundle.bundle().getCertificate());
+  }
+
+  private void put(Site site) {
+    sites.put(site.getName(), site);
+    if (site.getWrittenOff()) {
+      writtenOff.add(site.getName());
+    }
   }
 
   private void save(Site site) {

@@ -11,6 +11,7 @@ import static custody.api.RecordType.SEAL;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which record may follow which. Zones, the sink and auditors all judge by this one rule. */
@@ -47,6 +48,12 @@ public final class Succession {
       return "it answers " + head.getZone() + " but names " + record.getPeer() + " as its peer";
     }
     return record.getType() == SEAL ? objectionToSeal(head, record) : null;
+  }
+
+  /** Whether one of these zones holds the job, or is either end of its unsettled transfer. */
+  public static boolean involves(Head head, Set<String> zones) {
+    return head.getType() != RecordType.RETIRE
+        && (zones.contains(head.getZone()) || zones.contains(nextWriter(head)));
   }
 
   /**

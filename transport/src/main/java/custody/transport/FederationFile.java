@@ -62,7 +62,9 @@ public final class FederationFile {
   /** Throws unless the site's description is whole. */
   public static void check(Site site) {
     String name = Subjects.checkName(site.getName());
-    if (!name.equals(Caller.SINK)) {
+    if (name.equals(Caller.SINK)) {
+      require(!site.getWrittenOff(), "only a zone can be written off, not the sink");
+    } else {
       checkRootKey(site);
     }
     checkReplicas(site);

@@ -70,6 +70,10 @@ public final class Trust {
       throw new CertificateException(
           "the certificate of %s is from a site that is not in the federation".formatted(caller));
     }
+    if (site.getWrittenOff()) {
+      throw new CertificateException(
+          "the certificate of %s is from a zone that is written off".formatted(caller));
+    }
     try {
       certificate.checkValidity();
     } catch (CertificateException e) {

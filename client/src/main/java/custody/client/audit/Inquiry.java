@@ -45,6 +45,9 @@ final class Inquiry {
     this.zones = federation.getZonesList().stream().map(Site::getName).toList();
     this.rosters = rosters;
     this.patience = patience;
+    federation.getZonesList().stream()
+        .filter(Site::getWrittenOff)
+        .forEach(zone -> unreachable.put(zone.getName(), zone.getName() + " is written off"));
   }
 
   List<String> zones() {

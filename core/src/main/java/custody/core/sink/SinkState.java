@@ -194,7 +194,8 @@ public final class SinkState {
   private Advanced.Result judge(SinkJob job, @Nullable Head head, HashedRecord record) {
     long position = record.record().getPosition();
     long next = head == null ? 0 : head.getPosition() + 1;
-    if (Long.compareUnsigned(position, next) > 0) {
+    if (Long.compareUnsigned(position, next) > 0
+        || (head != null && position == next && trust.isStranded(head))) {
       return Advanced.Result.BEHIND;
     }
     boolean fits;
@@ -252,7 +253,8 @@ public final class SinkState {
         || !Succession.opensEpoch(head.getType())
         || head.getEpoch() != write.getEpoch()
         || !head.getHash().equals(write.getOpening())
-        || !head.getZone().equals(zone)) {
+        || !head.getZone().equals(zone)
+        || trust.isStranded(head)) {
       return Written.Result.STALE;
     }
     if (write.getStep() == job.getLastStep() + 1) {

@@ -30,6 +30,7 @@ import custody.api.ListHeadsRequest;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.Refusal;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.SinkJob;
@@ -138,6 +139,34 @@ abstract class LedgerConformance {
         .containsExactly(tuple(TAKEN, 4L));
     assertThat(calls.write(z1, step(back, 1), step(again, 1))).containsExactly(STALE, PAID);
     assertThat(calls.info().getForksRefused()).isEqualTo(2);
+  }
+
+  @Test
+  void nothingMoreHappensToAJobThatAWrittenOffZoneHasAPartIn() {
+    HashedRecord held = calls.open(z2, "held");
+    HashedRecord arriving = z1.after(calls.open(z1, "arriving"), SEAL, "z02");
+    HashedRecord leaving = z2.after(calls.open(z2, "leaving"), SEAL, "z01");
+    HashedRecord left = z2.after(calls.open(z2, "left"), SEAL, "z01");
+    HashedRecord safe = z1.after(left, ADMIT, "z02");
+    calls.advance(z1, arriving, safe);
+    calls.advance(z2, leaving, left);
+    assertThat(advance(z1, safe)).isEqualTo(TAKEN);
+
+    Site lost = z2.site().toBuilder().setVersion(2).setWrittenOff(true).build();
+    assertThat(setSite(lost).hasSetSite()).isTrue();
+    changeLeader();
+
+    assertThat(calls.write(z2, step(held, 1))).containsExactly(STALE);
+    assertThat(advance(z2, z2.after(held, SEAL, "z01"))).isEqualTo(BEHIND);
+    assertThat(advance(z2, z2.after(arriving, ABORT, "z01"))).isEqualTo(BEHIND);
+    assertThat(advance(z1, z1.after(leaving, ADMIT, "z02"))).isEqualTo(BEHIND);
+    assertThat(calls.write(z1, step(safe, 1))).containsExactly(PAID);
+    assertThat(setSite(z2.site().toBuilder().setVersion(3).build()).getRefusal().getMessage())
+        .contains("written off");
+  }
+
+  private Reply setSite(Site site) {
+    return calls.ask(Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site)));
   }
 
   @Test

@@ -1,0 +1,61 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import custody.drill.Node;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The runbook's steps for a zone that is lost for good. */
+class WriteOffIT {
+  @Test
+  void aLostZonesJobsAreListedAndPayNoMoreThoughItsWorkerRuns() throws Exception {
+    try (var cluster = Cluster.up("--zones=3");
+        var processes = cluster.processes();
+        var client = cluster.client()) {
+      for (String job : List.of("held", "gone")) {
+        cluster.ok("job", "create", job, "--zone=z02", "--every=100ms", "--label=desk=fx");
+      }
+      cluster.ok("move", "gone", "--to=z01");
+      cluster.run("federation", "write-off", "z02", "--accept-risk").exits(1).says("is running");
+      eventually(() -> assertThat(client.sink().payments("held")).isNotEmpty());
+
+      processes.nodes("z02").stream().filter(Node::isReplica).forEach(processes::kill);
+      cluster.run("federation", "write-off", "z02").exits(2).says("--accept-risk");
+      cluster
+          .run(
+              "federation",
+              "write-off",
+              "z02",
+              "--accept-risk",
+              "--credentials=.custody/z01/operator")
+          .exits(1)
+          .says("may not");
+      List<JsonObject> stranded =
+          cluster.ok("federation", "write-off", "z02", "--accept-risk", "--json").jsonLines();
+
+      assertThat(stranded).extracting(row -> row.get("job").getAsString()).containsExactly("held");
+      assertThat(stranded.getFirst().get("labels").getAsString()).isEqualTo("desk=fx");
+      cluster.ok("move", "gone", "--to=z03");
+      long paid = client.sink().payments("gone").count();
+      eventually(
+          () -> assertThat(client.sink().payments("gone")).hasSizeGreaterThan((int) paid + 20));
+      assertThat(client.sink().payments("held"))
+          .hasSize(stranded.getFirst().get("last_step").getAsInt());
+      assertThat(
+              cluster
+                  .ok(
+                      "federation",
+                      "write-off",
+                      "z02",
+                      "--json",
+                      "--credentials=.custody/z01/operator")
+                  .jsonLines())
+          .isEqualTo(stranded);
+      cluster.run("lineage", "show", "gone").exits(3).says("record 0", "z02 is written off");
+      assertThat(cluster.ok("job", "list").out()).contains("gone").doesNotContain("held");
+    }
+  }
+}
