@@ -23,6 +23,9 @@ final class Applier<E> {
   /** How far decoding may run ahead of the loop. */
   private static final int WINDOW_BYTES = 8 << 20;
 
+  /** Far more than are ever in flight to a replica that keeps up. */
+  private static final int BEHIND_ENTRIES = 32;
+
   private final StateMachine<E> machine;
   private final SegmentLog log;
   private final RowStore rows;
@@ -56,6 +59,10 @@ final class Applier<E> {
   /** The term in which the state machine has been told that it leads, or 0. */
   long leadingTerm() {
     return leadingTerm;
+  }
+
+  synchronized boolean isBehind() {
+    return passedIndex - appliedIndex > BEHIND_ENTRIES;
   }
 
   void load() {

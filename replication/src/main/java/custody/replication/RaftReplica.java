@@ -281,6 +281,11 @@ final class RaftReplica<E> implements Replica {
     }
 
     @Override
+    public boolean isBehind() {
+      return applier.isBehind();
+    }
+
+    @Override
     public void onLeading(long term) {
       applier.lead(term);
     }

@@ -12,11 +12,15 @@ import io.microraft.impl.task.LeaderElectionTimeoutTask;
  * ends candidacies and adopts later terms, all of which Raft allows at any time.
  */
 final class Elections {
+  /** Long enough for a trial's winner to sync its vote and ask for this replica's. */
+  private static final int TRIAL_TICKS = 3;
+
   private final Node node;
   private final RaftNodeImpl library;
   private final Patience patience;
   private int candidateTicks;
   private int holdOffTicks;
+  private boolean skipsNextTrial;
 
   Elections(Node node, RaftNodeImpl library, Patience patience) {
     this.node = node;
@@ -37,10 +41,24 @@ final class Elections {
     }
   }
 
+  /** The leader has probably died, so the trial does not wait for a tick. */
+  void onLeaderHungUp() {
+    if (library.state().role() == RaftRole.FOLLOWER) {
+      library.leader(null);
+      library.runPreVote();
+    }
+  }
+
   /** One who has just voted gives its candidate time to win, and does not stand against it. */
   boolean maySend(Message message) {
-    if (message.getVote().getGranted() && !message.getVote().getTrial()) {
-      holdOffTicks = allowanceTicks();
+    if (message.getVote().getGranted()) {
+      boolean trial = message.getVote().getTrial();
+      holdOffTicks = Math.max(holdOffTicks, trial ? TRIAL_TICKS : allowanceTicks());
+    }
+    if (message.getCanvass().getTrial() && skipsNextTrial) {
+      // It would have to apply its backlog before serving, so another gets the first chance.
+      skipsNextTrial = false;
+      holdOffTicks = Math.max(holdOffTicks, TRIAL_TICKS);
     }
     return !message.getCanvass().getTrial() || holdOffTicks == 0;
   }
@@ -49,6 +67,10 @@ final class Elections {
   boolean admit(Member from, Message message) {
     if (message.hasAppend() && message.getTerm() >= node.term()) {
       holdOffTicks = 0;
+      skipsNextTrial = node.host.isBehind();
+    } else if (message.getCanvass().getTrial() && isStandingIn(message.getTerm())) {
+      // The library would encourage the rival, and so split the vote.
+      return false;
     } else if (message.getCanvass().getTrial() && givesWayTo(from, message.getCanvass())) {
       standDown(node.term());
     } else if (message.getVote().getTrial()) {
@@ -62,11 +84,22 @@ final class Elections {
     return true;
   }
 
+  /** A rival with a shorter log has no leader now, though it may have had at this one's trial. */
+  boolean shouldAskAgain(Message rival) {
+    return rival.getCanvass().getTrial()
+        && library.state().preCandidateState() != null
+        && Node.POSITIONS.compare(rival.getCanvass().getLast(), node.log.last()) < 0;
+  }
+
   /** Two trials that cross would both succeed and then split the vote, so one is given up. */
   private boolean givesWayTo(Member rival, Canvass trial) {
     int lead = Node.POSITIONS.compare(trial.getLast(), node.log.last());
     return library.state().preCandidateState() != null
         && (lead > 0 || (lead == 0 && rival.getNumber() < node.self.getNumber()));
+  }
+
+  private boolean isStandingIn(long term) {
+    return library.state().role() == RaftRole.CANDIDATE && term == node.term();
   }
 
   private int allowanceTicks() {

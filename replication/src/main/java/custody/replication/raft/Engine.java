@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import custody.replication.proto.Append;
 import custody.replication.proto.Appended;
+import custody.replication.proto.Canvass;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
@@ -140,6 +141,8 @@ final class Engine {
   void onHungUp(Member member) {
     if (leadership == null && member.equals(leader())) {
       timers.age(patience.leastTicks * Timers.TICK_MILLIS);
+      patience.onHungUp();
+      timers.execute(elections::onLeaderHungUp);
     }
   }
 
@@ -151,8 +154,12 @@ final class Engine {
       answering = message.getAppend().toBuilder().clearRecords().build();
       checkAgreement(message.getTerm(), answering);
     }
+    if (elections.shouldAskAgain(message)) {
+      var trial = Canvass.newBuilder().setTrial(true).setLast(node.log.last());
+      send(from, Message.newBuilder().setTerm(node.term() + 1).setCanvass(trial));
+    }
     if (elections.admit(from, message)) {
-      library.handle(Messages.decode(from, skipBack(from, message)));
+      library.handle(Messages.decode(from, noteProgress(from, message)));
     }
   }
 
@@ -181,10 +188,15 @@ final class Engine {
     }
   }
 
-  private Message skipBack(Member from, Message message) {
+  /** Returns the message as the library should see it. */
+  private Message noteProgress(Member from, Message message) {
     Feed feed =
         leadership == null || message.getTerm() != node.term() ? null : leadership.feed(from);
-    if (feed == null || !message.getAppended().hasGap()) {
+    if (feed == null || !message.hasAppended()) {
+      return message;
+    }
+    feed.behind = message.getAppended().getBehind();
+    if (!message.getAppended().hasGap()) {
       return message;
     }
     Message.Builder moved = message.toBuilder();
@@ -259,6 +271,7 @@ final class Engine {
     }
     // The library syncs what it takes as a follower, but not always what it appended as a leader.
     node.log.sync();
+    answer.setBehind(node.host.isBehind());
     answeredThisTick = true;
     node.host.reply(leader, message.build());
   }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
   private static final int BATCH_BYTES = 1 << 20;
 
+  /** Whether the follower last said that it has many entries yet to apply. */
+  boolean behind;
+
   private final Node node;
   private final FollowerState progress;
   private boolean wantsFloor;

@@ -14,6 +14,9 @@ public interface Host {
   /** The entries up to the index are to be applied. */
   void onCommitted(long index);
 
+  /** Whether many committed entries have yet to be applied, so that it would be slow to lead. */
+  boolean isBehind();
+
   /** This replica leads, and {@link #onCommitted} has covered every earlier term. */
   void onLeading(long term);
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One term in which this replica leads. */
 final class Leadership {
+  /** For this long a leader that is leaving waits for an heir that has applied its log. */
+  private static final int CHOOSY_TICKS = 2;
+
   final long term;
 
   /** The index of the term's first entry. Once it is committed, so is all that came before. */
@@ -156,12 +159,18 @@ final class Leadership {
     if (!invited && node.committed() == last) {
       node.membership().getVotersList().stream()
           .filter(voter -> !voter.equals(node.self) && stored(voter) == last)
+          .filter(voter -> !isBehind(voter) || leavingTicks >= CHOOSY_TICKS)
           .min(comparingLong(this::silence))
           .ifPresent(heir -> {
             invited = true;
             var _ = library.transferLeadership(new Peer(heir));
           });
     }
+  }
+
+  private boolean isBehind(Member member) {
+    Feed feed = feed(member);
+    return feed != null && feed.behind;
   }
 
   /** The library may refuse a request and lead on, but callers count on none being skipped. */

@@ -15,30 +15,44 @@ final class Patience {
 
   private static final int TICKS_TO_SHRINK_BY_ONE = 40;
 
+  /** The allowance for a start goes sooner, once there are heartbeats to judge by. */
+  private static final int TICKS_TO_SHRINK_FIRST_BY_ONE = 10;
+
   final int leastTicks;
-  private int ticks;
+  private int firstTicks;
+  private int learnedTicks;
   private long now;
   private long heard;
 
   Patience(int leastTicks) {
     this.leastTicks = leastTicks;
-    ticks = FIRST_FACTOR * leastTicks;
+    firstTicks = FIRST_FACTOR * leastTicks;
+    learnedTicks = leastTicks;
   }
 
   int ticks() {
-    return ticks;
+    return Math.max(firstTicks, learnedTicks);
   }
 
   void tick() {
     if (++now % TICKS_TO_SHRINK_BY_ONE == 0) {
-      ticks = Math.max(leastTicks, ticks - 1);
+      learnedTicks = Math.max(leastTicks, learnedTicks - 1);
     }
+    if (heard != 0 && now % TICKS_TO_SHRINK_FIRST_BY_ONE == 0) {
+      firstTicks = Math.max(0, firstTicks - 1);
+    }
+  }
+
+  /** The silence that follows a leader's death says nothing of the machine. */
+  void onHungUp() {
+    heard = 0;
   }
 
   /** One silence at most doubles the timeout, since it may have been a real failure. */
   void onHeartbeat() {
     long overdue = heard == 0 ? 0 : now - heard - Timers.TICKS_PER_SECOND;
-    ticks = Math.clamp(MARGIN * overdue, ticks, Math.min(2 * ticks, MAX_FACTOR * leastTicks));
+    learnedTicks =
+        Math.clamp(MARGIN * overdue, learnedTicks, Math.min(2 * ticks(), MAX_FACTOR * leastTicks));
     heard = now;
   }
 }

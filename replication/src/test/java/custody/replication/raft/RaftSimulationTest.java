@@ -86,6 +86,7 @@ class RaftSimulationTest {
     private void work(Run run) {
       switch (random.nextInt(20)) {
         case 0, 1 -> run.raft.tick();
+        case 2 -> run.behind = random.nextInt(4) == 0;
         case 4 -> run.propose();
         case 5 -> run.read(() -> world.seen.add("read"));
         case 6 -> run.link(any(world.runs()));

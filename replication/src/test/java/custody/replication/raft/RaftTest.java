@@ -12,12 +12,15 @@ import custody.replication.proto.Position;
 import custody.replication.raft.World.Packet;
 import custody.replication.raft.World.Run;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each subtle race as a script. {@link World} checks the promises throughout. */
 class RaftTest {
@@ -177,15 +180,48 @@ class RaftTest {
   }
 
   @Test
-  void aLeaderThatHangsUpIsReplacedWellWithinTheTimeout() {
-    for (int seed = 0; seed < 50; seed++) {
+  void aLeaderThatHangsUpIsReplacedInOneTermWithoutATick() {
+    for (int seed = 0; seed < 500; seed++) {
       var group = new World(seed, 3);
       Run leader = group.awaitLeader();
+      group.pass(ELECTION_TICKS);
+      // One follower may lack the last entry, and either may notice first, by any margin.
+      group.isolate(1 + group.random.nextInt(3));
+      leader.propose();
+      group.settle();
+      group.heal();
       group.crash(leader.number);
-      group.runs().forEach(run -> run.raft.onHungUp(leader.self));
-      group.pass(3);
+      var survivors = new ArrayList<>(group.runs());
+      Collections.shuffle(survivors, group.random);
+      for (Run run : survivors) {
+        run.raft.onHungUp(leader.self);
+        while (!group.packets.isEmpty() && group.random.nextBoolean()) {
+          group.deliverAny();
+        }
+      }
+      while (!group.packets.isEmpty()) {
+        group.deliverAny();
+      }
       assertThat(group.hasLeader()).as("seed %s", seed).isTrue();
+      assertThat(group.awaitLeader().raft.term()).isEqualTo(leader.raft.term() + 1);
     }
+  }
+
+  @ParameterizedTest(name = "follower {0}, handover: {1}")
+  @CsvSource({"0, true", "1, true", "0, false", "1, false"})
+  void aFollowerThatHasMuchToApplyLetsTheOtherLead(int which, boolean handsOver) {
+    Run leader = world.awaitLeader();
+    Run slow = world.followers().get(which);
+    slow.behind = true;
+    world.write();
+    if (handsOver) {
+      leader.raft.retire();
+      world.settle();
+    }
+    world.crash(leader.number);
+    world.runs().forEach(run -> run.raft.onHungUp(leader.self));
+    world.settle();
+    assertThat(world.runs()).filteredOn(Run::leads).singleElement().isNotEqualTo(slow);
   }
 
   @Test
@@ -472,6 +508,8 @@ class RaftTest {
     assertThat(changer.raft.term()).isGreaterThan(leaving.disk.last().getTerm());
     four.heal();
     four.write();
+    // The library waits this long before it sends again to a follower that has been silent.
+    four.pass(ELECTION_TICKS);
     assertThat(staying.appliedIndex()).isEqualTo(four.committed.size());
   }
 

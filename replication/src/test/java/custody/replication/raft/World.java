@@ -30,7 +30,15 @@ import org.jspecify.annotations.Nullable;
 final class World {
   static final int ELECTION_TICKS = 8;
 
-  record Packet(Run from, Run to, Message message) {}
+  record Packet(Run from, Run to, Message message) {
+    boolean isReply() {
+      return message.hasAppended()
+          || message.hasVote()
+          || message.hasStanding()
+          || message.hasWaiting()
+          || message.hasCopying();
+    }
+  }
 
   final Random random;
   final List<Packet> packets = new ArrayList<>();
@@ -182,6 +190,19 @@ final class World {
     }
   }
 
+  /** Requests and replies travel on different connections, so either may pass the other. */
+  void deliverAny() {
+    Packet any = packets.get(random.nextInt(packets.size()));
+    Packet first =
+        packets.stream()
+            .filter(it ->
+                it.from.equals(any.from) && it.to.equals(any.to) && it.isReply() == any.isReply())
+            .findFirst()
+            .orElseThrow();
+    packets.remove(first);
+    deliver(first);
+  }
+
   /** Keeps the links' rule: once a replica has met a new start, it hears no earlier one. */
   void deliver(Packet packet) {
     Run from = packet.from;
@@ -191,12 +212,7 @@ final class World {
       return;
     }
     Message message = packet.message;
-    boolean reply =
-        message.hasAppended()
-            || message.hasVote()
-            || message.hasStanding()
-            || message.hasWaiting()
-            || message.hasCopying();
+    boolean reply = packet.isReply();
     Run known = (reply ? to.callees : to.callers).get(from.self);
     if (to.equals(find(to.number))
         && !cut.test(packet)
@@ -215,6 +231,7 @@ final class World {
     final Raft raft;
     final MemoryStore disk;
     boolean knowsItIsRemoved;
+    boolean behind;
     private final long startId = ++starts;
     private final Map<Member, Run> callees = new HashMap<>();
     private final Map<Member, Run> callers = new HashMap<>();
@@ -321,6 +338,11 @@ final class World {
         applied =
             (record.hasMembership() ? next.setMembership(record.getMembership()) : next).build();
       }
+    }
+
+    @Override
+    public boolean isBehind() {
+      return behind;
     }
 
     @Override
