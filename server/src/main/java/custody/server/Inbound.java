@@ -1,6 +1,7 @@
 package custody.server;
 
 import com.google.protobuf.MessageLite;
+import custody.transport.Listener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -42,6 +43,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private final Seat seat;
   private final ServerCall<I, O> call;
   private final O heartbeat;
+  private final Runnable open;
   private final Consumer<Throwable> fail = this::close;
   private final AtomicLong bytesAhead = new AtomicLong();
   private final AtomicLong credits = new AtomicLong();
@@ -52,23 +54,29 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   Inbound(
       Seat seat,
       ServerCall<I, O> call,
+      boolean isStandby,
       O heartbeat,
       BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
     this.seat = seat;
     this.call = call;
     this.heartbeat = heartbeat;
-    seat.loop().execute(() -> accept(newHandler));
+    open = () -> open(isStandby, newHandler);
+    seat.loop().execute(open);
   }
 
-  private void accept(BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
+  private void open(boolean isStandby, BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
     reign = seat.reign();
     if (reign == null) {
-      end(call, seat.notLeader());
+      if (!isStandby || !seat.addStandby(open)) {
+        end(call, seat.notLeader());
+      }
       return;
     }
     reign.track(fail);
     handler = newHandler.apply(reign, this);
-    call.sendHeaders(new Metadata());
+    var headers = new Metadata();
+    headers.put(Listener.TERM, Long.toString(reign.term()));
+    call.sendHeaders(headers);
     call.request(MESSAGES_AHEAD);
     accept(heartbeat);
   }
@@ -136,6 +144,8 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
         .execute(() -> {
           if (handler != null) {
             handler.onLastMessage(() -> close(Status.OK.asException()));
+          } else if (seat.removeStandby(open)) {
+            end(call, seat.notLeader());
           }
         });
   }
@@ -159,6 +169,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   }
 
   private void detach() {
+    seat.removeStandby(open);
     Handler<I> last = handler;
     handler = null;
     if (last != null && reign != null && !reign.isOver()) {

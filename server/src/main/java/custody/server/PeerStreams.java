@@ -2,10 +2,10 @@ package custody.server;
 
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
@@ -21,15 +21,17 @@ final class PeerStreams {
   }
 
   private final Receiver receiver;
-  private final Map<String, List<Consumer<PeerAnswer>>> byZone = new HashMap<>();
+  private final Map<String, SequencedSet<Consumer<PeerAnswer>>> byZone = new HashMap<>();
 
   PeerStreams(Receiver receiver) {
     this.receiver = receiver;
   }
 
-  Inbound.Handler<PeerCall> open(String zone, Consumer<PeerAnswer> stream) {
-    List<Consumer<PeerAnswer>> open = byZone.computeIfAbsent(zone, _ -> new ArrayList<>());
-    open.add(stream);
+  /** A follower holds a stream in silence, so one counts only from its first message. */
+  Inbound.Handler<PeerCall> open(
+      String zone, Consumer<PeerAnswer> stream, Runnable onFirstMessage) {
+    SequencedSet<Consumer<PeerAnswer>> open =
+        byZone.computeIfAbsent(zone, _ -> new LinkedHashSet<>());
     Consumer<PeerAnswer> reply =
         answer -> {
           if (open.contains(stream)) {
@@ -41,6 +43,9 @@ final class PeerStreams {
     return new Inbound.Handler<>() {
       @Override
       public void onMessage(PeerCall call) {
+        if (open.add(stream)) {
+          onFirstMessage.run();
+        }
         receiver.onCall(zone, call, reply);
       }
 

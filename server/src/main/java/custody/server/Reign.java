@@ -39,6 +39,10 @@ final class Reign implements Host, Loop.Chores {
                 }));
   }
 
+  long term() {
+    return term;
+  }
+
   Leader leader() {
     return leader;
   }

@@ -14,6 +14,8 @@ import custody.replication.Replicas;
 import custody.replication.StateMachine;
 import custody.transport.Directory;
 import custody.transport.Listener;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,12 +27,15 @@ import org.slf4j.LoggerFactory;
 final class Seat implements StateMachine<Committed>, Siblings {
   private static final Logger LOG = LoggerFactory.getLogger(Seat.class);
 
+  private static final int MAX_STANDBYS = 10_000;
+
   private final String site;
   private final int number;
   private final Directory directory;
   private final Loop loop;
   private final Machine machine;
   private final Replica replica;
+  private final Set<Runnable> standbys = new LinkedHashSet<>();
   private @Nullable Reign reign;
   private volatile @Nullable Trust trust;
   private int sitesRevision;
@@ -64,6 +69,15 @@ final class Seat implements StateMachine<Committed>, Siblings {
   /** Null unless this replica leads. Only on the loop. */
   @Nullable Reign reign() {
     return reign;
+  }
+
+  /** Runs the action when this replica next leads, unless too many are waiting. On the loop. */
+  boolean addStandby(Runnable action) {
+    return standbys.size() < MAX_STANDBYS && standbys.add(action);
+  }
+
+  boolean removeStandby(Runnable action) {
+    return standbys.remove(action);
   }
 
   Throwable notLeader() {
@@ -129,6 +143,8 @@ final class Seat implements StateMachine<Committed>, Siblings {
     LOG.info("Leading {} in term {}", site, term);
     reign = new Reign(term, replica, machine, new Membership(site, replica, machine), loop);
     loop.setChores(reign);
+    standbys.forEach(Runnable::run);
+    standbys.clear();
   }
 
   @Override

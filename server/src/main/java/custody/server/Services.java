@@ -84,10 +84,10 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
     return stream(
         PeersGrpc.getLinkMethod(),
         PeerAnswer.getDefaultInstance(),
-        (caller, _, answers) -> {
-          zone.wiring().onCalledBy(caller);
-          return zone.wiring().peerStreams().open(caller.site(), answers);
-        });
+        (caller, _, answers) ->
+            zone.wiring()
+                .peerStreams()
+                .open(caller.site(), answers, () -> zone.wiring().onCalledBy(caller)));
   }
 
   private ServerServiceDefinition replica() {
@@ -123,10 +123,14 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
     return ServerServiceDefinition.builder(requireNonNull(method.getServiceName()))
         .addMethod(
             method,
-            (call, _) -> {
+            (call, headers) -> {
               Caller caller = Listener.caller();
               return new Inbound<>(
-                  seat, call, heartbeat, (reign, stream) -> opener.open(caller, reign, stream));
+                  seat,
+                  call,
+                  headers.containsKey(Listener.STANDBY),
+                  heartbeat,
+                  (reign, stream) -> opener.open(caller, reign, stream));
             })
         .build();
   }

@@ -11,19 +11,25 @@ import custody.core.Leader;
 import custody.core.Setting;
 import custody.core.Store;
 import custody.core.Trust;
+import custody.core.leader.Lane;
 import custody.core.leader.ZoneLeader;
 import custody.core.log.Signing;
 import custody.core.zone.Changes;
+import custody.core.zone.Drains;
 import custody.core.zone.ZoneState;
 import custody.transport.Dialer;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A zone: its state, its signing key and, while it leads, its streams to other sites. */
 final class ZoneMachine implements Machine {
   /** Spares a job that comes back a read from the disk. It fills only as jobs leave. */
   private static final long PAST_JOBS_CACHE_BYTES = 32 << 20;
+
+  private static final long PREPARE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String name;
   private final Federation federation;
@@ -32,6 +38,9 @@ final class ZoneMachine implements Machine {
   private final Dialer dialer;
   private final Notary notary;
   private final Siblings siblings;
+  private final BusyLinks busyLinks = new BusyLinks();
+  private long preparedNanos = System.nanoTime();
+  private @Nullable SiteStreams streams;
   private @Nullable ZoneState state;
   private @Nullable ZoneWiring wiring;
 
@@ -78,22 +87,43 @@ final class ZoneMachine implements Machine {
     wiring =
         new ZoneWiring(
             host,
-            loop,
-            dialer,
+            dialer.directory(),
+            streams(),
             siblings,
             own -> new ZoneLeader(term, led, federation, foundingRoster, settings, own));
+    streams().handTo(wiring.leader(), loop);
     return wiring.leader();
   }
 
   @Override
   public void onDeposed() {
-    wiring().close();
+    streams().close();
+    streams = null;
     wiring = null;
   }
 
   @Override
   public void onApplied() {
     notary.signIfDue(requireNonNull(state));
+    if (System.nanoTime() - preparedNanos > PREPARE_EVERY_NANOS) {
+      preparedNanos = System.nanoTime();
+      prepareForFailover(state);
+    }
+  }
+
+  private void prepareForFailover(ZoneState zone) {
+    Set<String> busy = busyLinks.sample(zone.otherZones(), zone.transfers()::countTo);
+    streams().keepReady(Lane.EXPRESS, busy);
+    boolean draining =
+        zone.drains().recent().stream().anyMatch(drain -> !Drains.hasEnded(drain.getInfo()));
+    streams().keepReady(Lane.BULK, draining ? busy : Set.of());
+  }
+
+  private SiteStreams streams() {
+    if (streams == null) {
+      streams = new SiteStreams(dialer);
+    }
+    return streams;
   }
 
   @Override

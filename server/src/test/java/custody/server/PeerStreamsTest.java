@@ -1,6 +1,7 @@
 package custody.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import custody.api.Bundle;
 import custody.api.PeerAnswer;
@@ -18,10 +19,12 @@ class PeerStreamsTest {
     var replaced = new ArrayList<PeerAnswer>();
     var newest = new ArrayList<PeerAnswer>();
     var otherZone = new ArrayList<PeerAnswer>();
-    Inbound.Handler<PeerCall> first = streams.open("z01", replaced::add);
+    var followers = new ArrayList<PeerAnswer>();
+    Inbound.Handler<PeerCall> first = streams.open("z01", replaced::add, () -> {});
     first.onMessage(PeerCall.getDefaultInstance());
-    streams.open("z01", newest::add);
-    streams.open("z02", otherZone::add);
+    streams.open("z01", newest::add, () -> {}).onMessage(PeerCall.getDefaultInstance());
+    streams.open("z02", otherZone::add, () -> {}).onMessage(PeerCall.getDefaultInstance());
+    streams.open("z01", followers::add, () -> fail("it has sent nothing"));
     first.onClosed();
     var verdicts = PeerAnswer.newBuilder().setVerdicts(Bundle.getDefaultInstance()).build();
 
@@ -31,5 +34,6 @@ class PeerStreamsTest {
     assertThat(newest).containsExactly(verdicts);
     assertThat(replaced).isEmpty();
     assertThat(otherZone).isEmpty();
+    assertThat(followers).isEmpty();
   }
 }

@@ -1,5 +1,9 @@
 package custody.transport;
 
+import static com.google.common.base.Strings.nullToEmpty;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
 import custody.api.Limits;
 import io.grpc.CallOptions;
@@ -37,6 +41,8 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   private long writtenBytes;
   private @Nullable ClientCall<O, I> call;
   private long askedNanos = dialledNanos;
+  private boolean standby;
+  private long term;
   private boolean reached;
   private boolean answered;
   private long answerNanos;
@@ -67,6 +73,12 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
         });
   }
 
+  /** As {@link #start}, but a replica that does not lead holds the call until it does. */
+  void startAsStandby() {
+    standby = true;
+    start();
+  }
+
   /** Opens the stream: at first, and again after each "I do not lead". */
   void ask() {
     if (closed || channel == null) {
@@ -77,7 +89,11 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     try {
       call = channel.newCall(method, CallOptions.DEFAULT.withExecutor(thread));
       askedNanos = System.nanoTime();
-      call.start(new Callbacks(), new Metadata());
+      var headers = new Metadata();
+      if (standby) {
+        headers.put(Listener.STANDBY, "1");
+      }
+      call.start(new Callbacks(), headers);
       call.request(2 * CREDIT_MESSAGES);
     } finally {
       Context.ROOT.detach(previous);
@@ -87,6 +103,15 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   /** How long the open question has gone unanswered. */
   long waitedNanos(long now) {
     return call == null ? 0 : now - askedNanos;
+  }
+
+  boolean reached() {
+    return reached;
+  }
+
+  /** The term in which the replica accepted the stream, or 0. */
+  long term() {
+    return term;
   }
 
   /** Whether no cut is in its way: it has got through to the far machine, or awaits its turn. */
@@ -132,6 +157,11 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   private final class Callbacks extends ClientCall.Listener<I> {
     private long received;
+
+    @Override
+    public void onHeaders(Metadata headers) {
+      term = requireNonNullElse(Longs.tryParse(nullToEmpty(headers.get(Listener.TERM))), 0L);
+    }
 
     @Override
     public void onMessage(I message) {

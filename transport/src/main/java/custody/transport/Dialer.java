@@ -1,5 +1,7 @@
 package custody.transport;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.MoreExecutors;
 import custody.api.Caller;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections to replicas, as one holder of credentials. Thread-safe. */
 public final class Dialer implements AutoCloseable {
+  // Finds an idle connection that the far end gave up in a cut. A live server pings sooner itself.
+  private static final int PING_AFTER_SECONDS = 30;
+
   private final Credentials credentials;
   private final Directory directory;
   private final Route route;
@@ -58,6 +63,7 @@ public final class Dialer implements AutoCloseable {
             .sslContext(tlsBySite.computeIfAbsent(site, this::tls))
             .flowControlWindow(Network.WINDOW_BYTES)
             .maxInboundMessageSize(Limits.MESSAGE_BYTES)
+            .keepAliveTime(PING_AFTER_SECONDS, SECONDS)
             .directExecutor()
             .disableRetry()
             .disableServiceConfigLookUp();

@@ -22,6 +22,8 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private static final long ROUND_MAX_NANOS = MILLISECONDS.toNanos(450);
   // Processes that start together are slow, not cut off, and more dials would slow them further.
   private static final long FIRST_DIAL_GRACE_NANOS = SECONDS.toNanos(1);
+  // A replica with a standby announces itself, unless that connection was caught in a cut.
+  private static final long STANDBY_GRACE_NANOS = SECONDS.toNanos(1);
   // Four round trips of the longest link, with room to spare.
   private static final long LIFE_NANOS = SECONDS.toNanos(3);
   // A dial that has got through is slow, not cut off. Another would only slow the replica further.
@@ -35,6 +37,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
 
   private final Supplier<List<String>> replicas;
   private final Function<String, Attempt<O, I>> dialer;
+  private final Predicate<String> hasStandby;
   private final List<Attempt<O, I>> attempts = new ArrayList<>();
   private final Map<String, Long> lastDialNanos = new HashMap<>();
   private String likelyLeader = "";
@@ -43,7 +46,11 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private long nextRoundNanos;
   private int round;
 
-  LeaderSearch(Supplier<List<String>> replicas, Function<String, Attempt<O, I>> dialer) {
+  LeaderSearch(
+      Supplier<List<String>> replicas,
+      Function<String, Attempt<O, I>> dialer,
+      Predicate<String> hasStandby) {
+    this.hasStandby = hasStandby;
     this.replicas = replicas;
     this.dialer = dialer;
   }
@@ -143,6 +150,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
     Long last = lastDialNanos.get(address);
     if (address.isEmpty()
         || answering(address, now)
+        || (hasStandby.test(address) && (!active || now - beganNanos < STANDBY_GRACE_NANOS))
         || (last != null && now - last < ROUND_MIN_NANOS)) {
       return false;
     }

@@ -52,10 +52,12 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private final EventLoop loop = Network.LOOPS.next();
   private final Events events = new Events();
   private final Pulse pulse;
+  private final Standbys<O, I> standbys;
   private final LeaderSearch<O, I> search;
   private volatile @Nullable Attempt<O, I> current;
   private volatile boolean closed;
   private boolean started;
+  private boolean keepsStandbys;
   private @Nullable Future<?> timer;
 
   public LeaderStream(
@@ -70,13 +72,26 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.handler = handler;
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());
     this.pulse = new Pulse(timing);
-    this.search = new LeaderSearch<>(this::replicas, this::dial);
+    this.standbys = new Standbys<>(this::replicas, this::dial);
+    this.search = new LeaderSearch<>(this::replicas, this::dial, standbys::covers);
   }
 
   public void start() {
     loop.execute(() -> {
       started = true;
       tick();
+    });
+  }
+
+  /** Whether to spend a connection on each follower, so as to learn of a new leader at once. */
+  public void keepStandbys(boolean keep) {
+    loop.execute(() -> {
+      keepsStandbys = keep;
+      if (!keep) {
+        standbys.clear();
+      } else if (started) {
+        tick();
+      }
     });
   }
 
@@ -143,6 +158,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       closed = true;
       current = null;
       search.end();
+      standbys.clear();
       if (attempt != null) {
         attempt.close();
       }
@@ -161,6 +177,9 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       search.begin(now);
     } else {
       sleep = Math.min(sleep, pulse.nanosUntilSuspect(now));
+      if (keepsStandbys) {
+        sleep = Math.min(sleep, standbys.tick(attempt.address, now));
+      }
     }
     sleep = Math.min(sleep, search.tick(now));
     timer = sleep == Long.MAX_VALUE ? null : loop.schedule(this::tick, sleep, NANOSECONDS);
@@ -209,13 +228,24 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     }
   }
 
+  /** A leader that was paused or cut off accepts streams until it hears of its successor. */
+  private boolean isStaleStandby(Attempt<O, I> attempt) {
+    var present = current;
+    return present != null && attempt.term() < present.term() && standbys.contains(attempt);
+  }
+
   private final class Events implements Attempt.Events<O, I> {
     @Override
     public void onHeard(Attempt<O, I> attempt, I message) {
       long now = System.nanoTime();
+      if (isStaleStandby(attempt)) {
+        standbys.discard(attempt.address);
+        return;
+      }
       if (attempt != current) {
         disconnect();
         search.found(attempt);
+        standbys.found(attempt, now);
         pulse.restart(now);
         current = attempt;
         tick();
@@ -234,6 +264,10 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // A closed attempt ignores ask().
     public void onEnded(Attempt<O, I> attempt, Status status, @Nullable String leader) {
+      if (standbys.contains(attempt)) {
+        standbys.discard(attempt.address);
+        return;
+      }
       long now = System.nanoTime();
       if (attempt == current) {
         disconnect();

@@ -37,6 +37,14 @@ public final class Listener implements AutoCloseable {
   public static final Metadata.Key<String> LEADER =
       Metadata.Key.of("custody-leader", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** The header that asks a replica to hold a stream, unanswered, until it leads. */
+  public static final Metadata.Key<String> STANDBY =
+      Metadata.Key.of("custody-standby", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** The header in which a leader that accepts a stream gives its term. */
+  public static final Metadata.Key<String> TERM =
+      Metadata.Key.of("custody-term", Metadata.ASCII_STRING_MARSHALLER);
+
   private static final Context.Key<Caller> CALLER = Context.key("caller");
   // A cut leaves sockets that never close. Pings find them.
   private static final int PING_AFTER_SECONDS = 20;

@@ -8,8 +8,14 @@ import custody.api.Reply;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.api.Site;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -17,8 +23,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 
 /** A zone "z01" of three echoing replicas, a zone "z02" and a sink. */
 final class Fixture implements AutoCloseable {
@@ -28,6 +38,12 @@ final class Fixture implements AutoCloseable {
   final Directory directory;
   final AtomicInteger heartbeats = new AtomicInteger();
   final AtomicInteger accepted = new AtomicInteger();
+
+  /** For each replica that holds a standby call: accepts it, in the term given. */
+  final Map<String, LongConsumer> standbys = new ConcurrentHashMap<>();
+
+  final Semaphore standbysHeld = new Semaphore(0);
+  final Semaphore standbysDropped = new Semaphore(0);
   volatile String leader;
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
@@ -62,7 +78,11 @@ final class Fixture implements AutoCloseable {
     String address = addresses.get(number - 1);
     var credentials = credentials("z01/replica-" + number);
     return keep(
-        Listener.start(address, credentials, directory, List.of(new Echo(address).bindService())));
+        Listener.start(
+            address,
+            credentials,
+            directory,
+            List.of(ServerInterceptors.intercept(new Echo(address), new HoldStandbys(address)))));
   }
 
   <T extends AutoCloseable> T keep(T resource) {
@@ -80,6 +100,38 @@ final class Fixture implements AutoCloseable {
   public void close() throws Exception {
     while (!opened.isEmpty()) {
       opened.pop().close();
+    }
+  }
+
+  private final class HoldStandbys implements ServerInterceptor {
+    private final String address;
+
+    HoldStandbys(String address) {
+      this.address = address;
+    }
+
+    @Override
+    public <I, O> ServerCall.Listener<I> interceptCall(
+        ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
+      if (!headers.containsKey(Listener.STANDBY)) {
+        return next.startCall(call, headers);
+      }
+      standbys.put(
+          address,
+          term -> {
+            var acceptance = new Metadata();
+            acceptance.put(Listener.TERM, Long.toString(term));
+            call.sendHeaders(acceptance);
+            call.sendMessage(
+                call.getMethodDescriptor().parseResponse(InputStream.nullInputStream()));
+          });
+      standbysHeld.release();
+      return new ServerCall.Listener<>() {
+        @Override
+        public void onCancel() {
+          standbysDropped.release();
+        }
+      };
     }
   }
 

@@ -2,6 +2,7 @@ package custody.transport;
 
 import static custody.transport.Fixture.next;
 import static java.time.Duration.ofMillis;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,6 +81,40 @@ class LeaderStreamTest {
     zone.leader = zone.addresses.get(1);
     assertThat(next(events)).isEqualTo("connected");
     assertThat(stream.address()).isEqualTo(zone.leader);
+  }
+
+  @Test
+  void followsANewLeaderThatAnnouncesItselfButNotAnOlderOne() throws Exception {
+    var stream = connect(Route.DIRECT, IDLE);
+    stream.keepStandbys(true);
+    assertThat(zone.standbysHeld.tryAcquire(2, 60, SECONDS)).isTrue();
+    String heir = zone.addresses.get(0);
+
+    requireNonNull(zone.standbys.get(heir)).accept(3);
+    assertThat(next(events)).isEqualTo("disconnected");
+    assertThat(next(events)).isEqualTo("connected");
+    assertThat(stream.address()).isEqualTo(heir);
+
+    requireNonNull(zone.standbys.get(zone.addresses.get(1))).accept(2);
+    assertThat(zone.standbysDropped.tryAcquire(60, SECONDS)).isTrue();
+    assertThat(stream.address()).isEqualTo(heir);
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void findsANewLeaderWhoseStandbyStaysSilent() throws Exception {
+    var stream = connect(Route.DIRECT, TRUSTING);
+    stream.keepStandbys(true);
+    assertThat(zone.standbysHeld.tryAcquire(2, 60, SECONDS)).isTrue();
+    zone.leader = zone.addresses.getFirst();
+    third.close();
+    assertThat(next(events)).isEqualTo("disconnected");
+    assertThat(next(events)).isEqualTo("connected");
+    stream.send(request(1, 0));
+    assertThat(next(events)).isEqualTo("reply 1");
+
+    stream.close();
+    assertThat(zone.standbysDropped.tryAcquire(2, 60, SECONDS)).isTrue();
   }
 
   @Test

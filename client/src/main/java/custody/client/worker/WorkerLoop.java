@@ -67,6 +67,8 @@ final class WorkerLoop {
     try (dialer;
         zone;
         sink) {
+      zone.keepStandbys(true);
+      sink.keepStandbys(true);
       zone.start();
       sink.start();
       while (!ended) {

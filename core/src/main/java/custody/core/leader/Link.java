@@ -24,6 +24,9 @@ final class Link {
 
   private static final int NEW_ROSTER_PING_MS = 200;
 
+  /** More unsettled transfers than this are a backlog. */
+  private static final int FEW = 512;
+
   private final Term term;
   private final String zone;
   private final Neighbour neighbour;
@@ -182,9 +185,19 @@ final class Link {
     }
   }
 
-  /** A reclaim takes the express lane if that lets it pass its big envelope. */
   private void resend(Outgoing outgoing) {
-    (outgoing.reclaiming && Lane.isBig(outgoing.transfer.getStay()) ? express : bulk).add(outgoing);
+    courier(laneToResend(outgoing.transfer, outgoing.reclaiming)).add(outgoing);
+  }
+
+  /**
+   * A reclaim takes the express lane if that lets it pass its big envelope. The few that a change
+   * of leader catches keep their lane, since the express one is the first to be ready.
+   */
+  Lane laneToResend(Transfer transfer, boolean reclaiming) {
+    if (reclaiming && Lane.isBig(transfer.getStay())) {
+      return Lane.EXPRESS;
+    }
+    return term.state().transfers().countTo(zone) <= FEW ? Lane.of(transfer) : Lane.BULK;
   }
 
   private Courier courier(Lane lane) {

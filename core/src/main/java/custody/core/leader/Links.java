@@ -36,7 +36,8 @@ final class Links {
         .transfers()
         .all()
         .sorted(Comparator.comparingLong(Transfer::getLeaf))
-        .forEach(transfer -> send(transfer, Lane.BULK));
+        .forEach(
+            transfer -> send(transfer, of(transfer).laneToResend(transfer, transfer.getReclaim())));
   }
 
   Link to(String zone) {
@@ -54,8 +55,7 @@ final class Links {
   }
 
   void onSealed(Transfer transfer) {
-    boolean express = transfer.getDrain().isEmpty() && !Lane.isBig(transfer.getStay());
-    send(transfer, express ? Lane.EXPRESS : Lane.BULK);
+    send(transfer, Lane.of(transfer));
   }
 
   private void send(Transfer transfer, Lane lane) {

@@ -75,6 +75,7 @@ final class Impostor implements AutoCloseable {
     var onward =
         new Onward(
             () -> channel(caller, dialer),
+            headers,
             dialer.scheduler(),
             links.apply(caller.site(), site),
             links.apply(site, caller.site()));

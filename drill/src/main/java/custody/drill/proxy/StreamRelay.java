@@ -81,7 +81,13 @@ final class StreamRelay extends ServerCall.Listener<byte[]> {
   }
 
   private final class Replies extends ClientCall.Listener<byte[]> {
+    private Metadata headers = new Metadata();
     private boolean headersSent;
+
+    @Override
+    public void onHeaders(Metadata received) {
+      step(() -> headers = received);
+    }
 
     @Override
     public void onMessage(byte[] reply) {
@@ -104,7 +110,7 @@ final class StreamRelay extends ServerCall.Listener<byte[]> {
     private void forward(byte[] reply) {
       if (!headersSent) {
         headersSent = true;
-        caller.sendHeaders(new Metadata());
+        caller.sendHeaders(headers);
       }
       caller.sendMessage(reply);
     }

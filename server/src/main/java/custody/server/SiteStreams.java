@@ -1,0 +1,160 @@
+package custody.server;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import com.google.protobuf.MessageLite;
+import custody.api.Caller;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.PeersGrpc;
+import custody.api.Replies;
+import custody.api.Requests;
+import custody.api.SessionGrpc;
+import custody.core.leader.Heard;
+import custody.core.leader.Lane;
+import custody.core.leader.ZoneLeader;
+import custody.transport.Dialer;
+import custody.transport.LeaderStream;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A zone's streams to the sink and to other zones' leaders. A follower opens those that it would
+ * need first, and sends nothing on them. They serve one term, since replies name no term. Used on
+ * the loop.
+ */
+final class SiteStreams implements AutoCloseable {
+  /** The leader's own pings do the work of heartbeats. */
+  private static final LeaderStream.Timing TIMING =
+      new LeaderStream.Timing(Duration.ZERO, Duration.ofMillis(700));
+
+  private record Owner(ZoneLeader leader, Executor loop) {}
+
+  private final Dialer dialer;
+  private final LeaderStream<Requests, Replies> sink;
+  private final Table<String, Lane, LeaderStream<PeerCall, PeerAnswer>> peers =
+      HashBasedTable.create();
+  private volatile @Nullable Owner owner;
+
+  SiteStreams(Dialer dialer) {
+    this.dialer = dialer;
+    sink =
+        dial(
+            Caller.SINK,
+            SessionGrpc.getOpenMethod(),
+            ZoneLeader::onSinkConnected,
+            (leader, replies) -> () -> replies.getRepliesList().forEach(leader::onSinkReply));
+    sink.keepStandbys(true);
+    sink.start();
+  }
+
+  /** From now on the leader hears what arrives. */
+  void handTo(ZoneLeader leader, Executor loop) {
+    owner = new Owner(leader, loop);
+    for (String zone : List.copyOf(peers.column(Lane.EXPRESS).keySet())) {
+      if (lane(zone, Lane.EXPRESS, null).address() != null) {
+        followExpress(zone);
+      }
+    }
+  }
+
+  /** Has this lane to exactly these zones ready for a change of leader at either end. */
+  void keepReady(Lane lane, Set<String> zones) {
+    zones.forEach(zone -> lane(zone, lane, null));
+    Map.copyOf(peers.column(lane))
+        .forEach((zone, stream) -> {
+          stream.keepStandbys(zones.contains(zone));
+          if (owner == null && !zones.contains(zone)) {
+            stream.close();
+            peers.remove(zone, lane);
+          }
+        });
+  }
+
+  LeaderStream<Requests, Replies> sink() {
+    return sink;
+  }
+
+  /** Opens the stream if need be. With no address to try, it dials every replica of the zone. */
+  LeaderStream<PeerCall, PeerAnswer> lane(String zone, Lane lane, @Nullable String likelyLeader) {
+    LeaderStream<PeerCall, PeerAnswer> stream = peers.get(zone, lane);
+    boolean isNew = stream == null;
+    if (stream == null) {
+      stream =
+          dial(
+              zone,
+              PeersGrpc.getLinkMethod(),
+              leader -> {
+                if (lane == Lane.EXPRESS) {
+                  followExpress(zone);
+                }
+                leader.onPeerConnected(zone, lane);
+              },
+              (leader, answer) -> {
+                Heard heard = leader.hear(answer);
+                return () -> leader.onPeerAnswer(zone, lane, heard);
+              });
+      peers.put(zone, lane, stream);
+    }
+    if (likelyLeader != null) {
+      stream.hint(likelyLeader);
+    }
+    if (isNew) {
+      stream.start();
+    }
+    return stream;
+  }
+
+  @Override
+  public void close() {
+    sink.close();
+    peers.values().forEach(LeaderStream::close);
+  }
+
+  /** The bulk lane follows the express one, which spares it a search of its own. */
+  private void followExpress(String zone) {
+    lane(zone, Lane.BULK, lane(zone, Lane.EXPRESS, null).address());
+  }
+
+  /** {@code prepare} runs on a network thread, and gives the task for the loop. */
+  private <O extends MessageLite, I extends MessageLite> LeaderStream<O, I> dial(
+      String site,
+      MethodDescriptor<O, I> method,
+      Consumer<ZoneLeader> onConnected,
+      BiFunction<ZoneLeader, I, Runnable> prepare) {
+    return new LeaderStream<>(
+        dialer,
+        site,
+        method,
+        TIMING,
+        new LeaderStream.Handler<I>() {
+          @Override
+          public void onConnected() {
+            tell(leader -> () -> onConnected.accept(leader));
+          }
+
+          @Override
+          public void onMessage(I message) {
+            tell(leader -> prepare.apply(leader, message));
+          }
+
+          @Override
+          public void onDisconnected() {}
+        });
+  }
+
+  private void tell(Function<ZoneLeader, Runnable> news) {
+    Owner told = owner;
+    if (told != null) {
+      told.loop.execute(news.apply(told.leader));
+    }
+  }
+}
