@@ -86,7 +86,7 @@ public final class Main {
   boolean version;
 
   public static void main(String[] args) {
-    var preload = new Preload(args.length == 0 ? "" : args[0]);
+    var preload = new Preload(args);
     CommandLine line = parserOf(args);
     preload.await();
     int exitCode = args.length == 0 ? line.execute("--help") : line.execute(args);

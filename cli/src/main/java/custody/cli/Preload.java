@@ -5,6 +5,8 @@ import custody.lineage.Ed25519;
 import custody.transport.HeadStart;
 import custody.transport.Network;
 import custody.transport.ProtoJson;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,37 +18,37 @@ final class Preload {
   private static final Set<String> CHECK_SIGNATURES = Set.of("lineage", "verify", "audit");
 
   private final boolean callsSites;
-  private final CompletableFuture<?> needed;
+  private final List<CompletableFuture<?>> needed = new ArrayList<>();
+  private final List<CompletableFuture<?>> others = new ArrayList<>();
 
-  Preload(String command) {
-    callsSites = CALL_SITES.contains(command);
-    boolean checksSignatures = CHECK_SIGNATURES.contains(command);
+  Preload(String... args) {
     // Each of these would load much of the JDK, for nothing that Custody uses.
     System.setProperty("io.grpc.netty.shaded.io.netty.jfr.enabled", "false");
     System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
     Logging.chooseManager();
-    CompletableFuture<?> logging = CompletableFuture.runAsync(Logging::forPeople, Preload::start);
+    String command = args.length == 0 || List.of(args).contains("--help") ? "" : args[0];
+    callsSites = CALL_SITES.contains(command);
+    needed.add(start(Logging::forPeople));
+    if (CHECK_SIGNATURES.contains(command)) {
+      others.add(start(Ed25519::provider));
+    }
     if (callsSites) {
-      start(HeadStart::curve);
-      start(HeadStart::tls);
-      start(HeadStart::channels);
+      others.addAll(
+          List.of(start(HeadStart::curve), start(HeadStart::tls), start(HeadStart::channels)));
     }
-    if (checksSignatures) {
-      start(Ed25519::provider);
+    if (!others.isEmpty()) {
+      needed.add(start(Preload::messages));
     }
-    needed =
-        callsSites || checksSignatures
-            ? CompletableFuture.allOf(
-                logging, CompletableFuture.runAsync(Preload::messages, Preload::start))
-            : logging;
   }
 
   /** Waits for logging, and for protobuf, whose classes are safest initialized by one thread. */
   void await() {
-    needed.join();
+    needed.forEach(CompletableFuture::join);
   }
 
+  /** A native library that is still being unpacked would be left in the temporary directory. */
   void beforeExit() {
+    others.forEach(part -> part.handle((_, _) -> true).join());
     if (callsSites) {
       Network.stop();
     }
@@ -56,7 +58,7 @@ final class Preload {
     ProtoJson.merge("{}", Federation.newBuilder());
   }
 
-  private static void start(Runnable part) {
-    Thread.ofPlatform().name("preload").daemon().start(part);
+  private static CompletableFuture<?> start(Runnable part) {
+    return CompletableFuture.runAsync(part, Thread.ofPlatform().name("preload").daemon()::start);
   }
 }
