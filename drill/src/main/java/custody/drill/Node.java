@@ -1,6 +1,6 @@
 package custody.drill;
 
-import java.util.Locale;
+import custody.transport.SiteDirectory;
 
 /** One process of a cluster. Numbers start at 1. */
 public record Node(String site, Role role, int number) {
@@ -24,7 +24,7 @@ public record Node(String site, Role role, int number) {
 
   /** Its name within its site, such as "replica-2". */
   public String name() {
-    return role.name().toLowerCase(Locale.ROOT) + "-" + number;
+    return isReplica() ? SiteDirectory.replicaName(number) : "worker-" + number;
   }
 
   @Override

@@ -44,7 +44,7 @@ class BusyPeersTest extends Script {
 
   @Test
   void smallStatesThatQueueForTheReceiversLogAreSentOnce() {
-    assertEachIsSentOnceToASlowReceiver(300, 6 << 10);
+    assertEachIsSentOnceToASlowReceiver(600, 8000);
   }
 
   @Test

@@ -13,6 +13,7 @@ import custody.lineage.LineageException;
 import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
 import custody.transport.Rotation;
+import custody.transport.SiteDirectory;
 import java.time.Instant;
 import java.util.List;
 
@@ -52,7 +53,7 @@ record RosterChange(OwnSite zone, CustodyClient client) {
     if (info != null && info.getSigningKeysCount() > 0) {
       return info.getSigningKeysList().getLast();
     }
-    String owner = zone.name + "/replica-" + replica.number();
+    String owner = zone.name + "/" + SiteDirectory.replicaName(replica.number());
     return roster.keys().stream()
         .filter(key -> ownerOf(key).equals(owner))
         .findFirst()

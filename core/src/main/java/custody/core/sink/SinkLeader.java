@@ -1,7 +1,6 @@
 package custody.core.sink;
 
 import custody.api.AdvanceReply;
-import custody.api.AdvanceRequest;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Reply;
@@ -15,6 +14,7 @@ import custody.core.Proposals;
 import custody.core.Refused;
 import custody.lineage.Roster;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Orders the sink's calls into its log, with advances ahead of queued payments. */
 public final class SinkLeader implements Leader {
@@ -41,7 +41,7 @@ public final class SinkLeader implements Leader {
         barriers.read(answer, () -> state.read(request));
       } else if (request.hasWrite()) {
         payers.queue(caller.site(), request, answer);
-      } else if (request.hasAdvance() && bringsNothingNew(request.getAdvance())) {
+      } else if (SinkRequests.isProbe(request, this::rosterNote)) {
         answer.send(Reply.newBuilder().setAdvance(AdvanceReply.getDefaultInstance()));
       } else if (proposals.isBacklogged()) {
         throw Refused.overloaded("calls are waiting at the sink");
@@ -51,13 +51,9 @@ public final class SinkLeader implements Leader {
     });
   }
 
-  /** Zones probe the sink with empty advances, which need no log entry. */
-  private boolean bringsNothingNew(AdvanceRequest request) {
-    Roster roster = state.trust().roster(request.getZone());
-    return request.getBundlesCount() == 0
-        && !request.getFence()
-        && roster != null
-        && roster.note().equals(request.getRoster());
+  private @Nullable String rosterNote(String zone) {
+    Roster roster = state.trust().roster(zone);
+    return roster == null ? null : roster.note();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.api.AdvanceRequest;
 import custody.api.Caller;
 import custody.api.Effects;
 import custody.api.Limits;
@@ -13,6 +14,8 @@ import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.SinkCall;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What the sink decides about a request before it reaches the state. */
 public final class SinkRequests {
@@ -48,6 +51,18 @@ public final class SinkRequests {
         || request.hasAdvance()
         || request.hasWrite()
         || request.hasSetSite();
+  }
+
+  /**
+   * Whether it is an advance that brings nothing new, not even a roster. It must be answered at
+   * once: a zone whose probes wait behind work takes the sink for dead, and repeats all its calls.
+   */
+  public static boolean isProbe(Request request, Function<String, @Nullable String> knownRosters) {
+    AdvanceRequest advance = request.getAdvance();
+    return request.hasAdvance()
+        && advance.getBundlesCount() == 0
+        && !advance.getFence()
+        && advance.getRoster().equals(knownRosters.apply(advance.getZone()));
   }
 
   public static Command.Builder command(String site, Request request) {

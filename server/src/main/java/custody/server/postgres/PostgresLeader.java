@@ -83,7 +83,7 @@ final class PostgresLeader implements Leader {
             throw Refused.unavailable(
                 "the sink cannot use its database, and keeps trying: " + outage);
           }
-          if (isProbe(request)) {
+          if (SinkRequests.isProbe(request, rosters::get)) {
             reply.accept(
                 Reply.newBuilder()
                     .setId(request.getId())
@@ -99,18 +99,6 @@ final class PostgresLeader implements Leader {
           waitingBytes += next.bytes();
           teller.submit(next.call());
         });
-  }
-
-  /**
-   * A zone whose probes go unanswered for a second drops its calls and makes them again. If probes
-   * waited for a transaction, a slow database would never be heard.
-   */
-  private boolean isProbe(Request request) {
-    AdvanceRequest advance = request.getAdvance();
-    return request.hasAdvance()
-        && advance.getBundlesCount() == 0
-        && !advance.getFence()
-        && advance.getRoster().equals(rosters.get(advance.getZone()));
   }
 
   private void onCommitted(Receipt receipt) {
