@@ -2,9 +2,8 @@
 
 **Problem.** Tests show that the code does what its author expected. They say little where the author
 expected the wrong thing of a library. So the code was read again,
-beside MicroRaft 0.9's source. RocksDB's checkpoints were checked against its header and JNI source, and
-notes and checkpoints against the C2SP texts. For the rest of RocksDB, and for gRPC, PostgreSQL and
-RFC 6962, only the calling code was read.
+beside MicroRaft 0.9's source. RocksDB's checkpoints were checked against its header and JNI source.
+[A second reading](#grpc-netty-postgresql-and-the-log-formats) covers gRPC, Netty, PostgreSQL and the log formats.
 
 ## Mismatches
 
@@ -65,9 +64,6 @@ command travels alone. Tests: `ProposalsTest.twoCommandsOfTheLargestSize…` and
 | A torn tail is told from damage | By the synced length in later records. A damaged length in the last segment reads as a tear, which R11 treats as any old disk. |
 | Files survive a power cut | Each create, rename and delete syncs its directory. Truncation deletes the newest segment first. |
 | Rows without a write-ahead log never lose what the log dropped | Segments go only behind a finished flush. Each batch holds its last index. A checkpoint flushes first. |
-| gRPC's backoff cannot delay a heal | Every dial is a new channel. |
-| `READ COMMITTED` is enough | Each transaction first locks one row, so later statements see every earlier commit. |
-| Checkpoints, notes, key ids and proofs follow C2SP and RFC 6962 | Read through; the Go verifier checks the same bytes with other code. |
 | No rule overflows the stack while the log is applied | `RulesTest.theDeepestRuleThatFits…`, on eight shapes. |
 
 ## Limits that remain
@@ -86,3 +82,51 @@ takes it that it has them. A node restored within that tenth does not, so the fi
 its ring buffer back over empty slots, and a follower that needed one of them could never be fed.
 `Engine.snapshotEntries` now picks an interval whose first multiple is far enough
 from the restored index, and a script in `RaftTest` fails without it.
+
+## gRPC, Netty, PostgreSQL and the log formats
+
+Read beside our code: grpc-java's source at 1.85.0-SNAPSHOT (we run 1.85.1), Netty's at 4.2.8 (we run a later
+4.2), pgjdbc's at 42.7.14 (we run 42.7.15), the manual of PostgreSQL 15, section 2.1 of RFC 9162 in its last
+draft, and C2SP's texts of July 2026. Since the versions differ a little, mismatches were run where they could be.
+
+### Mismatches
+
+| We assumed | The source says | What happened | Now | Test |
+| --- | --- | --- | --- | --- |
+| A slow database only costs time | Nothing of PostgreSQL's: a zone drops its calls after a second without a probe's answer, and probes waited for a transaction | With transactions of 2 s a move never ended, since every answer came to a call that was already dropped | The leader answers probes itself | `SlowLedgerIT`, failed before |
+| `socketTimeout` bounds a statement | `PGStream` sets only `SO_TIMEOUT`, which covers reads | A large batch sent to a server that had stopped reading blocked, with no failover and no refusal | Each statement runs on a virtual thread, whose interrupt closes the socket. `Connection.abort` was passed over: it closes the TLS socket, which can wait for the writer | `PostgresFaultTest.aWriteToAServer…`, failed before |
+| Only we could show the URL | `Driver.parseURL` logs a malformed one whole as a warning, `connect` logs any at debug level, and `ROLE:PASSWORD@HOST` is taken for a host | The password could reach the log | Two loggers are off, and that form is refused | `theDriverLogsNoPassword`, failed before |
+| `array_agg` keeps a subquery's order | "Aggregate Functions": it "will usually work" | Nothing seen. Another order would make a repeated step a conflict | `ORDER BY` in each aggregate | `aPaymentReadsBackExactly`, passed before too |
+| A stream ends by a cancel | `ServerCall.Listener`: a client may half-close, and the call lasts until the server closes it | A session that had sent its last request never ended | It ends once all is answered | `PlainGrpcIT`, failed before |
+| | `ServerImpl.internalClose` ends a stream whose message does not parse, and `AbstractServerStream.complete` then reports `onComplete` | The handler stayed until the term ended | It is dropped | None: it shows only as memory |
+| A refusal may be any length | It travels in a trailer, percent-encoded, and clients take 8 KiB (`DEFAULT_MAX_HEADER_LIST_SIZE`) | A bad rule of 4,000 characters got `INTERNAL: http2 exception` | Cut to 800 characters in unary calls | `PlainGrpcIT`, failed before |
+| Any host name can be dialled | `GrpcUtil.authorityFromHostAndPort` takes only what `java.net.URI` does | `init` took `db_1`, which no dial would | Refused by `init` | `ParsersTest` |
+| With its session cache off, Netty resumes nothing | `ReferenceCountedOpenSslContext` still issues TLS 1.3 tickets | `openssl s_client` resumed a session after its certificate was revoked. No call got through, since each is checked | Unchanged, and now guarded | `ResumedSessionTest` |
+| A synced file that is renamed is durable | Only once its directory is synced, as the log's own files were | A power cut could undo a new key that a roster lists | `KeyFiles` syncs directories | None |
+
+### What held
+
+| Assumption | Source |
+| --- | --- |
+| 16 MiB bounds a message, also once it is unzipped | `MessageDeframer` checks the length, and counts the unzipped bytes |
+| The window is fixed | `flowControlWindow` turns automatic tuning off |
+| Nobody gets `too_many_pings` | Our clients send no pings. `KeepAliveEnforcer` allows others one a second, and `NettyServerHandler` clears their strikes with each reply |
+| gRPC's backoff cannot delay a heal | It reaches two minutes (`ExponentialBackoffPolicy`), but every dial is a new channel |
+| One thread sends on a call, and any may ask for more | `ServerCall` is not thread-safe, but for `request`. Streams send only on the loop, and Raft's under a lock |
+| Answering a cancelled or expired call is harmless | `ServerCalls` throws only for a stream with no cancel handler. A deadline cancels the call and not its command, as the manual says |
+| A handshake may be slow | Only up to 10 s (`SslHandler`), though a search would wait 20. It then dials again |
+| `READ COMMITTED` is enough | "Transaction Isolation": `FOR UPDATE` waits, and returns the row as the other transaction left it. Each transaction first locks that one row |
+| `ON CONFLICT DO UPDATE` meets each row once | `INSERT` fails otherwise. The rows come from a map by id |
+| `synchronous_commit` is on | The setting at the commit counts, and a rollback undoes `SET`. Ours is set in the first transaction, and any failure ends the connection |
+| A commit of unknown outcome is safe to repeat | "Synchronous Replication": it can be visible and on no standby. So even a repeat writes, and waits |
+| A warning at commit reaches us | `PgConnection.TransactionCommandHandler` adds it to the connection |
+| Roots and both kinds of proof are the RFC's | The test's `Rfc6962` matches MTH, PATH and SUBPROOF line for line, and the tree is compared with it. An index past the size, and a short or long proof, fail as in 2.1.3.2 and 2.1.4.2 |
+| Key ids, notes and checkpoints are C2SP's | `signed-note` and `tlog-checkpoint`. 16 signatures fit our 16 KiB |
+
+### Differences that stay
+
+- `tlog-checkpoint` would have a key named after the origin, and now prefers ML-DSA. Ours are named after replicas,
+  since several sign, and are Ed25519, which it allows. Its rule on unknown signatures is above.
+- Nothing follows `tlog-tiles`. Its tiles are 256 wide and served over HTTP. Ours are 16 wide, and never leave the disk.
+- Two PostgreSQL servers that both claim to be primary are told apart only by their counts of commits. The stale one stops the sink.
+- gRPC closes an unparsable stream from the network thread, and its source marks that as not thread-safe.

@@ -63,6 +63,12 @@ Now only a fence proves a loss: a probe that goes through the same log queues as
 latency estimate and its three constants went away. A loss costs two round trips and 100 ms, where it cost
 one and a half and 150 ms. `BusyPeersTest` keeps the case.
 
+A second reading found the fence safe, and live between zones. It found two other things. Silence still loses
+every call to the sink, so probes must never wait behind work, and in the PostgreSQL sink they did
+([assumptions.md](assumptions.md#grpc-netty-postgresql-and-the-log-formats)). And the tests had grown weaker: a fence
+that skipped either queue or the signing, or a resend on silence alone, passed the scripts on resending. Each now
+fails `BusyPeersTest`.
+
 ## Giving an id back
 
 The outside check found that a create which was refused after its reservation, because a drain had closed
