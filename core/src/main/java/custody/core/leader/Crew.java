@@ -1,5 +1,7 @@
 package custody.core.leader;
 
+import static java.util.function.Predicate.not;
+
 import custody.api.Head;
 import custody.api.HeldJob;
 import custody.api.Inventory;
@@ -49,8 +51,8 @@ final class Crew {
 
   Crew(Term term) {
     this.term = term;
+    // Jobs are first reviewed when a worker reports or is dropped. Until then nothing can be done.
     this.roll = new Roll(term, this::reviewAll);
-    reviewAll();
   }
 
   Roll roll() {
@@ -111,7 +113,7 @@ final class Crew {
       hand.jobs = 0;
       hand.failed = 0;
       inventory.getJobsList().forEach(held -> adopt(hand, held));
-      reviewAll();
+      term.state().jobs().activeIds().filter(not(placed::containsKey)).forEach(toReview::add);
     } else {
       hand.onCount(stream, inventory, term.number());
     }
@@ -120,7 +122,7 @@ final class Crew {
   }
 
   private void adopt(Hand hand, HeldJob held) {
-    if (isRightful(hand, held.getJob(), held.getEpoch())) {
+    if (isRightful(row(held.getJob()), hand, held.getEpoch())) {
       place(held.getJob(), new Placement(hand, held.getEpoch(), held.getProblem()));
     } else {
       hand.order(stopOrder(held.getJob(), held.getEpoch()));
@@ -188,9 +190,7 @@ final class Crew {
 
   private void bringInLine(String job) {
     Placement placement = placed.get(job);
-    JobRow logged = term.state().jobs().getActive(job);
-    JobRow row =
-        logged.getStanding() == JobRow.Standing.HELD ? term.jobs().confirmed(job, logged) : logged;
+    JobRow row = row(job);
     if (placement != null && !isRightful(row, placement.hand(), placement.epoch())) {
       takeAway(job, placement);
       placement = null;
@@ -208,6 +208,13 @@ final class Crew {
     } else if (placement == null && Confirmations.mayRun(row)) {
       start(job, row);
     }
+  }
+
+  private JobRow row(String job) {
+    JobRow logged = term.state().jobs().getActive(job);
+    return logged.getStanding() == JobRow.Standing.HELD
+        ? term.jobs().confirmed(job, logged)
+        : logged;
   }
 
   private void start(String job, JobRow row) {
