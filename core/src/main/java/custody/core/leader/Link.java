@@ -147,7 +147,7 @@ final class Link {
   private void askAgainIfUnsettled(Outgoing outgoing) {
     if (find(outgoing.transfer) != null) {
       outgoing.verdict = null;
-      bulk.unanswered().add(outgoing, 0, term.nowMs());
+      bulk.unanswered().add(outgoing, 1, term.nowMs());
     }
   }
 

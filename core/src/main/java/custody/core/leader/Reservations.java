@@ -70,7 +70,7 @@ final class Reservations {
       while (!waiting.isEmpty() && call.asks.size() < IDS_PER_CALL) {
         call.add(waiting.remove());
       }
-      if (!sink.call(Request.newBuilder().setReserve(call.request.setSerial(++serial)), 0, call)) {
+      if (!sink.call(Request.newBuilder().setReserve(call.request.setSerial(++serial)), 1, call)) {
         call.onLost();
       }
     }

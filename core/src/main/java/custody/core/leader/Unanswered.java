@@ -44,9 +44,14 @@ final class Unanswered<T> {
     return items.containsKey(item);
   }
 
-  /** Has a fence sent if an answer is late, unless one has just been. */
+  /**
+   * Has a fence sent if an answer is late, unless one has just been. A fence that is itself kept
+   * here must weigh nothing, or on a slow stream each would call for the next.
+   */
   void fenceIfLate(long nowMs, int roundTripMs, Runnable sendFence) {
-    if (hasOlderThan(nowMs - roundTripMs - GRACE_MS) && nowMs - fencedMs >= FENCE_EVERY_MS) {
+    if (weight > 0
+        && hasOlderThan(nowMs - roundTripMs - GRACE_MS)
+        && nowMs - fencedMs >= FENCE_EVERY_MS) {
       fencedMs = nowMs;
       sendFence.run();
     }

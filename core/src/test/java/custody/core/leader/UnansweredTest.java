@@ -43,6 +43,7 @@ class UnansweredTest {
     for (long nowMs : new long[] {100, 400, 401, 500, 601}) {
       sent.fenceIfLate(nowMs, 300, () -> fencedMs.add(nowMs));
     }
+    sent.add("a fence", 0, 601);
     sent.remove("slow");
     sent.fenceIfLate(5000, 300, () -> fencedMs.add(5000L));
 
