@@ -176,6 +176,7 @@ final class Rocks implements AutoCloseable {
     var tables =
         new BlockBasedTableConfig()
             .setBlockCache(own(new LRUCache(cacheBytes, 2, false, 0.7)))
+            .setBlockSize(16 << 10)
             .setFilterPolicy(own(new BloomFilter(10)))
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setPartitionFilters(true)
@@ -193,7 +194,10 @@ final class Rocks implements AutoCloseable {
         .setAllowConcurrentMemtableWrite(false)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setLevel0FileNumCompactionTrigger(10)
+        // Each compaction rewrites all of the next level, so fewer cost less.
+        .setLevel0FileNumCompactionTrigger(16)
+        .setLevel0SlowdownWritesTrigger(32)
+        .setLevel0StopWritesTrigger(48)
         .setMaxBackgroundJobs(2)
         .setMaxOpenFiles(512)
         .setMaxFileOpeningThreads(1)
