@@ -13,11 +13,7 @@ import java.util.Locale;
 import java.util.function.IntFunction;
 
 /** Custody, through scenarios that hold the baseline's jobs and moves. */
-record Drills(Path program, Path work) implements Contender {
-  @Override
-  public String name() {
-    return "custody";
-  }
+record Drills(String name, Path program, Path work) implements Contender {
 
   @Override
   public Drain drain(int jobs, long seed, Path report) throws IOException {

@@ -5,8 +5,12 @@ import beside.Contender.Steady;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -31,6 +35,31 @@ public final class Main implements Callable<Integer> {
 
   @Option(names = "--drain-only", description = "Leave out the search for the highest rate.")
   boolean drainOnly;
+
+  @Option(
+      names = "--seed",
+      description = "Of the first round's traffic. Later rounds count on from it.")
+  long firstSeed = 1;
+
+  @Option(
+      names = "--begin-at",
+      split = ",",
+      paramLabel = "NAME=RATE",
+      description = "Where to begin a contender's search, in moves a second.")
+  Map<String, Double> beginAt = new HashMap<>();
+
+  @Option(
+      names = "--rates",
+      split = ",",
+      paramLabel = "RATE",
+      description = "Only run these moves a second, once each, for `plot`.")
+  List<Integer> rates = new ArrayList<>();
+
+  @Option(
+      names = "--earlier",
+      paramLabel = "PROGRAM",
+      description = "Another version's `custody`, to run as one more contender.")
+  Optional<Path> earlier = Optional.empty();
 
   @Option(
       names = "--out",
@@ -60,12 +89,23 @@ public final class Main implements Callable<Integer> {
     out = Files.createTempDirectory(Files.createDirectories(out), "beside-etcd-");
     Path baseline = checkout.resolve("benchmarks/baseline-etcd");
     List<Scorecard> cards =
-        Stream.of(
-                new Drills(checkout.resolve("custody"), work),
-                new Etcd(baseline, "signed"),
-                new Etcd(baseline, "batched"))
+        Stream.<Contender>concat(
+                Stream.of(
+                    new Drills("custody", checkout.resolve("custody"), work),
+                    new Etcd(baseline, "signed"),
+                    new Etcd(baseline, "batched")),
+                earlier.stream().map(program -> new Drills("custody-earlier", program, work)))
             .map(Scorecard::new)
             .toList();
+    if (!rates.isEmpty()) {
+      for (int perSecond : rates) {
+        for (Scorecard card : cards) {
+          steady(card, 1, perSecond);
+        }
+      }
+      System.out.println("The reports are in " + out);
+      return 0;
+    }
     for (int run = 1; run <= runs; run++) {
       for (Scorecard card : cards) {
         drain(card, run);
@@ -89,7 +129,7 @@ public final class Main implements Callable<Integer> {
   }
 
   private void drain(Scorecard card, int run) throws IOException {
-    Drain drain = card.contender().drain(jobs, run, report(card, "drain-" + run));
+    Drain drain = card.contender().drain(jobs, seed(run), report(card, "drain-" + run));
     System.err.println(card.contender().name() + ", run " + run + ": " + drain);
     card.drains().add(drain);
   }
@@ -98,17 +138,25 @@ public final class Main implements Callable<Integer> {
     // A drain shows about how fast a system can go.
     double guess =
         card.highest().isEmpty()
-            ? 0.6 * jobs / card.drains().getLast().seconds()
+            ? beginAt.getOrDefault(
+                card.contender().name(), 0.6 * jobs / card.drains().getLast().seconds())
             : card.highest().getLast().offeredPerSecond();
-    Ladder.Trial trial =
-        perSecond -> {
-          Steady steady =
-              card.contender()
-                  .steady(jobs, perSecond, seconds, run, report(card, perSecond + "-" + run));
-          System.err.println(card.contender().name() + ", run " + run + ": " + steady);
-          return steady;
-        };
-    card.highest().add(Ladder.highestHeld(guess, trial).orElse(new Steady(0, 0, 0, 0)));
+    card.highest()
+        .add(
+            Ladder.highestHeld(guess, perSecond -> steady(card, run, perSecond))
+                .orElse(new Steady(0, 0, 0, 0)));
+  }
+
+  private Steady steady(Scorecard card, int run, int perSecond) throws IOException {
+    Steady steady =
+        card.contender()
+            .steady(jobs, perSecond, seconds, seed(run), report(card, perSecond + "-" + run));
+    System.err.println(card.contender().name() + ", run " + run + ": " + steady);
+    return steady;
+  }
+
+  private long seed(int run) {
+    return firstSeed + run - 1;
   }
 
   private Path report(Scorecard card, String name) throws IOException {
