@@ -65,6 +65,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     // A copy went on an earlier stream, and may take effect whatever this one's is told.
     boolean hasStrayCopy;
     int overloads;
+    String whyRefused = "";
     long resendNanos;
 
     Call(Request request, Duration timeout, boolean waitOutOverload) {
@@ -242,6 +243,7 @@ final class Session implements LeaderStream.Handler<Replies> {
       return false;
     }
     call.place = Place.BACKING_OFF;
+    call.whyRefused = reply.getRefusal().getMessage();
     long backoff = FIRST_BACKOFF_NANOS << Math.min(call.overloads++, MAX_DOUBLINGS);
     call.resendNanos =
         System.nanoTime() + ThreadLocalRandom.current().nextLong(backoff / 2, backoff);
@@ -305,7 +307,9 @@ final class Session implements LeaderStream.Handler<Replies> {
       fail(
           call,
           Status.Code.RESOURCE_EXHAUSTED,
-          site + " is overloaded, and found no room" + within + ": send less");
+          call.whyRefused.isEmpty()
+              ? site + " is overloaded, and found no room" + within + ": send less"
+              : site + " did not take the call" + within + ": " + call.whyRefused);
     } else {
       fail(
           call,

@@ -123,6 +123,17 @@ class CustodyClientTest {
   }
 
   @Test
+  void aCallThatIsPutOffUntilItsTimeRunsOutSaysWhy() {
+    var refusal = refusal(Refusal.Code.RESOURCE_EXHAUSTED);
+    refusal.getRefusalBuilder().setMessage("the database is down");
+    sites.serve("z01", _ -> refusal.clone());
+    await(client.exchange("z01", INFO, LONG));
+
+    assertThat(failure(client.call("z01", INFO, Duration.ofSeconds(4))))
+        .hasMessageContaining("the database is down");
+  }
+
+  @Test
   void aRefusalForOverloadIsNoAnswerWhileAnotherCopyMayTakeEffect() {
     var answer = exchangeLeftUnanswered(LONG);
     var seen = new AtomicInteger();
