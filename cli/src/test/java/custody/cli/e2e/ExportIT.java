@@ -153,6 +153,12 @@ class ExportIT {
   }
 
   @Test
+  void acceptWhatAZoneSignedBeforeItWasWrittenOff() throws IOException {
+    z02().setWrittenOff(true).setVersion(Long.MAX_VALUE);
+    verify(text()).forEach(result -> result.exits(0));
+  }
+
+  @Test
   void rejectARevokedKey() throws IOException {
     z02().addRevokedKeys(replica(1).verifierKey()).addRevokedKeys(replica(2).verifierKey());
     rejected(SEAL - 1, "revoked key");
