@@ -69,6 +69,10 @@ every call to the sink, so probes must never wait behind work, and in the Postgr
 that skipped either queue or the signing, or a resend on silence alone, passed the scripts on resending. Each now
 fails `BusyPeersTest`.
 
+Calls relayed through a peer had kept a timer that doubled up to 12 s. They now use the fence too, sent by the same
+relay. The first attempt tracked each fence like any other call, so on a slow path a late fence called for the next,
+for ever. A review caught it; fences now weigh nothing, and only weight can be late.
+
 ## Giving an id back
 
 The outside check found that a create which was refused after its reservation, because a drain had closed

@@ -11,7 +11,8 @@ second: a transfer is written at its seal and deleted when it settles.
 | An unsynced batch for each entry | Encoding, JNI and the memtable's skip list all run on the thread that limits a drain. Short-lived rows are written anyway. |
 | **An overlay of objects, handed to a writer thread** | The loop pays for a hash map. A row changed many times is encoded once. Batches arrive sorted. |
 
-These were compared by reasoning; only the last was built.
+These were compared by reasoning; only the last was built. Its objects later gave way to bytes:
+see [rows-as-bytes.md](rows-as-bytes.md).
 
 ## How it stays right
 
