@@ -2,7 +2,7 @@
 
 **Problem.** Tests show that the code does what its author expected. They say little where the author
 expected the wrong thing of a library. So the code was read again,
-beside MicroRaft 0.9's source. RocksDB's checkpoints were checked against its header and JNI source.
+beside MicroRaft 0.9's source. RocksDB has [a page of its own](assumptions-rocksdb.md).
 [A second reading](#grpc-netty-postgresql-and-the-log-formats) covers gRPC, Netty, PostgreSQL and the log formats.
 
 ## Mismatches
@@ -70,7 +70,7 @@ command travels alone. Tests: `ProposalsTest.twoCommandsOfTheLargestSize…` and
 
 - A stream reads 32 messages ahead of the loop, counted in messages and not bytes. A certified caller
   that sends the largest ones to a stalled leader can exhaust its heap. It exits, and loses nothing.
-- A removed replica is not told. Left running, it asks for votes that it cannot get, and reports no leader.
+- A removed replica finds out only from a member that it knows of. If all of those have gone too, it waits.
 - The log holds commands, not their results. A release that changes what a command writes must raise
   `Committed.FORMAT`, or replicas on two releases would compute different trees.
 

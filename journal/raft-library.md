@@ -95,3 +95,32 @@ heartbeat right behind an append is skipped.
 Holding a notice back to travel with the leader's request for signatures looked like a third fewer messages
 (`15f0866`, "Send notices of commits with the leader's next message"). Side by side at 40 entries a second it
 used 0.202 cores against 0.211, skipped heartbeats included, and signatures came 0.15 ms later. It was taken out.
+
+## Tests that had gone slack
+
+Removing a sync failed no test. The simulated disk was checked only at a follower's acknowledgement, which two syncs
+cover, so either could go. And a killed process loses nothing that the kernel holds, so no test on a real disk could
+tell. The simulated world now also checks every commit against the leader's disk, and every vote. `DiskTest` sees the
+real writes and syncs through the JDK's flight recorder, which needed no seam in the code. Each was then removed:
+
+| Removed | What fails |
+| --- | --- |
+| The library's flush, everywhere | Every script in `RaftTest` |
+| The same, on a leader only | `aCommitOnTheLeaderAndOneFollowerSurvivesAPowerCutOnBoth`, and 23 more cases |
+| Our sync before an acknowledgement | `aDeposedLeaderSyncsItsOwnEntryBeforeAcknowledgingIt` |
+| Storing whom it voted for | Every script in `RaftTest` |
+| `force` after an append | `DiskTest.entriesAreWrittenAndThenSynced` |
+| `force` after a truncation, or at a start | Two tests in `DiskTest` |
+| The state file's sync; its directory's | `DiskTest.aVoteIsSyncedAndThenItsRename`, each time |
+| The directory's sync for a new segment; for a deleted one | Two tests in `DiskTest`; one |
+
+The move to MicroRaft had also dropped the script for a stalled disk, since a sync now blocks the Raft thread and the
+world had no way to say so. It now runs the other replicas from inside the leader's sync.
+
+## Telling a removed replica
+
+A leader stops sending to a member at the entry that removes it, so the member never sees that entry. A farewell
+message would miss the usual case, a replica that is down at the time. Answering its trials would miss one that may
+not campaign. So a replica with no leader asks the others each second, with the survey's question. It stops if one has
+committed a later membership without it. A newcomer's configuration lists it before the group does, so only a replica
+that has seen itself in a committed membership asks.
