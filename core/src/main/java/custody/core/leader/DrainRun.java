@@ -97,6 +97,7 @@ final class DrainRun {
       later.clear();
     }
     while (!todo.isEmpty()
+        && term.nowMs() < nowMs + Places.TURN_MS
         && (!takes(term.state().jobs().get(todo.element()))
             || (slotMs <= nowMs
                 && sealer.hasRoomForDrain()

@@ -8,7 +8,7 @@ import java.util.Set;
 
 /** The records that one message is to prove. */
 final class Places {
-  /** How long a flush goes on proving a backlog before the leader attends to its other work. */
+  /** How long a flush works on a backlog before the leader attends to its other work. */
   static final int TURN_MS = 20;
 
   /** A peer's bundle may have to be read and hashed whole, for the sake of one of its records. */

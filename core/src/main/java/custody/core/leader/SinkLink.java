@@ -7,6 +7,7 @@ import custody.api.Request;
 import custody.core.Lru;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Makes calls to the sink, directly or through a peer, and says when one is lost. */
 final class SinkLink {
@@ -38,6 +39,7 @@ final class SinkLink {
   private final Unanswered<Call> relayed = new Unanswered<>();
   private final Lru<Long, Long> probesSentMs = new Lru<>(64);
 
+  private Optional<Link> lastRelay = Optional.empty();
   private long lastId;
   private long heardMs;
   private long probedMs = Long.MIN_VALUE / 2;
@@ -83,8 +85,9 @@ final class SinkLink {
     }
     var call = new Call(++lastId, outcome);
     PeerCall relay = PeerCall.newBuilder().setRelay(request.setId(call.id)).build();
-    return links
-            .relay()
+    // A fence through another peer could overtake the calls that it fences.
+    lastRelay = lastRelay.filter(link -> link.neighbour().canRelay()).or(links::relay);
+    return lastRelay
             .filter(link -> term.host().toPeer(link.zone(), Lane.EXPRESS, relay))
             .isPresent()
         && await(call, relayed, weight);

@@ -140,7 +140,9 @@ public final class Archive {
     Bundle whole = open == null ? storedCopy(number) : open.bundle();
     return offsets.length == whole.getRecordsCount()
         ? whole
-        : copy(number).select(Arrays.stream(offsets).mapToInt(Math::toIntExact).toArray());
+        : recentCopies
+            .get(number, _ -> OpenBundle.open(whole))
+            .select(Arrays.stream(offsets).mapToInt(Math::toIntExact).toArray());
   }
 
   private Bundle storedCopy(long number) {
