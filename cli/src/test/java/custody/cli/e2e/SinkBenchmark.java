@@ -1,0 +1,127 @@
+package custody.cli.e2e;
+
+import custody.api.Caller;
+import custody.api.Federation;
+import custody.api.Site;
+import custody.drill.ClusterLayout;
+import custody.drill.ClusterPlan;
+import custody.drill.Footprint;
+import custody.drill.Node;
+import custody.drill.check.Spread;
+import custody.transport.FederationFile;
+import custody.transport.SiteKeys;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Loads a sink of three processes, with the launcher's flags, from stand-ins for the zones. Takes
+ * the launcher, an empty directory, the numbers of zones and of jobs, and then rates in payments a
+ * second, each of which it offers for 20 s.
+ */
+final class SinkBenchmark {
+  private static final int SECONDS = 20;
+  private static final int TICKS_PER_SECOND = 100;
+
+  /** As a worker does, each zone pays four times a second. */
+  private static final int TICKS_PER_BATCH = 25;
+
+  private final List<Process> replicas = new ArrayList<>();
+  private final List<StandInZone> zones = new ArrayList<>();
+
+  public static void main(String[] args) throws IOException {
+    var benchmark = new SinkBenchmark();
+    var layout = new ClusterLayout(Path.of(args[1]));
+    try {
+      benchmark.start(args[0], layout, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+      Stream.of(args).skip(4).map(Integer::parseInt).forEach(benchmark::offer);
+    } finally {
+      benchmark.zones.forEach(StandInZone::close);
+      benchmark.replicas.forEach(Process::destroyForcibly);
+    }
+  }
+
+  private void start(String launcher, ClusterLayout layout, int zoneCount, int jobs)
+      throws IOException {
+    List<String> names = ClusterPlan.ofZones(zoneCount).zoneNames();
+    var federation = Federation.newBuilder().setFormat(1).setSink(found(layout, Caller.SINK, 0));
+    names.forEach(name -> federation.addZones(found(layout, name, 1 + federation.getZonesCount())));
+    FederationFile.write(layout.federationFile(), federation.build());
+    for (int number = 1; number <= 3; number++) {
+      Path home = layout.home(Node.replica(Caller.SINK, number));
+      replicas.add(
+          new ProcessBuilder(
+                  launcher, "sink", "--dir=" + home, "--federation=" + layout.federationFile())
+              .redirectErrorStream(true)
+              .redirectOutput(home.resolve("log").toFile())
+              .start());
+    }
+    for (String name : names) {
+      zones.add(new StandInZone(layout, name, jobs / zoneCount));
+    }
+    long beganNanos = System.nanoTime();
+    zones.stream()
+        .map(zone -> CompletableFuture.runAsync(zone::createJobs, Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+    System.out.printf("Created %,d jobs in %.0f s%n", jobs, secondsSince(beganNanos));
+  }
+
+  /** Only the sink's ports are ever used. */
+  private static Site found(ClusterLayout layout, String site, int index) {
+    return SiteKeys.create(
+        layout.site(site),
+        site,
+        IntStream.of(0, 2, 4).mapToObj(at -> "127.0.0.1:" + (14_000 + 6 * index + at)).toList());
+  }
+
+  private void offer(int perSecond) {
+    var advances = new ArrayList<CompletableFuture<Long>>();
+    var firstPayments = new ArrayList<CompletableFuture<Long>>();
+
+    long cpuUsBefore = cpuUs();
+    long beganNanos = System.nanoTime();
+    long paid = 0;
+    for (int tick = 0; tick < SECONDS * TICKS_PER_SECOND; tick++) {
+      LockSupport.parkNanos(
+          beganNanos + tick * 1_000_000_000L / TICKS_PER_SECOND - System.nanoTime());
+      advances.add(microsOf(zones.get(tick % zones.size()).probeAdvance()));
+      firstPayments.add(microsOf(zones.get(tick % zones.size()).probeFirstPayment()));
+      for (int zone = tick % TICKS_PER_BATCH; zone < zones.size(); zone += TICKS_PER_BATCH) {
+        int due = perSecond / zones.size() * TICKS_PER_BATCH / TICKS_PER_SECOND;
+        paid += zones.get(zone).pay(due);
+      }
+    }
+    zones.forEach(StandInZone::awaitPayments);
+    System.out.printf(
+        "Offered %,d a second, paid %,.0f, at %.1f us of CPU a replica; resident MiB %s%n",
+        perSecond,
+        paid / secondsSince(beganNanos),
+        (double) (cpuUs() - cpuUsBefore) / paid / replicas.size(),
+        replicas.stream().map(replica -> Footprint.rss(replica.toHandle()) >> 20).toList());
+    System.out.println("  advance, ms: " + spread(advances));
+    System.out.println("  first payment, ms: " + spread(firstPayments));
+  }
+
+  private static CompletableFuture<Long> microsOf(CompletableFuture<?> call) {
+    long sentNanos = System.nanoTime();
+    return call.thenApply(_ -> (System.nanoTime() - sentNanos) / 1000);
+  }
+
+  private static Spread spread(List<CompletableFuture<Long>> micros) {
+    return Spread.ofMicros(micros.stream().mapToLong(CompletableFuture::join));
+  }
+
+  private long cpuUs() {
+    return replicas.stream().map(Process::toHandle).mapToLong(Footprint::cpuUs).sum();
+  }
+
+  private static double secondsSince(long nanos) {
+    return (System.nanoTime() - nanos) / 1e9;
+  }
+}
