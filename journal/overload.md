@@ -36,16 +36,54 @@ row shows. The first was the cause.
 A bound on waiting time, as in CoDel, would suit a slow machine better than a count. We did not build it: a burst
 fills the line before its head has waited long enough to show it.
 
+## No second copies, and refusing in the client
+
+Once the backlog passed 3 s, the client's second copies added to it. We weighed three cures:
+
+| Option | Verdict |
+| --- | --- |
+| Hold a copy back while replies keep coming (the last row above) | A leader that stalls for 3 s still gets everything twice |
+| Send a copy only once the leader is known to have read the first | Keeps the race below |
+| **Never send a copy on a live stream** | Chosen |
+
+A stream is TLS from end to end, so it loses nothing. The copies guarded against the drill's message-level proxy,
+which no client's stream crosses. They were also unsafe. A refusal is not logged, so a copy that crosses a
+`GAVE_UP` or `FORBIDDEN` on the wire is a new attempt, and can seal a move whose caller has just been told no. We
+found that by reading, and never saw it happen. The price is that a leader must answer every request or end its
+stream. It does, but for the oldest of over 1,000 waiting copies of one move, or of over 100 changes of site. Those
+now time out, as calls that may have taken effect.
+
+The client also needs to know when to stop sending. A bound on unanswered calls cannot tell it, since 50,000 moves
+rightly wait out a cut. So `Backlog` puts an empty request after every 1,024 calls, which the leader refuses on
+sight. With four of these unread, the oldest for 500 ms, the client sends no more: `exchange` is refused at once,
+and `call` waits its turn. A count alone would refuse a healthy zone at 30,000 a second after one short pause. A time
+alone would refuse every call during an election.
+
+We did not move the leader's refusals to its network threads. Only the loop knows whether a move is already sealed,
+and such a move must never be told that it changed nothing.
+
+With the cluster on 4 cores and the drill on 4 others, a zone does 5,000 to 6,000 moves a second while it works off
+its line. So we offered 55,000 a second for 5 s, with no link delay. Other work shared all 8 cores, and the drill's own
+lag in sending counts in each refusal's time.
+
+| Client | Load average | Refused | Refusal p50, p99 | The drill's lag, p99 | Slowest move | Usual latency again after | Peak memory |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, at 30,000 a second | 15 to 19 | 103,231 | 0.6 s, 1.0 s | 0 s | 6.5 s | 5 s | 633 MiB |
+| Before | 34 to 50 | 221,974 | 7.5 s, 8.2 s | 0.1 s | 16.7 s | Over 15 s | 675 MiB |
+| After | 27 to 43 | 230,780 | 0.4 s, 2.1 s | 0.5 s | 7.7 s | 6 s | 670 MiB |
+| After | 20 to 48 | 229,393 | 0.6 s, 4.1 s | 1.2 s | 13.7 s | Over 12 s | 661 MiB |
+| After | 33 to 41 | 230,001 | 0.4 s, 0.9 s | 0.1 s | 6.5 s | 5 s | 928 MiB |
+
+The promises held in every run, and in a `minority` drill of 13,877 moves in which no call was left unanswered. The zone
+held 275,000 jobs (150,000 in the first row), and the later runs also had newer servers.
+
 ## What is still wrong
 
-- Refusals are not quick when the leader is short of CPU, since its loop makes them. They have not been measured on
-  a quiet machine.
-- Once the backlog passes 3 s, the client's second copies add to it. The last row holds back a copy while replies
-  keep coming and no later call has had one. It is not in the product, since it has had one run and no fault drill.
-- With the launcher's flags the starved cluster did less than half as many moves a second. The cause may be G1, or
-  the cost of full inlining in 15 processes on 4 cores. We did not tell them apart.
-
-In the third row, steady traffic had its usual latency again 13 s after the flood's end.
+- A call that is already on the stream waits for the leader's loop. So the slowest refusals take 0.9 to 4 s when the
+  leader is short of CPU. They have not been measured on a quiet machine.
+- A move that is taken in during the flood waits 5 s or more on 4 cores, since the zone's line is bounded by count.
+- With the launcher's flags the starved cluster of the first table did less than half as many moves a second. The
+  cause may be G1, or the cost of full inlining in 15 processes on 4 cores. We did not tell them apart.
 
 ## Rolling restarts
 

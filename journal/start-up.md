@@ -45,34 +45,79 @@ with both.
 **What did not help.** G1, which maps the cache's heap instead of copying it, and turning off profile
 replay or Netty's flight-recorder events each changed `job show` by less than 10%.
 
+## The second round
+
+On an idle machine `job show` still took 1.7 s and `status` 1.3 s. We had read a timeline of class loading,
+seen no one cause, and concluded that only a native image would help. That was wrong. A CPU profile of each
+thread, and `strace` for the waits, showed these:
+
+| Cause | Cost | Cure |
+| --- | --- | --- |
+| At exit the JVM waits for threads in native code, and Netty's sit in `epoll_wait` | 300 ms, and no CPU, so no profile showed it | Stop them first |
+| BoringSSL 130 ms, the JDK's table for P-256 80, gRPC and epoll 50, protobuf 40, opening 60 jars 60, and AWS-LC 370 | All but the last one after another | `Preload` does each on a thread while picocli works |
+| picocli's Java 5 class files, which the cache refuses | About 100 ms | The build gives them stack maps (`Restamp`) |
+| Netty's allocator starts the flight recorder's metadata | 55 ms | A property |
+| `job`, `move` and `lineage` profiled their code for a compiler that never ran | | Only `import`, `list`, `--file` and `departures` keep it |
+
+With loading on several threads, the choice of cache turned round. These are medians of seven, in ms of wall
+time and of CPU, on 12 shared cores at a load of 35 to 55. All but the first cell are with the cache at a fixed address:
+
+| Cache | `--version` | `job show` | `status` | `verify` |
+| --- | --- | --- | --- | --- |
+| Unlinked, shared with the servers | 436, 695 | 1,501, 3,065 | 1,151, 3,292 | 1,037, 2,328 |
+| Linked, commands only, with method profiles | 685, 568 | 767, 1,946 | 633, 2,109 | 886, 1,764 |
+| **Linked, commands only** | 525, 468 | 828, 1,681 | 630, 1,913 | 1,088, 1,430 |
+
+So the commands that call a site, and `verify`, have a linked cache, and everything else keeps the unlinked one.
+Making both takes 21 s on two cores, against 18 s for one.
+
+Before and after, alternately, on 12 shared cores at a load of 28 to 40. Each cell has the medians of two rounds, in ms:
+
+| Command | Before | After | CPU before | CPU after |
+| --- | --- | --- | --- | --- |
+| `--version` | 184, 261 | 139, 196 | 351, 446 | 296, 388 |
+| `job show` | 1,709, 1,299 | 674, 477 | 3,140, 2,217 | 1,481, 1,144 |
+| `status`, 3 zones | 1,313, 1,284 | 485, 489 | 2,301, 2,035 | 1,589, 1,509 |
+| `verify`, 1,000 hops | 897, 843 | 760, 650 | 2,560, 2,431 | 2,267, 1,974 |
+| `lineage export`, 1,000 hops | 1,936, 1,686 | 813, 698 | 4,144, 3,738 | 2,002, 1,835 |
+
+**What we did not keep.**
+
+| Option | Result |
+| --- | --- |
+| The cache at a fixed address (`ArchiveRelocationMode=0`) | 25 to 45 ms faster. Not worth a predictable address in a process that holds an operator's keys |
+| The JDK's Ed25519 for `verify` and `export`, not AWS-LC, whose signed jar is hashed on each load | 822 to 679 ms, and 1,181 to 1,044. It checks 15 times slower, so it would need a rule for when to switch |
+| Only the quick compiler for `verify` | 822 to 725 ms, but big exports need the other's SHA-256 instructions |
+| Huge pages | The same median. It warns on a kernel that has none |
+| A small heap; compiling four times later | 654 and 699 ms, against 551 |
+
 ## The design
 
-- The launcher makes the cache on first use, since it fits only one JDK build and one set of jars. That
-  takes 17 s on two cores. It is done in the foreground, so nothing is left running, and under a lock.
-- The training run, `WarmUp`, is a whole cluster inside one JVM, with the usual commands run against it.
-- The launcher compares the cache's time with each jar's, and never uses a stale one. If training fails,
+- The launcher makes the caches on first use, since they fit only one JDK build and one set of jars. It is done in
+  the foreground, so nothing is left running, and under a lock.
+- One training run, `WarmUp`, is a whole cluster inside one JVM. It starts the other, `Rehearsal`, which runs the
+  usual commands against it.
+- The launcher compares the caches' time with each jar's, and never uses a stale one. If training fails,
   it runs without a cache and does not try again until the jars change.
-- A server never makes the cache: its service user cannot write to the installation.
+- A server never makes the caches: its service user cannot write to the installation.
 - picocli is given only the command that was named, since it reflects on all that it is given.
 - The launcher finds the JDK with shell built-ins alone.
 
 ## What is left
 
-The 300 ms target is missed, and no run on an idle machine has said by how much. At a load average of
-50, the means of ten runs of `./custody` were 0.42 s for `--version`, 1.6 s for `status` and 2.2 s for
-`job show`. A timeline of class loading shows no one cause:
+Commands that call a site miss 300 ms. This is roughly where a `job show` of 550 ms goes, scaled from traces on a busier machine:
 
-| Part of `job show` | Share |
+| Part | ms |
 | --- | --- |
-| The JVM, and opening the jars | 11% |
-| picocli, whose Java 5 class files the cache does not take | 23% |
-| The federation file and certificates | 13% |
-| Netty, gRPC and native TLS | 26% |
-| Two handshakes and two calls, interpreted | 27% |
+| The JVM, and linking the cache's classes | 200 |
+| picocli, with the libraries loading beside it | 120 |
+| The federation file and certificates | 40 |
+| The first handshake and the sink's answer | 130 |
+| The zone's answer, and exit | 60 |
 
-Only a native image or a resident helper would remove most of that. The first needs another toolchain,
-and the second is a process that holds the operator's keys. Programs that make many calls should use
-the client library, or one command with a file.
+What remains is code that runs once, in the interpreter. A native image would remove it, but needs another
+toolchain. So would a resident helper, but that is a process that holds the operator's keys. Programs that make
+many calls should use the client library, or one command with a file.
 
 ## Large inputs
 
@@ -87,3 +132,20 @@ On the same busy machine, in wall time, with start-up included:
 The worst gap was `job list | head`, which took 3.7 s: Java ignores a closed pipe, so it fetched every
 page. The same silence let `job list > file` exit with 0 on a full disk. Output is now checked after
 each row.
+
+With 2 million jobs in 8 zones, on 12 shared cores at a load of 65 to 95:
+
+| Task | Before | Change | After |
+| --- | --- | --- | --- |
+| `job list` | 37 s | Fetch a page ahead, and read every zone at once, merging by id | 9.5 and 13 s |
+| Checking the file, before the first job is sent (load 30) | 17 s, half of it collecting garbage | Keep each request as bytes (12 s), and collect in parallel | 7.3 s |
+| `job import` | 179 s, at another load | | 248 s |
+
+The import is the cluster's work. In a run of 400,000 its processes used 0.45 ms of CPU a job, and the command
+0.03. We guessed that the window of 4,000 creates held it back, but 16,000 was no faster: 8.6 and 11.1 s for
+150,000 jobs, against 9.0 and 9.1. The sink leader's profile is flat, at 55 microseconds a job. A zone of
+`custody up` spent 38% of its CPU in full collections once it held 400,000 jobs, eight times what its heap is
+sized for.
+
+Reading the window's code found a bug: 4,000 big states overflowed the client's bound of 256 MiB, and the rest
+were reported as refused. The window now counts bytes too.
