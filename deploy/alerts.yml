@@ -38,11 +38,11 @@ groups:
         annotations:
           summary: "{{ $labels.site }} cannot reach the sink, so its jobs may not be paying."
       - alert: CustodyJobsNotRunning
-        expr: max by (site) (custody_jobs_held > 0 and custody_workers == 0)
+        expr: max by (site) (custody_jobs_without_worker) > 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.site }} holds jobs and has no worker. Start one."
+          summary: "{{ $labels.site }} holds jobs that no worker can run. Start one that has their kind."
       - alert: CustodyJobsFailed
         expr: max by (site) (custody_jobs_failed) > 0
         for: 5m

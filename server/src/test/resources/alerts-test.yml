@@ -12,8 +12,7 @@ tests:
       - {series: 'custody_oldest_unsettled_seconds{site="z01"}', values: 0x3 60x1 120x20}
       - {series: 'custody_link_silent{site="z01",peer="z02"}', values: 0x3 1x22}
       - {series: 'custody_sink_reachable{site="z01"}', values: 1x5 0x20}
-      - {series: 'custody_jobs_held{site="z01"}', values: 9x26}
-      - {series: 'custody_workers{site="z01"}', values: 1x5 0x20}
+      - {series: 'custody_jobs_without_worker{site="z01"}', values: 0x5 9x20}
       - {series: 'custody_jobs_failed{site="z01"}', values: 0x5 1x20}
       - {series: 'custody_jobs_disputed{site="z01"}', values: 0x5 1x20}
       - {series: 'custody_alarms{site="z01"}', values: 0x5 1x20}

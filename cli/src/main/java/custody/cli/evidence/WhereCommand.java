@@ -2,6 +2,7 @@ package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
 import custody.cli.Connection;
+import custody.cli.Failure;
 import custody.cli.Text;
 import custody.cli.input.Times;
 import custody.cli.output.Listing;
@@ -9,6 +10,7 @@ import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
 import custody.client.audit.Lineage;
 import custody.client.audit.Whereabouts;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +21,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "where", description = "Say where jobs were at a time, by their verified lineages.")
 final class WhereCommand implements Runnable {
+  private static final Duration CLOCK_SKEW = Duration.ofMinutes(5);
+
   @Parameters(paramLabel = "JOB", arity = "1..*", description = "The jobs' ids.")
   List<String> jobs = List.of();
 
@@ -35,6 +39,9 @@ final class WhereCommand implements Runnable {
 
   @Override
   public void run() {
+    if (time.isAfter(Instant.now().plus(CLOCK_SKEW))) {
+      throw Failure.badInput("%s is in the future, which no lineage shows. Use --at now", time);
+    }
     try (CustodyClient client = connection.open()) {
       listing.print(
           "job state zone destination epoch since requested_by reason",

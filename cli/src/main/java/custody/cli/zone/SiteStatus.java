@@ -133,6 +133,11 @@ public record SiteStatus(
     }
     if (zone.getWorkersCount() == 0 && zone.getHeld() > 0) {
       problems.add("it has no worker, so its jobs wait. Start one with `custody worker`");
+    } else if (zone.getWithoutWorker() > 0) {
+      problems.add(
+          "no worker has the kind of "
+              + Text.count(zone.getWithoutWorker(), "job")
+              + ". See `custody job list`");
     }
     if (zone.getFailed() > 0) {
       problems.add(Text.count(zone.getFailed(), "job") + " failed. See `custody job list`");

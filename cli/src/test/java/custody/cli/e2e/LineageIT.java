@@ -86,6 +86,7 @@ class LineageIT {
   void badQuestionsAreRefusedWithTheirCause(Cluster cluster) {
     cluster.run("lineage", "show", "nobody").exits(2).says("no record of the job nobody");
     cluster.run("lineage", "where", JOB, "--at", "noon").exits(2).says("is not a time");
+    cluster.run("lineage", "where", JOB, "--at", "2999-01-01").exits(2).says("in the future");
     cluster.run("lineage", "departures", "z09").exits(2).says("no zone z09");
     cluster
         .run("lineage", "departures", "z01", "--from", "now", "--until", "1h")

@@ -151,6 +151,7 @@ record Catalogue(Term term, Links links, SinkLink sink, Crew crew, Latencies lat
             .setSite(requireNonNull(state.trust().site(state.name())))
             .setHeld(state.jobs().countHeld())
             .setRunning(hands.stream().mapToLong(hand -> hand.jobs - hand.failed).sum())
+            .setWithoutWorker(crew.countWithoutWorker())
             .setFailed(hands.stream().mapToLong(hand -> hand.failed).sum())
             .setDisputed(state.jobs().countDisputed())
             .setUnsettled(state.otherZones().stream().mapToLong(state.transfers()::countTo).sum())

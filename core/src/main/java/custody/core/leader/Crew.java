@@ -47,6 +47,7 @@ final class Crew {
   private final Set<String> setAside = new HashSet<>();
 
   private final Map<String, Consumer<JobReport>> stopping = new HashMap<>();
+  private final Set<String> withoutWorker = new HashSet<>();
   private long sequence;
 
   Crew(Term term) {
@@ -61,6 +62,11 @@ final class Crew {
 
   @Nullable Placement placement(String job) {
     return placed.get(job);
+  }
+
+  /** How many held jobs are of a kind that no live worker has. */
+  int countWithoutWorker() {
+    return withoutWorker.size();
   }
 
   void review(String job) {
@@ -191,6 +197,7 @@ final class Crew {
   private void bringInLine(String job) {
     Placement placement = placed.get(job);
     JobRow row = row(job);
+    withoutWorker.remove(job);
     if (placement != null && !isRightful(row, placement.hand(), placement.epoch())) {
       takeAway(job, placement);
       placement = null;
@@ -202,7 +209,9 @@ final class Crew {
     }
     Workforce workers = term.state().workers();
     if (!workers.isLive(row.getWorker())) {
-      if (!workers.choose(row.getHead()).isEmpty() && Confirmations.hasRoom(row)) {
+      if (workers.choose(row.getHead()).isEmpty()) {
+        withoutWorker.add(job);
+      } else if (Confirmations.hasRoom(row)) {
         assign(job, row.getHead().getEpoch(), false);
       }
     } else if (placement == null && Confirmations.mayRun(row)) {

@@ -105,6 +105,8 @@ final class Metrics {
   private void addZone(ZoneInfo zone) {
     gauge("jobs_held", "Jobs that the zone holds.", zone.getHeld());
     gauge("jobs_running", "Jobs that a worker runs.", zone.getRunning());
+    gauge(
+        "jobs_without_worker", "Jobs of a kind that no live worker has.", zone.getWithoutWorker());
     gauge("jobs_failed", "Jobs that threw, hung or were not deterministic.", zone.getFailed());
     gauge("jobs_disputed", "Jobs of which the sink holds another branch.", zone.getDisputed());
     gauge(
