@@ -63,7 +63,20 @@ G1's tables, 59 of shared classes and 22 of compiled code. RocksDB may add 32 of
 Getting under 350 would take a heap little larger than what is live, and so near-constant collection.
 
 Big states cost far more than their size. Draining 40 states of 4 MiB took the receivers' leaders from about 350 MiB
-to 1,030 and 1,110. Nothing ran out of heap, but we have not looked into it.
+to 1,030 and 1,110. It is garbage, not state. The collector's log of a repeat (1,094 MiB at the sender's leader, 817 at
+the receiver's) showed at most 105 MiB after any collection, in a heap of 996. Each copy of a state is bigger than half
+a G1 region, so it bypasses the young generation and its limit. Such an allocation can start a marking cycle, but
+not while the last cycle's mixed collections are pending, and those wait for the young generation to fill. Meanwhile
+the heap grows: one log goes from 65 to 575 MiB between two collections. That is our reading of the log, and the cure fits it.
+
+| Flags added | Leaders' peak, 40 states of 4 MiB | Replicas after draining 50,000 of 256 B |
+| --- | --- | --- |
+| None | 1,094 and 817 MiB | 263 to 298 MiB |
+| Marking from 20% full, not adaptive | 999 and 592 | Not run |
+| Regions of 16 MiB, so that no state is over half of one | 611 and 590 | 303 to 360 |
+
+Large regions are the cure, but every zone would pay for them, and the garbage is bounded by the heap's limit. So they are
+in `docs/deploying.md` and not the default. Fewer copies of each state would help both cases, and was not tried.
 
 ## Long chains
 

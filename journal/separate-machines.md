@@ -89,3 +89,27 @@ around the bursts at twice the rate. Neither was profiled here.
 
 These were added to the defaults of the time, which had the serial collector. Full size has not been
 run here with G1, which became the default in 7c81073.
+
+## 200 zones
+
+A whole federation of 200 zones has not been run: it is 800 processes, and no machines were to be had. These parts of
+it were, on one machine. The sink's part is in [sink.md](sink.md#when-to-shard).
+
+One real zone with no jobs, on the launcher's flags, had stand-ins for its neighbours, all in one other process. Each kept
+both lanes open in both directions and exchanged a ping a second, over TLS. They took no moves and gave no checkpoints.
+The three sizes ran side by side on 8 cores, and CPU is over 20 s, after 70 s.
+
+| Zones | Leader: CPU, ms a second | Its memory, MiB | Its sockets | Follower: CPU, memory | Until every neighbour had both lanes to a cold leader |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 67 | 180 | 22 | 27 ms, 175 to 184 MiB | 1.0 s |
+| 40 | 75 | 194 | 162 | 30 ms, 175 to 178 MiB | 2.2 s |
+| 200 | 121 | 218 | 802 | 26 ms, 199 to 207 MiB | 6.4 s |
+
+A neighbour costs a leader about 0.3 ms a second, 0.2 MiB and four sockets, so the federation's idle cost grows with the
+square of its size: about 11 cores of pings at 200 zones. The last column is the thing to watch, though it includes the cold
+stand-ins' own handshakes. A new leader must shake hands with every zone, so a failover at 200 zones may well
+miss 3 s for the zones that it hears from last. Dialling a zone only when a move needs it would remove both costs, but zones would then
+learn of a policy or a dark link only when they tried to move a job. It is not built.
+
+With 198 zones down, two live zones got to the end of a small drain, and each leader spent 0.47 of a core on dialling
+the rest. That drill was stopped while it fetched its evidence, so it checked nothing.

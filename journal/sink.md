@@ -57,17 +57,80 @@ Moving 150,000 jobs in bundles of 500 (each Seal twice, its Admit and a first pa
 the loop, and 0.6 s of the thread that hashes and checks proofs. The aim was 1.5 s. The profile is flat:
 reading the job cache 28%, noting rows for the writer 24%, writing the cache 13%, signatures 8%.
 
+## Measuring it alone
+
+`SinkBenchmark` starts three replicas with the launcher and plays the zones and their workers over TLS: it creates
+jobs with real certificates, and offers each rate for 20 s within a worker's window. Every 10 ms it also times
+an advance and a first payment. All of it shared 8 cores and one disk, on a machine whose other cores were overloaded.
+
+```sh
+./custody --version && mvn -q -pl cli -am -Dquick test-compile
+java -cp "cli/target/test-classes:cli/target/lib/*" custody.cli.e2e.SinkBenchmark \
+  ./custody /tmp/sink 40 2000000 33000 33000 33000 33000 100000 400000
+```
+
+The runs below also had `CUSTODY_AOT=off` and `-XX:ActiveProcessorCount=8`.
+
+## First payments waited behind periodic ones
+
+At full size on one saturated machine, blackout had a p99 of 5 s while handoff had 442 ms. Advances overtook
+payments, and a worker sent first payments ahead of periodic ones, but the sink kept all payments in one line. Whenever
+it falls behind, each worker fills its window of 1 MB. That is 400,000 payments from 40 workers: 5 s at 80,000 a second.
+Past 32 MiB a first payment was refused too, and was sent again only after 0.75, 2.25 and 5.25 s.
+
+A drill with 6 workers that saturate the sink showed it: blackout p50 1,042 ms at a handoff p50 of 180. Now a
+request says that it holds first payments, and the two lines take turns (aa60667). Only 1 MB is handed to the log's queue at a time.
+
+| 40 zones, 400,000 jobs, saturated | Payments a second | First payment p50 / p99, ms | Advance p50 / p99 |
+| --- | --- | --- | --- |
+| One line | 198,000 | 1,736 / 2,363 | 48 / 139 |
+| Two lines | 197,000 | 77 / 190 | 43 / 134 |
+
+The one-line sink was the older f4fd3a6, with the same JVM flags. The 6-worker drill, run again, settled nothing: the
+machine was busier and paid half as fast, with blackout p50 935 ms at a handoff p50 of 490. We did not see the backlog
+in the full-size run itself, so it is the likely cause there and not a proven one.
+
+Strict priority was not built, since creating a million jobs would then stop all periodic payments. Nor do first payments
+join the advances' line, where a drain's would delay every move.
+
+## A zone's heap did not suit it
+
+The launcher gave the sink a zone's flags: 1 GiB, of which 48 MiB young. Nobody had run 2 million jobs on them.
+The leader paused 1,128 times in under three minutes, and under a flood its heap grew to 995 MiB.
+
+| 2 million jobs | Load average | Leader's pauses | Advance p99 at 33,000 a second, after the first 20 s | Most a second |
+| --- | --- | --- | --- | --- |
+| A zone's flags | 64 to 88 | 1,128 | 59, 63, 65 ms | 117,000 |
+| `-Xms1g -Xmx4g`, 512 MiB young; profiled while saturated | 60 to 73 | 164 | 19, 18, 14 ms | 142,000 |
+| **The same from a tenth of the machine's memory, never shrinking** (3ce688a) | 34 to 36 | 110 | 17, 17, 8 ms | 196,000 |
+
+The load fell between the runs, so the last column overstates the gain. The second row was dropped because its `-Xms`
+stopped the JVM from starting with a lower `-Xmx`. ZGC, at 400,000 jobs, had a p99 of 30 ms against G1's 27, and took
+3.9 GiB against 1.0. A replica now takes 1.4 GiB at 33,000 a second, and a flooded leader 2.7.
+
 ## When to shard
 
-These limits are worked out from the costs above, not measured on a cluster.
+| Jobs | Offered a second | Paid | CPU a payment, each replica | Advance p50 / p99, ms |
+| --- | --- | --- | --- | --- |
+| 2 million | 100,000 | 100,000 | 10 µs | 4 / 35 |
+| 2 million | 400,000 | 196,000 | 10 µs | 47 / 135 |
+| 20 million in 200 zones, default cache | 33,000, just after creating them | 33,000 | 45 µs | 29 / 548 |
+| The same | 333,000, twice | 43,000 and 54,000 | 43 and 33 µs | 419 / 1,480 and 226 / 443 |
 
-| Limit | Reached at about | Halvard today | 20 million jobs |
-| --- | --- | --- | --- |
-| The loop, kept half idle for drains and latency | 120,000 payments a second, or 7 million jobs | 33,000 | 333,000: three shards |
-| Compaction, at 1 KB written a payment | a disk's 250 MB/s at 250,000 a second | 33 MB/s | 333 MB/s |
-| The job cache | memory: 150 bytes a job | 300 MB | 3 GB |
-| Disk, at 130 bytes a payment before compression | | 370 GB a day | 3.7 TB a day |
+Creating the 20 million took 270 s and under 2.7 GB on each replica. They were not run with a cache that holds
+them (3 GB). At 142,000 a second the leader's loop took 0.65 of a core and compaction 0.84, so more cores would give
+one sink little over 200,000. Nearly half of the time in applying payments is reading the job, which misses the processor's caches.
 
-Disk comes first in practice: rebuilding a replica copies the whole ledger, and nothing archives old payments
-yet. They are in files of their own key range, so that can be added without changing the rules. Sharding is not
-built. No rule involves two jobs, so shards by job id would need only routing, and a sequence for each shard.
+So one sink suits about 6 million jobs that pay every minute, at half its limit, and **20 million need four**. Disk
+may come first: at 130 bytes a payment, 2 million jobs write 370 GB a day, rebuilding a replica copies the whole
+ledger, and nothing archives old payments. They are in files of their own key range, so that can be added without changing the rules.
+
+Sharding is not built. No rule involves two jobs, so it needs no transaction between shards:
+
+- The federation lists a fixed number of sinks, and a hash of the job's id picks one. Each has its own log and payment sequence.
+- A zone keeps a `SinkLink` and an `Advancer` for each, and a worker a `SinkWrites`. A bundle proves any subset of its records, so
+  certificates stay as they are. A relay names the shard.
+- A shard refuses a job that is not its own. Otherwise a zone with a wrong list could create a job twice.
+- Readers of the ledger follow one sequence for each shard.
+- Changing the number of shards is the hard part, since a job's head must have one home at all times. Starting with more
+  shards than machines avoids it.

@@ -12,7 +12,7 @@ paying, in about 2 s. And the jobs are other people's code, which will throw and
 | Steps run on other threads, a pool for each kind | Steps on the table's thread | One step that hangs would stop every job and every move. The Node example does this, and says so. |
 | The watchdog counts its own checks | Comparing clock readings | A process that was paused would blame whichever job was running. |
 | Replies find their run by identity | By job and epoch | An epoch can be stopped and started again from an older state. A late reply would confirm the wrong step. |
-| A job's first payment goes ahead of periodic ones | One queue | It is the one that ends a move's blackout. |
+| A job's first payment goes ahead of periodic ones | One queue | It is the one that ends a move's blackout. It takes every other turn for a thread, has its own window, and is marked for the sink ([sink.md](sink.md#first-payments-waited-behind-periodic-ones)). |
 | The first new step after each start is computed twice | Every step, or none | It catches most non-determinism before anything is paid, at no cost to steady running. |
 
 ## What a payment costs
