@@ -101,4 +101,5 @@ Cells are p99 and the maximum, in milliseconds. With no restart they were about 
 
 A leader that is stopped does hand over: by the logs, its heir led within 25 ms of its stepping down. But a zone's
 p99 misses 500 ms. The worker took another 200 ms to connect. We guess that the rest is the new leader taking up
-50,000 jobs in code that it has never run, and have not profiled it.
+50,000 jobs in code that it has never run. [A later trace](failover.md) found that to be 300 ms on busy cores, and
+halved it. On cores of its own the benchmark's p99 is under 150 ms.

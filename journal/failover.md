@@ -1,0 +1,101 @@
+# Failover
+
+**Problem.** A zone's moves paused for 0.6 to 2.5 s when its leader died, against a target of 1 s, and a rolling
+restart's p99 was 603 ms against 500. Yet the logs showed a new leader after about 100 ms. We guessed that the rest
+was the new leader's cold code. Mostly it was not.
+
+## Where the time went
+
+We merged every process's log into one timeline. A throwaway patch added each stream's first messages, and each task
+that held a loop for over 15 ms. The scenario was `minority --zones 3 --jobs 30000 --per-minute 9000 --seconds 96`,
+in which z02 and z03 trade only over a link of 340 ms, and every site loses its leader at once.
+
+| Step | Cost | Why |
+| --- | --- | --- |
+| Noticing a dead process | Up to 100 ms | The hang-up only aged the clock. The trial waited for the library's next heartbeat task. |
+| Noticing a silent one | 1.1 to 1.4 s, not 0.4 | The tripled timeout after a start took 32 s to wear off, and each silence raised it. |
+| The election | 50 ms, but 350 and 700 ms in two of the first four | Split votes |
+| A winner with a backlog | 3 s, once | A replica that had just restarted won, and then had to apply its log. |
+| Callers noticing a silent leader | 0.7 to 1 s | Their own timers, which also guard against a slow machine |
+| **Dialling a peer or the sink** | **3 round trips, 1,020 ms** | TCP, TLS, and the stream's acceptance |
+| **Dialling the bulk lane** | **3 more** | It follows the express lane, and carried every resend. |
+| Taking office with 50,000 jobs | 300 ms | 49 to build the leader, 61 to review every job, 101 for the worker's inventory, 87 to review them all again |
+
+The dials and their order were read from the code. With a move's own round trip they come to as many as seven, 2.4 s, and the
+kills measured 2.1 to 2.3 s.
+
+## Options for the dials
+
+| Option | Round trips to the first verdict | Verdict |
+| --- | --- | --- |
+| Dial both lanes at once, and send before acceptance | 3 | Over a second on the longest link |
+| Shorter timers in callers | No fewer | False alarms cost handshakes, which is how [the redial storm](transport.md#the-redial-storm) began. |
+| Bare connections between all replicas | 2 | 14,000 connections at 40 zones, and a silent leader must still be suspected |
+| **Standby calls, and followers that keep streams** | 1, or 1.5 if both ends changed | Chosen, for the sink and six zones |
+
+Only the last was built.
+
+**A standby call** is an ordinary stream with a header that asks a follower to hold it until it leads. So the winner
+announces itself, with no timer and no false alarm. The search is unchanged behind it, but waits a second before it
+dials a replica that has a standby. A paused leader that wakes accepts the standbys dialled meanwhile, so an acceptance
+carries its term.
+
+**A follower keeps the streams** that it would need, and sends nothing on them. Its peers had taken any caller for a
+leader, so a stream now counts from its first message. Streams are closed at the end of a term, since the sink's
+replies are matched by numbers that each term begins again. A kept stream does not count as hearing the peer: the new
+leader resends at once, but seals nothing until a ping returns, so it cannot seal into a cut.
+
+**Six zones** bound the cost: about 2,400 more connections at 40 zones, where there were 3,100. Each replica samples the
+transfers in flight once a second, which favours links that are both busy and long. A link outside the six still takes
+four round trips, so with many zones the pause is short but some moves are slow.
+
+## Elections
+
+- A hang-up starts the trial at once. A follower with the longer log repeats its trial when a rival's shows that the
+  rival has now noticed too.
+- The first fix for split votes, holding back after granting a trial, left some. Requests and replies travel on
+  different connections, so a grant can overtake the granter's own trial, and the new candidate then granted that. The
+  test had delivered in one order. Once it delivered by connection it failed at seed 96. A candidate now ignores trials
+  for its term.
+- A follower that has much to apply skips one trial, and tells its leader, who prefers another heir.
+- A death no longer raises the timeout, and the allowance for a start goes in 8 s.
+
+## Results
+
+Before is f4fd3a6. After is 7a84a14, "Spare a new leader two passes over every job", so other work on speed lies between
+them. Each is one run, with the cluster and the drill on 10 cores of a machine whose other cores were overloaded.
+`minority` takes about 9 of them.
+
+| `minority`: pause at six sites, ms | Before | After |
+| --- | --- | --- |
+| `kill` | 1,188 to 1,994 | 588 to 854 |
+| `wipe` | 612 to 1,380 | 337 to 542 |
+| `rollback` | 882 to 1,547 | 374 to 710 |
+| `pause` | 1,198 to 2,419 | 346 to 1,388 |
+| `isolate` | 1,271 to 2,722 | 258 to 1,574 |
+| p99 handoff over the whole run | 2,057 | 1,086 |
+
+The lowest figures are mostly z01's, and flatter it: it only drains, and a drain's slots begin again with its new leader.
+In `slowest` the pause was 623 ms, p99.9 842 ms and the worst move 1,079 ms.
+
+| `RollingRestartBenchmark`, p99 in ms | Before | After |
+| --- | --- | --- |
+| SIGTERM in the sender, receiver, sink | 150, 135, 118 | 140, 113, 87 |
+| SIGKILL in the same | 447, 250, 202 | 379, 240, 607 |
+
+So the 603 ms was mostly the machine: on cores of its own, the old version passes too, and with no link delay there is
+little for standbys to save. We could not explain the 607. Three shorter, traced rounds of SIGKILL in the sink gave 51,
+115 and 241.
+
+**No false elections.** `peak --zones 14 --jobs 280000 --per-minute 18000 --seconds 40` filled the 10 cores to 89%, with
+more zones to a core than the full size has. Before and after, each of the 15 sites elected one leader and kept it. p99 was
+507 and 505 ms, CPU 29.2 and 29.6 ms a move, and the largest replica 295 and 332 MiB.
+
+## What is left
+
+- **A silent leader still misses the target** in 5 of 12 cases. Most elections came 0.45 s after the fault, but z03's and
+  z04's took 0.8 to 1.4 s. Most likely late heartbeats had raised their timeouts, and a real silence doubles it too. It
+  could be doubled only if the old leader turns out to be alive, but that is the rule that ended the storm of elections
+  at 40 zones, and we had no such run to try it on.
+- A worker's inventory of 50,000 jobs holds the new leader's loop for about 110 ms.
+- A voter syncs its state file twice, for the term and then for the vote.
