@@ -11,7 +11,7 @@ import { type Check, View } from './view.js';
 /** Prints each check's result, and says whether all passed. */
 export function report(history: History): boolean {
   const view = new View(history);
-  const saved = JSON.stringify(history);
+  const copy = copier(history);
   const promises = {
     1: oneRunner,
     2: durable,
@@ -27,7 +27,7 @@ export function report(history: History): boolean {
       const found = violations(check, view);
       const result = found.length
         ? `BROKEN ${found.length} times`
-        : canFail(check, JSON.parse(saved))
+        : canFail(check, copy())
           ? 'held'
           : 'NOT TESTED: this run gave it nothing to judge';
       console.log(`${promise.padEnd(7)} ${check.name.padEnd(30)} ${result}`);
@@ -41,6 +41,17 @@ export function report(history: History): boolean {
     passed ? 'PASSED, and each check caught its doctored record' : `FAILED ${broken.join(' ')}`,
   );
   return passed;
+}
+
+/** Most doctors read little of a history, so a copy's parts are made only as they are read. */
+function copier(history: History): () => History {
+  const saved = new Map(
+    Object.entries(history).map(([part, value]) => [part, JSON.stringify(value)]),
+  );
+  return () =>
+    new Proxy({} as Record<string, unknown>, {
+      get: (copy, part: string) => (copy[part] ??= JSON.parse(saved.get(part) ?? 'null')),
+    }) as unknown as History;
 }
 
 function violations(check: Check, view: View): string[] {

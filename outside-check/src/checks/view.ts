@@ -8,7 +8,7 @@ import {
 } from '../api.js';
 import type { Call, History } from '../history.js';
 import { OPENINGS } from '../load/jobs.js';
-import { bytes, groupBy, must } from '../util.js';
+import { bytes, groupBy, must, once } from '../util.js';
 import { encodeRecord, leafHash } from './formats.js';
 
 /** A record, its hash, and where in the history it came from. */
@@ -24,34 +24,32 @@ export interface Check {
   doctor(view: View): void;
 }
 
-/** A history, indexed. It judges nothing. */
+/** A history, indexed as each part is first needed. It judges nothing. */
 export class View {
-  readonly links: Link[];
-  readonly chains: Map<string, Link[]>;
-  readonly payments: Map<string, Payment[]>;
-  private readonly types: Map<string, Link[]>;
-  private readonly answers: Map<string, Call[]>;
+  private readonly linksOnce = once(() => linksOf(this.history.pages));
+  private readonly byJob = once(() => groupBy(this.links, (link) => link.job));
+  private readonly byType = once(() => groupBy(this.links, (link) => link.type));
+  private readonly byPayer = once(() => groupBy(this.history.ledger, (payment) => payment.job));
+  private readonly byName = once(() =>
+    groupBy(this.history.calls, (call) => (call.answer ? call.name : '')),
+  );
 
-  constructor(readonly history: History) {
-    this.links = history.pages
-      .flatMap((page) => page.bundles)
-      .flatMap((bundle) =>
-        bundle.records.map(bytes).map((raw, slot) => ({
-          ...api.CustodyRecord.deserialize(raw),
-          hash: leafHash(raw).toString('base64'),
-          bundle,
-          slot,
-        })),
-      )
-      .sort((a, b) => a.position - b.position);
-    this.chains = groupBy(this.links, (link) => link.job);
-    this.types = groupBy(this.links, (link) => link.type);
-    this.answers = groupBy(history.calls, (call) => (call.answer ? call.name : ''));
-    this.payments = groupBy(history.ledger, (payment) => payment.job);
+  constructor(readonly history: History) {}
+
+  get links(): Link[] {
+    return this.linksOnce();
+  }
+
+  get chains(): Map<string, Link[]> {
+    return this.byJob();
+  }
+
+  get payments(): Map<string, Payment[]> {
+    return this.byPayer();
   }
 
   answered<K extends CallName>(name: K): Answered<K>[] {
-    return (this.answers.get(name) ?? []) as Answered<K>[];
+    return (this.byName().get(name) ?? []) as Answered<K>[];
   }
 
   moves(...outcomes: string[]): Answered<'move'>[] {
@@ -59,7 +57,7 @@ export class View {
   }
 
   ofType(type: string): Link[] {
-    return this.types.get(type) ?? [];
+    return this.byType().get(type) ?? [];
   }
 
   chain(job = ''): Link[] {
@@ -87,6 +85,20 @@ export class View {
     const verdict = this.after(seal);
     return verdict?.type === 'ABORT' ? this.after(verdict) : verdict;
   }
+}
+
+function linksOf(pages: History['pages']): Link[] {
+  return pages
+    .flatMap((page) => page.bundles)
+    .flatMap((bundle) =>
+      bundle.records.map(bytes).map((raw, slot) => ({
+        ...api.CustodyRecord.deserialize(raw),
+        hash: leafHash(raw).toString('base64'),
+        bundle,
+        slot,
+      })),
+    )
+    .sort((a, b) => a.position - b.position);
 }
 
 /** For doctors: replaces a record in the history. */
