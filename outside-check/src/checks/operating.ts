@@ -121,6 +121,7 @@ export const operating: Check[] = [
   byTrials('SILENT_ZONE_GETS_NO_SEAL'),
   byTrials('WORKER_IS_REPLACED'),
   byTrials('LOST_REPLICA_IS_REPLACED'),
+  byTrials('WRITTEN_OFF_JOB_NEVER_PAYS'),
   byTrials('FAILING_JOB_IS_CONTAINED'),
   {
     name: 'LOGS_ARE_JSON',

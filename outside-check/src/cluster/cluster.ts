@@ -186,15 +186,17 @@ export class Cluster {
   ) {
     const dir = `${this.home}/${site}/${keys}`;
     const proxy = await this.network.proxyFor({ site, name: `${site}/${name}` });
-    const args = [
-      ...command,
-      `--dir=${dir}`,
-      `--federation=${this.home}/federation.json`,
-      `--proxy=${proxy}`,
-      '--proxy-own-site',
-    ];
+    const args = [...command, `--dir=${dir}`, `--proxy=${proxy}`, '--proxy-own-site'];
     const log = `${this.dir}/logs/${site}-${name}.log`;
-    const process = new Process(site, `${site}/${name}`, dir, args, log, address);
+    const process = new Process(
+      site,
+      `${site}/${name}`,
+      dir,
+      args,
+      `${this.home}/federation.json`,
+      log,
+      address,
+    );
     this.everyProcess.push(process);
     return process;
   }

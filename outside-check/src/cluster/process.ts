@@ -16,13 +16,16 @@ export class Process {
     readonly name: string,
     readonly dir: string,
     private readonly args: string[],
+    public federation: string,
     private readonly log: string,
     readonly address = '',
   ) {}
 
   start(): void {
     const log = openSync(this.log, 'a');
-    const child = spawn(custody, this.args, { stdio: ['ignore', log, log] });
+    const child = spawn(custody, [...this.args, `--federation=${this.federation}`], {
+      stdio: ['ignore', log, log],
+    });
     closeSync(log);
     this.child = child;
     child.on('exit', (code, signal) => {

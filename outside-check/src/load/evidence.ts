@@ -93,12 +93,12 @@ async function paged<Cursor, Item>(
   return items;
 }
 
-const jobsOf = (client: Client, zone: string) =>
+export const jobsOf = (client: Client, zone: string) =>
   paged<string, JobInfo>('', (after) =>
     client.read(zone, 'listJobs', { after }).then((page) => [page.jobs, page.next]),
   );
 
-const heads = (client: Client) =>
+export const heads = (client: Client) =>
   paged<string, SinkJob>('', (after) =>
     client.read('sink', 'listHeads', { after }).then((page) => [page.jobs, page.next]),
   );

@@ -1,7 +1,8 @@
 import { randomInt } from 'node:crypto';
 import { type Cluster, SITES, ZONES } from '../cluster/cluster.js';
 import type { History } from '../history.js';
-import { playScenes } from '../scenes/scenes.js';
+import { playScene, playScenes } from '../scenes/scenes.js';
+import { writeOff } from '../scenes/write-off.js';
 import { pick, range, say, shuffled, sleep, within } from '../util.js';
 import { collect, settle } from './evidence.js';
 import type { Action } from './faults.js';
@@ -37,11 +38,12 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
     client.halt();
   }
   const evidence = await collect(stage);
+  const judged = { ...evidence, calls: [...client.calls], faults: [...faults.record] };
+  // A scene that throws has recorded that itself.
+  if (stalls.length === 0) await playScene(stage, writeOff).catch(() => {});
   return {
-    ...evidence,
-    calls: client.calls,
+    ...judged,
     trials: client.trials,
-    faults: faults.record,
     mishaps: [...cluster.everyProcess.flatMap((process) => process.crashes), ...stalls],
     logLines: cluster.everyProcess.flatMap((process) => process.logLines()),
     peakHandoffsMs,

@@ -36,7 +36,7 @@ export async function playScenes(stage: Stage): Promise<void> {
   await exportAs(stage, 'early');
 }
 
-async function playScene(stage: Stage, scene: Scene): Promise<void> {
+export async function playScene(stage: Stage, scene: Scene): Promise<void> {
   const { check } = scene;
   const expect: Expect = (...trial) => stage.client.expect(check, ...trial);
   say(`scene: ${check}`);
