@@ -12,7 +12,8 @@
 | The job | 30 lines of Java that pay the hash of their state, on the real worker | The settlement job; a worker in Node | The manual does not give the settlement job's state, so it cannot be replayed from outside. A Node worker would leave the real one untested. |
 | The judge | Direct checks against the certified chains | A search for a linearization | Each job's chain is already the order of its operations. What remains is to compare each answer, and its times, with it. |
 | Cuts | Hold the bytes, and break the connection three times in ten | Dropping messages | Under TLS a proxy cannot drop one without the keys. Late bytes are the harder case: old envelopes arrive after their reclaims. |
-| Trust in the checks | Every run doctors its own record once for each check | Fixtures in a unit test | It also shows that this run had something for each check to judge. It costs about 15 s. |
+| Trust in the checks | Every run doctors its own record once for each check | Fixtures in a unit test | It also shows that this run had something for each check to judge. It costs about 30 s. |
+| Reaching rare cases | Scripted scenes on a calm cluster, then random faults | Random faults alone | See [the second pass](#the-second-pass). |
 
 The reclaim timeout is set to 4 s, the length of the short cuts. That took aborted transfers from 3 to 9% of
 seals to 14 to 18%.
@@ -35,7 +36,7 @@ wrong: a retry must repeat the destination too, not only the id and the epoch.
 
 ## Against planted bugs
 
-Each patch from `planted/` was built and run once with 40 s of faults, on the first version of the check.
+Each patch from `planted/` below was built and run once with 40 s of faults, on the first version of the check.
 
 | Patch | Result |
 | --- | --- |
@@ -47,11 +48,32 @@ Each patch from `planted/` was built and run once with 40 s of faults, on the fi
 | `reclaim-on-timeout` | No report within the 330 s allowed. Nor did a second run give one, on a starved machine. |
 | `drain-ends-early` | **Missed.** No drain had a job that it could not move, and a job counted as gone once sealed. Both have changed, but a second run, on a starved machine, did not end in time. |
 
+## The second pass
+
+The manual's promises were listed again, before looking at the check, and then compared with it. The check went
+from 28 checks to 48, with promise 5 on top. Four things were wrong with it.
+
+| Weakness | How it showed | Now |
+| --- | --- | --- |
+| Luck decided whether a drain met a blocked job | With `drain-ends-early`, 40 s of faults found one forgotten job among five drains, where an earlier run found none | Scenes give drains a job in another move, a silent destination and a refusal on arrival. A drain is judged at its own `ended_ms`, and must also have a cause for each job that it names. Five jobs are reported |
+| A broken system made it wait | With `reclaim-on-timeout` 108 jobs were disputed, so zones never went quiet, and one long wait followed another. No report came in 240 s | A dispute ends the waiting, and evidence that cannot be read is left empty. The report comes in 73 s: `ADMITTED_OR_RETURNED`, with the Admit and the Return of one Seal |
+| Faults hid stalls | By reasoning: a leader is harmed every few seconds, and everything is killed at the end. Each new leader rebuilds its transfers and jobs, so "settles in 30 s" and "a paused worker's jobs go to another" could pass on a product that needed a restart for either | Both are scenes with no other fault |
+| Refusing was always safe | By reasoning: no check objected to a refusal, so a zone that refused every move to one peer would pass | `GOOD_CALL_IS_SERVED` |
+
+Promise 2 was judged only by what survived. `NO_ANSWER_WITHOUT_MAJORITY` now splits a site, and allows no read from
+it and no "done" that needs it. The split is made in the proxies and not with SIGSTOP, because the proxies share a
+thread with the client, so its start and end are exact.
+
 ## The last runs
 
-At 92bf087 the default run passed all 28 checks: 65 faults, 3,835 seals, 10,119 records and 42,726 payments. A run
-with `--peak 30 --jobs 3000` had a p99 of 434 ms, at a load of about 40 on 32 cores, and showed finding 5. An earlier
-one, at a load of about 90, missed with 510 ms.
+All were on 12 cores, or the 2 named, of a 32-core machine that others were using at a load of 20 to 100.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| Before the second pass | `--peak 30 --jobs 3000`, twice | p99 of 434 ms at a load of 40, which also showed finding 5; 510 ms at a load of 90 |
+| 4220844 | `--peak 30 --jobs 3000` | **Promise 5 missed:** p99 611 ms, p50 400, worst 733. The rest held: 67 faults, 36,229 seals, 374,084 payments. It was not repeated, and cannot tell the product from its neighbours |
+| Just before 4220844 | As in `./test`, on 2 cores | Passed in 324 s. The slowest transfer took 22 s of its 30 |
+| The same | `planted/check --outside`, for `reclaim-on-timeout` and `drain-ends-early` | Both named |
 
 ## Wrong guesses
 
@@ -61,8 +83,15 @@ one, at a load of about 90, missed with 510 ms.
   still finish. It now reads again if any tree grew meanwhile.
 - One doctor moved a job's first payment to after "done", which breaks nothing if the job moved before it ever
   paid. The run said "not tested", as it should.
+- Three runs of the second pass failed through the check's own mistakes. It took `FAILED` for a false status even
+  of a job made to fail. It took the error that a replica logs for a disk that the check had corrupted for a
+  mishap, and now requires exactly one such line for each. And it restarted a written-off zone with the new
+  federation file, which its replicas rightly refuse; they now get the old one.
+- Scenes that went on after the run was cut short changed jobs while the evidence was read, and honest answers
+  looked false. The client now sends nothing more.
 
 ## Not covered
 
-Losing unsynced writes, clock skew, full disks, PostgreSQL, TLS rotation, lying quorums and more than three zones.
+Losing unsynced writes, clock skew, full disks, PostgreSQL, lying quorums, more than three zones, the erasing of
+old state, imports and the console.
 Its checks compare times, and so need every process on one machine.
