@@ -81,6 +81,8 @@ Before and after, alternately, on 12 shared cores at a load of 28 to 40. Each ce
 | `verify`, 1,000 hops | 897, 843 | 760, 650 | 2,560, 2,431 | 2,267, 1,974 |
 | `lineage export`, 1,000 hops | 1,936, 1,686 | 813, 698 | 4,144, 3,738 | 2,002, 1,835 |
 
+At a load of 20, `EvidenceBenchmark 5 1000` gave 525 to 599 ms for `verify` and 738 to 845 ms for the export.
+
 **What we did not keep.**
 
 | Option | Result |
