@@ -34,9 +34,7 @@ method: a quarter was hash lookups, stalled on memory. What helped:
 - A parallel collector, where a process has the cores, and promotion after one collection.
 
 Together: 7.8 s to 5.1-5.3 s. Huge pages, which we expected to help most, did nothing for the drain.
-The loop is still about 80% busy while the machine is 55% busy, so the next factor of two needs the sender's
-work split over threads: proving and packing (15% of the loop) first, then the job table by shards. We have
-not built that.
+The loop was still about 80% busy while the machine was 55% busy.
 
 ## Forty zones are bound by wake-ups
 
@@ -56,12 +54,54 @@ on a 340 ms link. But the scenario bursts every ten seconds, a machine that is 6
 second's p99 is 420 to 580 ms. Fewer messages would help. Asking only one follower to sign would save a tenth
 of them, but makes every move wait for that follower's pauses, so we did not.
 
+A later profile of 19 busy cores: the zones' replicas took 13.9, of which gRPC, TLS and sockets were 7.4, the Raft thread
+with its syncs 2.9 and the loops 3.1. The sink took 3.5. In the loops no rule of ours stood out beside waking and sending.
+
 ## Jobs that move often
 
 At 30,000 single moves a second the loop spent half of its time in RocksDB reads: a stale request was judged
 twice, on each side of a barrier, and each arrival looked for a stored verdict that was not there. A refusal
 that rests on a committed record now needs no barrier, a job's row says the highest epoch ever judged, and the
 rows of the last 20,000 jobs to leave are cached. Before that change, and the resend fix in protocol.md, 30,000
-a second collapsed to 7,000. After them three zones hold 28,600, and do 29,200 when offered more. That is 1.75
-times signed etcd where we need 2. We have no profile of that limit from a quiet machine; it is the next thing
-to take.
+a second collapsed to 7,000. After them three zones held 28,600, which was 1.75 times signed etcd where we need 2.
+
+## From 28,600 a second upwards
+
+Storage and garbage were half of all CPU there; [rows-as-bytes.md](rows-as-bytes.md) has that story. Then, on 28 cores,
+one run each of 10 s after 20 s of warm-up:
+
+| Offered | Inlining | Turns of the loop | p50, p99 (ms) | CPU a move (ms) |
+| --- | --- | --- | --- | --- |
+| 33,000 | Shallow | As fast as work comes | 377, 1,037 | 0.65 |
+| 33,000 | Shallow | 2 ms apart when busy | 2,050, 2,980 | 0.76 |
+| 33,000 | **Default** | 2 ms apart when busy | 62, 180 | 0.63 |
+| 38,000 | Halfway | 2 ms apart when busy | 611, 2,559 | 0.64 |
+| 38,000 | Halfway | 5 ms apart when busy | 269, 614 | 0.55 |
+| 38,000 | **Default** | **Up to 8 ms apart, by how busy** (2e28749) | 209, 595 | 0.61 |
+| 38,000 | The same, compacting less often | | 148, 526 | 0.58 |
+
+These runs are noisy: the second row is worse than the first for no reason that we found. But two things held.
+
+- **Shallow inlining was no longer free.** With rows as bytes the loop runs much more of protobuf, and `String.charAt`
+  showed in the profile as a call. It now applies only where a process has under five cores to itself.
+- **Longer turns pay only when they are long.** At 2 ms we saw no gain at all. A fixed 5 ms would add about 30 ms to a
+  move on a quiet zone, so the stride grows with the loop's own load, from nothing at a fifth.
+
+Checking certificates on the decoder's thread took another 6% off each leader's loop. Compact object headers changed
+nothing that we could measure (drains of 4.5 and 5.5 s, against 4.5 and 5.5), and nor did twice the drain's windows (4.6
+and 4.9 s).
+
+## Why twice batched etcd is out of reach
+
+That needs a drain in about 1.7 s, or 11 µs for each move on the sender's loop. The loop takes 30 µs. A follower, which
+only applies the log, takes 14. The profile is flat, but 40% of it is hash lookups waiting for memory: a move passes through
+nine stages, tens of milliseconds apart, and finds its row out of the cache each time.
+
+| Option | Expected | Why not |
+| --- | --- | --- |
+| Touch a batch's rows in a tight loop first, so that the misses overlap | 10% | Java has no prefetch, so it rests on loads that the compiler must not remove |
+| Fold the sink's confirmation into the settlement | 5% | It ties two independent answers together |
+| Shard the job table over threads | 2 to 3 times | One Merkle tree and one order of records would have to be rebuilt from the shards |
+
+None of these was built. Only the last could reach the target, and the whole machine would then be the limit: at 0.5 ms of CPU a move,
+28 cores need 2.7 s. etcd's batched mode spends 0.19 ms, with no signatures, TLS, workers or payments.
