@@ -502,14 +502,15 @@ class RaftTest {
                 || (!pair.contains(packet.to()) && packet.message().hasAppend());
     four.pass(10 * ELECTION_TICKS);
     assertThat(leaving.disk.last().getTerm()).isGreaterThan(changer.disk.last().getTerm());
+    assertThat(four.committed).as("two of four commit nothing").hasSize(1);
 
     four.cut = packet -> pair.contains(packet.from()) != pair.contains(packet.to());
     four.pass(10 * ELECTION_TICKS);
     assertThat(changer.raft.term()).isGreaterThan(leaving.disk.last().getTerm());
     four.heal();
     four.write();
-    // The library waits this long before it sends again to a follower that has been silent.
-    four.pass(ELECTION_TICKS);
+    // The write may commit without this follower, which then waits for the leader's next resend.
+    four.pass(ELECTION_TICKS / 2);
     assertThat(staying.appliedIndex()).isEqualTo(four.committed.size());
   }
 
