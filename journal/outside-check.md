@@ -51,7 +51,7 @@ Each patch from `planted/` below was built and run once with 40 s of faults, on 
 ## The second pass
 
 The manual's promises were listed again, before looking at the check, and then compared with it. The check went
-from 28 checks to 48, with promise 5 on top. Four things were wrong with it.
+from 28 checks to 47, with promise 5 on top. Four things were wrong with it.
 
 | Weakness | How it showed | Now |
 | --- | --- | --- |
@@ -74,6 +74,8 @@ All were on 12 cores, or the 2 named, of a 32-core machine that others were usin
 | 4220844 | `--peak 30 --jobs 3000` | **Promise 5 missed:** p99 611 ms, p50 400, worst 733. The rest held: 67 faults, 36,229 seals, 374,084 payments. It was not repeated, and cannot tell the product from its neighbours |
 | Just before 4220844 | As in `./test`, on 2 cores | Passed in 324 s. The slowest transfer took 22 s of its 30 |
 | The same | `planted/check --outside`, for `reclaim-on-timeout` and `drain-ends-early` | Both named |
+| The product of 3ce688a | The default | Passed all 47 in 250 s: 77 faults, 3,891 seals, 11,504 records, 55,632 payments |
+| c5ce855 | As in `./test`, on 2 cores | No verdict: it was stopped at 400 s, in the last scene, which is new since the pass on 2 cores |
 
 ## Wrong guesses
 
