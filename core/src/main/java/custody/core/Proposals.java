@@ -18,7 +18,7 @@ public final class Proposals<R> {
   /** Fewer than all, so that an urgent command seldom waits for a place in the pipeline. */
   private static final int BULK_ENTRIES_IN_FLIGHT = 3;
 
-  private static final int ENTRY_BYTES = 128 << 10;
+  private static final int ENTRY_BYTES = 384 << 10;
   private static final int BACKLOG_BYTES = 32 << 20;
 
   /** An entry this full takes no bulk command: the two together could pass the log's limit. */

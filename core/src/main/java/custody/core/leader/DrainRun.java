@@ -71,8 +71,9 @@ final class DrainRun {
     this.feed = feed;
     this.id = plan.getId();
     this.horizon = drain.getHorizon();
+    List<String> destinations = term.state().routing().destinations(plan);
     this.outlets =
-        term.state().routing().destinations(plan).stream().map(links::to).map(Outlet::new).toList();
+        destinations.stream().map(to -> new Outlet(links.to(to), destinations.size())).toList();
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
     this.progressMs = term.nowMs();

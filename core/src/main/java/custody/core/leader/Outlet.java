@@ -9,14 +9,21 @@ import custody.core.rows.JobRow;
 final class Outlet {
   private static final int QUEUEING_TARGET_MS = 80;
   private static final int LEAST_WINDOW = 1024;
+
+  /** With fewer on their way in all, the sender would idle whenever a disk or a peer paused. */
+  private static final int LEAST_WINDOWS_TOGETHER = 6144;
+
   private static final int BYTES_PER_UNIT = 16 << 10;
 
   final Link link;
-  private double window = LEAST_WINDOW;
+  private final int leastWindow;
+  private double window;
   private long open;
 
-  Outlet(Link link) {
+  Outlet(Link link, int outlets) {
     this.link = link;
+    this.leastWindow = Math.max(LEAST_WINDOW, LEAST_WINDOWS_TOGETHER / outlets);
+    this.window = leastWindow;
   }
 
   static int weight(JobRow row) {
@@ -33,7 +40,7 @@ final class Outlet {
 
   void onEnded(int weight, long queuedMs) {
     if (queuedMs > QUEUEING_TARGET_MS) {
-      window = Math.max(LEAST_WINDOW, window - weight / 2.0);
+      window = Math.max(leastWindow, window - weight / 2.0);
     } else if (open * 2 > window) {
       window += weight;
     }

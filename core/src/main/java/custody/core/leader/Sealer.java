@@ -25,13 +25,13 @@ final class Sealer {
    */
   private static final int STOP_TIMEOUT_MS = 100;
 
-  private static final int MAX_STOPPED = 4096;
+  private static final int MAX_STOPPED = 8192;
   private static final int MAX_STOPPED_BIG_BYTES = 12 << 20;
   private static final int SWEEP_MS = 100;
   private static final int MAX_PENDING = 50_000;
 
   /** About a second's work. A longer line would only delay the answer that the zone is full. */
-  private static final int MAX_AWAITING_TURN = 16_384;
+  private static final int MAX_AWAITING_TURN = 12_288;
 
   /** A move that has no Seal yet. */
   static final class Move {
