@@ -22,7 +22,7 @@ function shownBy(view: View, { site, answer, answeredAt }: Answered<'getJob'>) {
     case 'RUNNING':
       return own.find((link) => link === view.opening(answer.job, answer.epoch));
     case 'FAILED':
-      if (answer.kind !== 'misbehaving') return undefined;
+      if (!answer.job.startsWith('failing-')) return undefined;
       return own.find((link) => link === view.opening(answer.job, answer.epoch));
     case 'SEALED':
       return seals.find((seal) => seal.epoch === answer.epoch);
