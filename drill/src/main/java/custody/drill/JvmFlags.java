@@ -9,7 +9,7 @@ import java.util.Objects;
 /** The JVM flags of a local cluster's processes, which all share one machine. */
 final class JvmFlags {
   private static final long BASE_HEAP_MIB = 192;
-  private static final long LEAST_HEAP_LIMIT_MIB = 2048;
+  private static final long LEAST_HEAP_LIMIT_MIB = 640;
   private static final long HEAP_BYTES_PER_JOB = 4096;
 
   private static final int CORES_FOR_FULL_INLINING = 5;
@@ -32,7 +32,7 @@ final class JvmFlags {
                 "-XX:+UseTransparentHugePages",
                 // What outlives one collection is a held job, so copying it again is waste.
                 "-XX:MaxTenuringThreshold=1",
-                // For a cluster that is given more jobs than were planned.
+                // Room for more jobs than were planned. The collector will use it, so it is small.
                 "-Xmx" + Math.max(heapMib, LEAST_HEAP_LIMIT_MIB) + "m",
                 "-XX:ActiveProcessorCount=" + processors,
                 // Writing this file's mapped pages can stall a safepoint behind others' fsyncs.
