@@ -91,6 +91,34 @@ Checking certificates on the decoder's thread took another 6% off each leader's 
 nothing that we could measure (drains of 4.5 and 5.5 s, against 4.5 and 5.5), and nor did twice the drain's windows (4.6
 and 4.9 s).
 
+## The drain missed its floor after all
+
+Our own drains took 4.5 s, so we thought the floor safe. The real comparison, at d2de35d, gave 6.3, 5.8 and 5.6 s against
+signed etcd's 10.3, 10.0 and 13.1. We suspected the class cache, then late compilation; turning off the one and hastening the
+other changed nothing. The share of time that the sender's loop ran told us: 90% on one machine, but under 80% on the one
+that missed. There it was waiting for its own pipeline.
+
+| On the second machine, twice each | Drain (s) | Loop busy |
+| --- | --- | --- |
+| As it was | 5.7, 5.0 | 77%, 80% |
+| Twice the entries in flight and jobs stopped, three times the least window | 4.7, 4.8 | 87%, 91% |
+| The same, with no stride | 4.4, 4.4 | 94%, 90% |
+
+We took the second row, but with entries three times as big in place of more of them, so that a zone with no backlog behaves as
+before (7153f23). The stride stayed, since the highest rate has no margin to lose. The comparison then gave 5.1, 4.3 and 4.5 s.
+A drained job's median handoff rose from about 150 to 230 ms in the trials.
+
+## What this round made worse
+
+- `timeout-race` went from 2.3 s to 3.2 s, past its target of 3. We have not found which change did it. The smaller caches of
+  leaves, tiles and copies are the first suspects, since it proves 50,000 old records at once.
+- Under drains that never pause, a leader's resident memory after 10 million moves went from 489 to 810 MiB, with 120 live. We
+  guessed that regrowing the overlay's array swelled G1's heap. Keeping the array changed nothing (664 MiB at a million moves,
+  against 625), so that was dropped.
+- A heap limit of 2 GiB for local clusters looked free. The parallel collector filled it, so it is 640 MiB.
+- On two cores of a loaded machine, `everything-killed` settled in 31 s where 30 are allowed, now that the clock includes the start of 11 JVMs.
+  On two calmer cores it took 21 s. About 3.5 s of that is the first election's fixed wait, which is the part to shorten.
+
 ## Why twice batched etcd is out of reach
 
 That needs a drain in about 1.7 s, or 11 µs for each move on the sender's loop. The loop takes 30 µs. A follower, which
