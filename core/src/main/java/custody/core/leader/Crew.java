@@ -66,7 +66,10 @@ final class Crew {
 
   /** How many held jobs are of a kind that no live worker has. */
   int countWithoutWorker() {
-    return withoutWorker.size();
+    // With no worker at all, a new leader has reviewed no job.
+    return term.state().workers().all().isEmpty()
+        ? term.state().jobs().countHeld()
+        : withoutWorker.size();
   }
 
   void review(String job) {
