@@ -1,10 +1,11 @@
 package custody.transport;
 
-import custody.api.Caller;
 import custody.api.Federation;
+import custody.api.Shards;
 import custody.api.Site;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,11 @@ public final class Directory {
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final Trust trust;
 
+  /** Set by the first of the sink's sites, for good. */
+  private volatile @Nullable Shards shards;
+
   public Directory(Federation federation) {
-    federation.getZonesList().forEach(zone -> sites.put(zone.getName(), zone));
-    if (federation.hasSink()) {
-      sites.put(Caller.SINK, federation.getSink());
-    }
+    Shards.sitesIn(federation).forEach(this::put);
     trust = new Trust(sites::get);
   }
 
@@ -29,7 +30,11 @@ public final class Directory {
 
   /** In order of name. */
   public List<Site> zones() {
-    return sites.values().stream().filter(site -> !site.getName().equals(Caller.SINK)).toList();
+    return sites.values().stream().filter(site -> !Shards.isSink(site.getName())).toList();
+  }
+
+  public Shards shards() {
+    return Objects.requireNonNullElse(shards, Shards.ONE);
   }
 
   public Federation federation() {
@@ -43,15 +48,31 @@ public final class Directory {
   /**
    * Takes a new site, or a higher version of a known one with the same root key, and ignores
    * anything else. The caller vouches for where the description came from.
+   *
+   * @throws IllegalArgumentException if it belongs to a sink with another number of shards
    */
   public synchronized void learn(Site site) {
     var known = sites.get(site.getName());
     if (known == null
         || (site.getVersion() > known.getVersion()
             && site.getRootKey().equals(known.getRootKey()))) {
-      sites.put(site.getName(), site);
+      put(site);
       watchers.forEach(Runnable::run);
     }
+  }
+
+  private void put(Site site) {
+    if (Shards.isSink(site.getName())) {
+      Shards known = shards;
+      Shards its = Shards.including(site.getName());
+      if (known != null && !known.equals(its)) {
+        throw new IllegalArgumentException(
+            "the federation file lists %s, so there can be no %s: a federation keeps the shards that it was founded with"
+                .formatted(known, site.getName()));
+      }
+      shards = its;
+    }
+    sites.put(site.getName(), site);
   }
 
   void watch(Runnable watcher) {

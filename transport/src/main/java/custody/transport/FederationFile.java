@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import custody.api.Caller;
 import custody.api.Federation;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.api.SiteOrBuilder;
 import custody.lineage.LineageException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 
 /**
  * The federation file and a site's {@code site.json}. Anything malformed is an {@link
@@ -25,16 +27,10 @@ public final class FederationFile {
 
   /** Puts the sink and the zones each in their place. */
   public static Federation of(Collection<Site> sites) {
-    var federation = Federation.newBuilder().setFormat(FORMAT);
-    for (var site : sites) {
-      if (site.getName().equals(Caller.SINK)) {
-        require(!federation.hasSink(), "there are two sinks: keep one");
-        federation.setSink(site);
-      } else {
-        federation.addZones(site);
-      }
-    }
-    return federation.build();
+    require(
+        sites.stream().filter(site -> site.getName().equals(Caller.SINK)).count() < 2,
+        "there are two sinks: keep one");
+    return Shards.federationOf(sites);
   }
 
   public static Federation read(Path file) {
@@ -62,7 +58,8 @@ public final class FederationFile {
   /** Throws unless the site's description is whole. */
   public static void check(Site site) {
     String name = Subjects.checkName(site.getName());
-    if (name.equals(Caller.SINK)) {
+    if (Shards.isSink(name)) {
+      var _ = Shards.including(name);
       require(!site.getWrittenOff(), "only a zone can be written off, not the sink");
     } else {
       checkRootKey(site);
@@ -109,15 +106,34 @@ public final class FederationFile {
     require(
         federation.getFormat() == FORMAT,
         "its format is %d, and this version reads %d".formatted(federation.getFormat(), FORMAT));
-    require(
-        federation.getSink().getName().equals(Caller.SINK),
-        "it needs a sink, named \"sink\": add the sink's site.json");
-    check(federation.getSink());
     var names = new HashSet<String>();
-    names.add(Caller.SINK);
+    for (var site : Shards.sitesIn(federation)) {
+      check(site);
+      require(names.add(site.getName()), site.getName() + " is listed twice: keep one");
+    }
     for (var zone : federation.getZonesList()) {
-      check(zone);
-      require(names.add(zone.getName()), zone.getName() + " is listed twice: keep one");
+      require(!Shards.isSink(zone.getName()), zone.getName() + " is listed among the zones");
+    }
+    checkSink(federation);
+  }
+
+  private static void checkSink(Federation federation) {
+    List<String> shards = federation.getSinkShardsList().stream().map(Site::getName).toList();
+    if (shards.isEmpty()) {
+      require(
+          federation.getSink().getName().equals(Caller.SINK),
+          "it needs a sink, named \"sink\": add the sink's site.json");
+      return;
+    }
+    require(!federation.hasSink(), "it has both a whole sink and shards: keep one or the other");
+    List<String> expected = Shards.including(shards.getFirst()).sites();
+    for (String shard : shards) {
+      require(
+          expected.size() > 1 && expected.contains(shard),
+          shard + " is not one of the sink's shards: leave it out");
+    }
+    for (String shard : expected) {
+      require(shards.contains(shard), "it lacks " + shard + ": add that shard's site.json");
     }
   }
 

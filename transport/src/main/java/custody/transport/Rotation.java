@@ -2,6 +2,7 @@ package custody.transport;
 
 import custody.api.Caller;
 import custody.api.RetiredRoster;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.lineage.Roster;
 import java.nio.file.Path;
@@ -62,7 +63,7 @@ public final class Rotation {
   public static Roster roster(Path directory) {
     var keys = new SiteDirectory(directory);
     var site = keys.site();
-    if (site.getName().equals(Caller.SINK)) {
+    if (Shards.isSink(site.getName())) {
       throw new IllegalArgumentException(
           "the sink signs nothing, so it has no roster: name a zone");
     }

@@ -2,6 +2,7 @@ package custody.transport;
 
 import custody.api.Caller;
 import custody.api.Member;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.lineage.Roster;
 import java.nio.file.Files;
@@ -29,6 +30,9 @@ public final class SiteKeys {
       site.addReplicas(
           Member.newBuilder().setNumber(site.getReplicasCount() + 1).setAddress(address));
     }
+    if (Shards.isSink(name)) {
+      var _ = Shards.including(name);
+    }
     FederationFile.checkReplicas(site);
     requireUnused(directory);
 
@@ -46,7 +50,7 @@ public final class SiteKeys {
       Path data = KeyFiles.createDirectory(keys.replica(replica.getNumber()).resolve("data"));
       KeyFiles.writeSecret(data.resolve("founding"), "");
     }
-    if (!name.equals(Caller.SINK)) {
+    if (!Shards.isSink(name)) {
       site.setRootKey(createSigningKeys(keys, name, addresses.size()));
     }
     return keys.publish(site);
@@ -80,7 +84,7 @@ public final class SiteKeys {
     FederationFile.checkReplicas(site.addReplicas(replica));
     keys.certifyReplica(keys.newestAuthority(), site.getName(), replica);
     KeyFiles.createDirectory(keys.replica(number).resolve("data"));
-    if (!site.getName().equals(Caller.SINK)) {
+    if (!Shards.isSink(site.getName())) {
       SigningKeys.add(keys.replica(number));
       KeyFiles.write(keys.replica(number).resolve(ROSTER), KeyFiles.read(keys.roster()));
     }
