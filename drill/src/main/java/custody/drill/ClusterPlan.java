@@ -1,10 +1,11 @@
 package custody.drill;
 
-import custody.api.Caller;
+import custody.api.Shards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -13,7 +14,7 @@ import java.util.stream.IntStream;
  * @param workers how many each zone has
  * @param jobsPerZone the most jobs that one zone is expected to hold; it only sizes heaps
  * @param stateMibPerZone the size of those jobs' states together; it only sizes heaps
- * @param settings passed to every replica
+ * @param settings passed to every replica, with {@link #SITE} in a value replaced by its site
  * @param jobJars the paths of jars that every worker loads
  */
 public record ClusterPlan(
@@ -23,8 +24,12 @@ public record ClusterPlan(
     long jobsPerZone,
     long stateMibPerZone,
     Map<String, String> settings,
-    List<String> jobJars) {
+    List<String> jobJars,
+    Shards shards) {
   public static final int MAX_ZONES = 999;
+
+  /** Lets one setting name a database for each shard. */
+  public static final String SITE = "{site}";
 
   public ClusterPlan {
     if (zones < 1 || zones > MAX_ZONES) {
@@ -38,6 +43,20 @@ public record ClusterPlan(
     }
     settings = Map.copyOf(settings);
     jobJars = List.copyOf(jobJars);
+    // Older plan files do not say.
+    shards = Objects.requireNonNullElse(shards, Shards.ONE);
+  }
+
+  /** With one sink. */
+  public ClusterPlan(
+      int zones,
+      int replicas,
+      int workers,
+      long jobsPerZone,
+      long stateMibPerZone,
+      Map<String, String> settings,
+      List<String> jobJars) {
+    this(zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, Shards.ONE);
   }
 
   /** Zones of three replicas and one worker, with room for 50,000 small jobs each. */
@@ -47,17 +66,29 @@ public record ClusterPlan(
 
   public ClusterPlan withReplicas(int replicas) {
     return new ClusterPlan(
-        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
+        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
   }
 
   public ClusterPlan withJobs(long jobsPerZone, long stateMibPerZone) {
     return new ClusterPlan(
-        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
+        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
   }
 
   public ClusterPlan withSettings(Map<String, String> settings) {
     return new ClusterPlan(
-        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars);
+        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
+  }
+
+  public ClusterPlan withShards(int count) {
+    return new ClusterPlan(
+        zones,
+        replicas,
+        workers,
+        jobsPerZone,
+        stateMibPerZone,
+        settings,
+        jobJars,
+        new Shards(count));
   }
 
   /** "z01" for 1. */
@@ -69,10 +100,10 @@ public record ClusterPlan(
     return IntStream.rangeClosed(1, zones).mapToObj(ClusterPlan::zoneName).toList();
   }
 
-  /** The zones, then the sink. */
+  /** The zones, then the sink's shards. */
   public List<String> siteNames() {
     var sites = new ArrayList<>(zoneNames());
-    sites.add(Caller.SINK);
+    sites.addAll(shards.sites());
     return List.copyOf(sites);
   }
 
@@ -80,7 +111,7 @@ public record ClusterPlan(
   public List<Node> nodes(String site) {
     var nodes = new ArrayList<Node>();
     IntStream.rangeClosed(1, replicas).forEach(number -> nodes.add(Node.replica(site, number)));
-    if (!site.equals(Caller.SINK)) {
+    if (!Shards.isSink(site)) {
       IntStream.rangeClosed(1, workers).forEach(number -> nodes.add(Node.worker(site, number)));
     }
     return List.copyOf(nodes);

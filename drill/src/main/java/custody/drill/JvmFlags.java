@@ -1,7 +1,6 @@
 package custody.drill;
 
 import com.google.common.base.Splitter;
-import custody.api.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -48,7 +47,7 @@ final class JvmFlags {
               "-XX:InlineSmallCode=400",
               "-XX:LoopOptsCount=5"));
     }
-    if (!isSink(node) && plan.zones() > Runtime.getRuntime().availableProcessors() / 2) {
+    if (!node.isOfSink() && plan.zones() > Runtime.getRuntime().availableProcessors() / 2) {
       // Each of so many zones is too idle to repay profiling and optimising its code.
       flags.addAll(
           List.of(
@@ -68,9 +67,9 @@ final class JvmFlags {
 
   private static long heapMib(Node node, ClusterPlan plan) {
     long forJobs = (plan.jobsPerZone() * HEAP_BYTES_PER_JOB) >> 20;
-    if (isSink(node)) {
+    if (node.isOfSink()) {
       // The sink keeps only a head for each job, but it does so for every zone's.
-      return BASE_HEAP_MIB + Math.max(forJobs, forJobs * plan.zones() / 4);
+      return BASE_HEAP_MIB + Math.max(forJobs, forJobs * plan.zones() / 4) / plan.shards().count();
     }
     // A state can be in a worker, in a log entry and in a message at once.
     return BASE_HEAP_MIB + forJobs + 3 * plan.stateMibPerZone();
@@ -79,10 +78,7 @@ final class JvmFlags {
   /** Libraries size their thread pools by this. */
   private static int processors(Node node, ClusterPlan plan) {
     int machine = Runtime.getRuntime().availableProcessors();
-    return Math.clamp(isSink(node) ? machine / 4 : machine / (plan.zones() + 1), 2, 8);
-  }
-
-  private static boolean isSink(Node node) {
-    return node.site().equals(Caller.SINK);
+    return Math.clamp(
+        node.isOfSink() ? machine / 4 / plan.shards().count() : machine / (plan.zones() + 1), 2, 8);
   }
 }

@@ -1,5 +1,6 @@
 package custody.drill;
 
+import custody.api.Shards;
 import custody.transport.SiteDirectory;
 
 /** One process of a cluster. Numbers start at 1. */
@@ -20,6 +21,10 @@ public record Node(String site, Role role, int number) {
 
   public boolean isReplica() {
     return role == Role.REPLICA;
+  }
+
+  public boolean isOfSink() {
+    return Shards.isSink(site);
   }
 
   /** Its name within its site, such as "replica-2". */

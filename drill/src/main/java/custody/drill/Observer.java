@@ -33,7 +33,8 @@ final class Observer implements AutoCloseable {
 
   Observer(ClusterLayout layout, Directory directory) {
     this.directory = directory;
-    var auditor = Credentials.load(layout.credentials(Caller.SINK, Caller.Role.AUDITOR));
+    var auditor =
+        Credentials.load(layout.credentials(directory.shards().site(0), Caller.Role.AUDITOR));
     this.dialer = new Dialer(auditor, directory, Route.DIRECT);
   }
 

@@ -1,6 +1,5 @@
 package custody.drill;
 
-import custody.api.Caller;
 import custody.transport.Route;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,8 +45,10 @@ final class Processes implements AutoCloseable {
     command.addAll(JvmFlags.of(node, plan));
     command.add(launcher.mainClass());
     if (node.isReplica()) {
-      command.add(node.site().equals(Caller.SINK) ? "sink" : "node");
-      plan.settings().forEach((name, value) -> command.add("--set=" + name + "=" + value));
+      command.add(node.isOfSink() ? "sink" : "node");
+      plan.settings()
+          .forEach((name, value) ->
+              command.add("--set=" + name + "=" + value.replace(ClusterPlan.SITE, node.site())));
     } else {
       command.add("worker");
       plan.jobJars().forEach(jar -> command.add("--jobs=" + jar));

@@ -1,7 +1,7 @@
 package custody.drill;
 
-import custody.api.Caller;
 import custody.api.ReplicaInfo;
+import custody.api.Shards;
 import custody.api.ZoneInfo;
 import java.util.Optional;
 
@@ -40,7 +40,7 @@ public final class Readiness {
     if (leader == null) {
       return Optional.of(site + " has no leader");
     }
-    if (site.equals(Caller.SINK)) {
+    if (Shards.isSink(site)) {
       return Optional.empty();
     }
     return observer

@@ -4,13 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import custody.api.Federation;
 import custody.api.Member;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.transport.Addresses;
 import custody.transport.Directory;
 import custody.transport.SiteDirectory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,8 +51,7 @@ public final class Network implements AutoCloseable {
       Set<SitePair> messageLevel,
       long seed) {
     disguises = new Disguises(siteDirectories, new Directory(federation));
-    List<Site> sites = new ArrayList<>(federation.getZonesList());
-    sites.add(federation.getSink());
+    List<Site> sites = Shards.sitesIn(federation);
     var seeds = new SplittableRandom(seed);
     for (Site from : sites) {
       for (Site to : sites) {

@@ -5,7 +5,6 @@ import static custody.drill.Footprint.cpuUs;
 import static custody.drill.Footprint.rss;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import custody.api.Caller;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.drill.Parallel;
@@ -87,9 +86,7 @@ final class Meter implements AutoCloseable {
   }
 
   private List<Node> zoneReplicas() {
-    return cluster.nodes().stream()
-        .filter(node -> node.isReplica() && !node.site().equals(Caller.SINK))
-        .toList();
+    return cluster.nodes().stream().filter(node -> node.isReplica() && !node.isOfSink()).toList();
   }
 
   @Override

@@ -1,0 +1,39 @@
+package custody.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Shards;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterTest {
+  private final Launcher launcher = Launcher.likeThisProcess();
+
+  @TempDir Path directory;
+
+  @Test
+  void aClusterKeepsTheShardsThatItWasFoundedWith() {
+    LocalCluster.create(directory, ClusterPlan.ofZones(1).withShards(2), launcher).close();
+
+    try (var cluster = LocalCluster.open(directory, launcher)) {
+      assertThat(Shards.of(cluster.federation()).count()).isEqualTo(2);
+      assertThat(cluster.plan().siteNames()).containsExactly("z01", "sink-1-of-2", "sink-2-of-2");
+      assertThat(cluster.nodes("sink-2-of-2")).hasSize(3).allMatch(Node::isReplica);
+    }
+  }
+
+  @Test
+  void aPlanFileThatNamesNoShardsHasOneSink() throws IOException {
+    LocalCluster.create(directory, ClusterPlan.ofZones(1), launcher).close();
+    Path file = new ClusterLayout(directory).planFile();
+    Files.writeString(file, Files.readString(file).replace(",\"shards\":{\"count\":1}", ""));
+    assertThat(file).content().doesNotContain("shards");
+
+    try (var cluster = LocalCluster.open(directory, launcher)) {
+      assertThat(cluster.plan().siteNames()).containsExactly("z01", "sink");
+    }
+  }
+}
