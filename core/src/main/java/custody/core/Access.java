@@ -3,6 +3,7 @@ package custody.core;
 import custody.api.Caller;
 import custody.api.Caller.Role;
 import custody.api.Request;
+import custody.api.Shards;
 import java.util.Locale;
 
 /** Who may make each call. */
@@ -11,11 +12,12 @@ public final class Access {
 
   /** Throws {@link Refused} unless the site serves this call, and serves it to this caller. */
   public static void check(String site, Caller caller, Request.CallCase call) {
-    boolean sink = site.equals(Caller.SINK);
-    boolean own = caller.site().equals(site);
+    boolean sink = Shards.isSink(site);
+    boolean fromZone = !caller.isOfSink();
+    // The sink's shards are one party.
+    boolean own = sink ? !fromZone : caller.site().equals(site);
     boolean reader = caller.role() == Role.OPERATOR || caller.role() == Role.AUDITOR;
     boolean operator = own && caller.role() == Role.OPERATOR;
-    boolean fromZone = !caller.site().equals(Caller.SINK);
     boolean allowed =
         switch (call) {
           case CREATE_JOB,

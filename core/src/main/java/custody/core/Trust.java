@@ -1,9 +1,9 @@
 package custody.core;
 
-import custody.api.Caller;
 import custody.api.Certificate;
 import custody.api.Federation;
 import custody.api.Head;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.core.rows.TrustRow;
 import custody.lineage.LineageException;
@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,7 @@ public final class Trust {
   }
 
   public boolean isZone(String name) {
-    return sites.containsKey(name) && !name.equals(Caller.SINK);
+    return sites.containsKey(name) && !Shards.isSink(name);
   }
 
   public @Nullable Roster roster(String zone) {
@@ -66,7 +65,7 @@ public final class Trust {
 
   /** The federation's sites that {@link #learn(Site)} would take as news. */
   public List<Site> newsIn(Federation federation) {
-    return Stream.concat(federation.getZonesList().stream(), Stream.of(federation.getSink()))
+    return Shards.sitesIn(federation).stream()
         .filter(site -> {
           Site known = sites.get(site.getName());
           return known == null || known.getVersion() < site.getVersion();
@@ -78,6 +77,9 @@ public final class Trust {
   public void check(Site site) {
     Inputs.name("a site's name", site.getName());
     Site known = sites.get(site.getName());
+    if (known == null && Shards.isSink(site.getName())) {
+      checkShard(site.getName());
+    }
     if (known == null || known.equals(site)) {
       return;
     }
@@ -92,6 +94,21 @@ public final class Trust {
       throw Refused.notNow(
           "version %d of %s is already known; send a higher one"
               .formatted(known.getVersion(), site.getName()));
+    }
+  }
+
+  /** With another number of shards, jobs would have new homes that know nothing of them. */
+  private void checkShard(String name) {
+    Shards shards;
+    try {
+      shards =
+          Shards.including(sites.keySet().stream().filter(Shards::isSink).findAny().orElse(name));
+    } catch (IllegalArgumentException e) {
+      throw Refused.invalid(String.valueOf(e.getMessage()));
+    }
+    if (!shards.sites().contains(name)) {
+      throw Refused.notNow(
+          "this federation was founded with %s, so there can be no %s".formatted(shards, name));
     }
   }
 

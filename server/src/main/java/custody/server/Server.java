@@ -7,6 +7,7 @@ import custody.api.Federation;
 import custody.api.Member;
 import custody.api.Site;
 import custody.core.Setting;
+import custody.core.sink.Shard;
 import custody.replication.ReplicaConfig;
 import custody.server.http.HttpFront;
 import custody.server.postgres.PostgresSink;
@@ -97,7 +98,7 @@ public final class Server implements AutoCloseable {
             loop,
             Duration.ofMillis(Setting.ELECTION_TIMEOUT_MS.in(settings)),
             (long) Setting.CACHE_MIB.in(settings) << 20,
-            /* purge= */ !site.equals(Caller.SINK),
+            /* purge= */ !self.isOfSink(),
             failure::complete);
     var seat =
         new Seat(
@@ -106,8 +107,12 @@ public final class Server implements AutoCloseable {
             directory,
             loop,
             siblings ->
-                site.equals(Caller.SINK)
-                    ? sink(federation, config.settings().get(Setting.LEDGER), settings)
+                self.isOfSink()
+                    ? sink(
+                        Shard.named(site),
+                        federation,
+                        config.settings().get(Setting.LEDGER),
+                        settings)
                     : new ZoneMachine(
                         site,
                         federation,
@@ -135,11 +140,12 @@ public final class Server implements AutoCloseable {
   }
 
   private static Machine sink(
-      Federation federation, @Nullable String ledger, Map<Setting, Integer> settings) {
+      Shard shard, Federation federation, @Nullable String ledger, Map<Setting, Integer> settings) {
     long cacheBytes = (long) Setting.JOB_CACHE_MIB.in(settings) << 20;
     return ledger == null
-        ? new SinkMachine(federation, Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3))
-        : new PostgresSink(ledger, federation);
+        ? new SinkMachine(
+            shard, federation, Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3))
+        : new PostgresSink(ledger, shard, federation);
   }
 
   private static Member find(

@@ -156,9 +156,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
   }
 
   private boolean isOtherZone(Caller caller) {
-    return caller.role() == Role.PEER
-        && !caller.site().equals(site)
-        && !caller.site().equals(Caller.SINK);
+    return caller.role() == Role.PEER && !caller.site().equals(site) && !caller.isOfSink();
   }
 
   private Throwable denied() {

@@ -8,6 +8,7 @@ import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Store;
 import custody.core.Trust;
+import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.core.sink.StoredLedger;
@@ -16,18 +17,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The sink, with its ledger in its own replicated rows. */
 final class SinkMachine implements Machine {
+  private final Shard shard;
   private final Federation federation;
   private final long cacheBytes;
   private @Nullable SinkState state;
 
-  SinkMachine(Federation federation, long cacheBytes) {
+  SinkMachine(Shard shard, Federation federation, long cacheBytes) {
+    this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
   }
 
   @Override
   public void load(Store store) {
-    state = new SinkState(new StoredLedger(store, cacheBytes));
+    state = new SinkState(shard, new StoredLedger(store, cacheBytes));
   }
 
   @Override

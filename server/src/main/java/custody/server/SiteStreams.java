@@ -3,7 +3,6 @@ package custody.server;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.protobuf.MessageLite;
-import custody.api.Caller;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.PeersGrpc;
@@ -24,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,21 +39,28 @@ final class SiteStreams implements AutoCloseable {
   private record Owner(ZoneLeader leader, Executor loop) {}
 
   private final Dialer dialer;
-  private final LeaderStream<Requests, Replies> sink;
+  private final List<LeaderStream<Requests, Replies>> shards;
   private final Table<String, Lane, LeaderStream<PeerCall, PeerAnswer>> peers =
       HashBasedTable.create();
   private volatile @Nullable Owner owner;
 
   SiteStreams(Dialer dialer) {
     this.dialer = dialer;
-    sink =
+    shards =
+        IntStream.range(0, dialer.directory().shards().count()).mapToObj(this::openShard).toList();
+  }
+
+  private LeaderStream<Requests, Replies> openShard(int shard) {
+    LeaderStream<Requests, Replies> stream =
         dial(
-            Caller.SINK,
+            dialer.directory().shards().site(shard),
             SessionGrpc.getOpenMethod(),
-            ZoneLeader::onSinkConnected,
-            (leader, replies) -> () -> replies.getRepliesList().forEach(leader::onSinkReply));
-    sink.keepStandbys(true);
-    sink.start();
+            leader -> leader.onSinkConnected(shard),
+            (leader, replies) ->
+                () -> replies.getRepliesList().forEach(reply -> leader.onSinkReply(shard, reply)));
+    stream.keepStandbys(true);
+    stream.start();
+    return stream;
   }
 
   /** From now on the leader hears what arrives. */
@@ -79,8 +86,8 @@ final class SiteStreams implements AutoCloseable {
         });
   }
 
-  LeaderStream<Requests, Replies> sink() {
-    return sink;
+  LeaderStream<Requests, Replies> sink(int shard) {
+    return shards.get(shard);
   }
 
   /** Opens the stream if need be. With no address to try, it dials every replica of the zone. */
@@ -115,7 +122,7 @@ final class SiteStreams implements AutoCloseable {
 
   @Override
   public void close() {
-    sink.close();
+    shards.forEach(LeaderStream::close);
     peers.values().forEach(LeaderStream::close);
   }
 

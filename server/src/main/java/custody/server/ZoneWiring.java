@@ -66,8 +66,8 @@ final class ZoneWiring implements ZoneHost {
   }
 
   @Override
-  public boolean toSink(Request request) {
-    return streams.sink().send(Requests.newBuilder().addRequests(request).build());
+  public boolean toSink(int shard, Request request) {
+    return streams.sink(shard).send(Requests.newBuilder().addRequests(request).build());
   }
 
   @Override

@@ -21,6 +21,7 @@ import custody.api.SinkJob;
 import custody.client.worker.Step;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Transfer;
+import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
 import custody.core.sink.StoredLedger;
 import custody.core.zone.Changes;
@@ -103,7 +104,8 @@ class OldDataTest {
   @Test
   void eachReplicaOfTheSinkHasTheHeadsAndEveryPayment() throws IOException {
     try (var site =
-        new RevivedSite<>(store -> new SinkState(new StoredLedger(store)), SinkState::apply)) {
+        new RevivedSite<>(
+            store -> new SinkState(Shard.WHOLE, new StoredLedger(store)), SinkState::apply)) {
       site.start(home, federation.getSink());
       site.checkEachReplica(sink -> {
         exported.forEach(

@@ -1,6 +1,5 @@
 package custody.simulator;
 
-import custody.api.Caller;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -51,7 +50,7 @@ final class Faults {
   }
 
   private void cutFromSink() {
-    cut(anyZone().name, Caller.SINK, duration());
+    cut(anyZone().name, dice.pick(world.sinks).name, duration());
   }
 
   private void isolate() {

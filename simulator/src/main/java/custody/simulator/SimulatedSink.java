@@ -3,7 +3,6 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.Advanced;
-import custody.api.Caller;
 import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.SinkJob;
@@ -11,27 +10,36 @@ import custody.api.Written;
 import custody.core.Committed;
 import custody.core.Leader;
 import custody.core.MemoryStore;
+import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.core.sink.StoredLedger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The real sink, with every row that it writes shown to the {@link Books}. */
+/** A shard of the real sink, with every row that it writes shown to the {@link Books}. */
 final class SimulatedSink extends SimulatedSite<Term> {
+  private final Shard shard;
   private @Nullable SinkState state;
 
-  SimulatedSink(World world) {
-    super(world, Caller.SINK);
+  SimulatedSink(World world, Shard shard) {
+    super(world, shard.site());
+    this.shard = shard;
   }
 
   @Override
   Consumer<Committed> load(MemoryStore rows) {
     state =
         new SinkState(
+            shard,
             new StoredLedger(rows) {
               @Override
               public void putJob(SinkJob job) {
+                Promise.ONE_CHAIN.require(
+                    world.shards.siteOf(job.getJob()).equals(name),
+                    "%s has a second home in %s",
+                    job.getJob(),
+                    name);
                 world.books.onJob(job);
                 super.putJob(job);
               }
@@ -47,7 +55,7 @@ final class SimulatedSink extends SimulatedSite<Term> {
 
   @Override
   Consumer<Committed> newFollower(MemoryStore rows) {
-    return new SinkState(new StoredLedger(rows))::apply;
+    return new SinkState(shard, new StoredLedger(rows))::apply;
   }
 
   @Override

@@ -14,6 +14,7 @@ import custody.client.worker.WorkerCore;
 import custody.core.leader.Lane;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The real worker's core, with a stream to its zone's leader and calls to the sink. */
@@ -36,12 +37,12 @@ final class SimulatedWorker {
     this.world = world;
     this.zone = zone;
     this.id = id;
-    this.core = new WorkerCore(id, List.of(PayingJob.KIND));
+    this.core = new WorkerCore(id, List.of(PayingJob.KIND), world.shards);
     this.loop = new Loop(world.time, this::poll);
   }
 
   void start() {
-    loop.run(core::onSinkConnected);
+    loop.run(() -> IntStream.range(0, world.shards.count()).forEach(core::onSinkConnected));
     loop.run(this::keepConnected);
   }
 
@@ -119,7 +120,9 @@ final class SimulatedWorker {
     long nowMs = world.time.nowMs();
     WorkerCore.Output output = core.poll(nowMs);
     output.toZone().forEach(report -> requireNonNull(connection).send(report));
-    output.toSink().forEach(batch -> batch.getRequestsList().forEach(this::write));
+    for (WorkerCore.ToShard batch : output.toSink()) {
+      batch.requests().getRequestsList().forEach(request -> write(batch.shard(), request));
+    }
     for (Task task : output.tasks()) {
       world.time.after(
           world.dice.between(0, 2),
@@ -134,15 +137,20 @@ final class SimulatedWorker {
     }
   }
 
-  private void write(Request request) {
-    world.sink.call(
-        zone.name,
-        new Caller(zone.name, Caller.Role.WORKER, id),
-        request,
-        reply ->
-            loop.run(() ->
-                core.onReplies(
-                    Replies.newBuilder().addReplies(reply).build(), world.time.nowMs())));
+  private void write(int shard, Request request) {
+    world
+        .sinks
+        .get(shard)
+        .call(
+            zone.name,
+            new Caller(zone.name, Caller.Role.WORKER, id),
+            request,
+            reply ->
+                loop.run(() ->
+                    core.onReplies(
+                        shard,
+                        Replies.newBuilder().addReplies(reply).build(),
+                        world.time.nowMs())));
   }
 
   /** A stream: in order, and with nothing lost until it breaks. */

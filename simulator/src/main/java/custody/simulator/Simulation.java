@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import custody.api.Shards;
 import custody.core.Leader;
 import custody.core.Setting;
 import java.util.List;
@@ -27,7 +28,10 @@ public final class Simulation {
 
   private Simulation(long seed, @Nullable Consumer<String> printer) {
     var shape = new Dice(~seed);
-    world = new World(seed, shape.between(2, 4), shape.between(Leader.TICK_MS, 100), printer);
+    int zones = shape.between(2, 4);
+    int tickMs = shape.between(Leader.TICK_MS, 100);
+    var shards = shape.percent(30) ? new Shards(shape.between(2, 3)) : Shards.ONE;
+    world = new World(seed, zones, shards, tickMs, printer);
     dice = world.dice;
   }
 

@@ -2,10 +2,11 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import custody.api.Caller;
 import custody.api.Federation;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.core.Setting;
+import custody.core.sink.Shard;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -27,13 +28,14 @@ final class World {
   final Books books;
   final Runners runners;
   final Answers answers;
-  final SimulatedSink sink;
+  final Shards shards;
+  final List<SimulatedSink> sinks;
   final int tickMs;
   final Map<Setting, Integer> settings = new EnumMap<>(Setting.class);
   private final Map<String, SimulatedZone> zones = new TreeMap<>();
 
   /** The zones are z1, z2 and so on. */
-  World(long seed, int zoneCount, int tickMs, @Nullable Consumer<String> printer) {
+  World(long seed, int zoneCount, Shards shards, int tickMs, @Nullable Consumer<String> printer) {
     this.tickMs = tickMs;
     dice = new Dice(seed);
     trace = new Trace(time, printer);
@@ -42,7 +44,9 @@ final class World {
     books = new Books(lineages);
     runners = new Runners(lineages, books);
     answers = new Answers(lineages, books);
-    sink = new SimulatedSink(this);
+    this.shards = shards;
+    sinks =
+        shards.sites().stream().map(site -> new SimulatedSink(this, Shard.named(site))).toList();
     for (int i = 1; i <= zoneCount; i++) {
       zones.put("z" + i, new SimulatedZone(this, "z" + i));
     }
@@ -63,11 +67,10 @@ final class World {
   }
 
   Federation federation() {
-    return Federation.newBuilder()
-        .setFormat(1)
-        .addAllZones(zones().stream().map(zone -> zone.keys.site()).toList())
-        .setSink(Site.newBuilder().setName(Caller.SINK).setVersion(1))
-        .build();
+    var sites = new ArrayList<Site>();
+    zones().forEach(zone -> sites.add(zone.keys.site()));
+    sinks.forEach(sink -> sites.add(Site.newBuilder().setName(sink.name).setVersion(1).build()));
+    return Shards.federationOf(sites);
   }
 
   boolean hasZone(String name) {
@@ -84,7 +87,7 @@ final class World {
 
   List<SimulatedSite<?>> sites() {
     var sites = new ArrayList<SimulatedSite<?>>(zones.values());
-    sites.add(sink);
+    sites.addAll(sinks);
     return sites;
   }
 

@@ -9,6 +9,7 @@ import custody.core.leader.Lane;
 import custody.core.leader.ZoneHost;
 import custody.core.leader.ZoneLeader;
 import java.util.EnumSet;
+import java.util.stream.IntStream;
 
 /** A zone's real leader, and its links to its replicas, peers, workers and the sink. */
 final class ZoneTerm extends Term implements ZoneHost {
@@ -32,7 +33,7 @@ final class ZoneTerm extends Term implements ZoneHost {
   void reconnect() {
     loop()
         .run(() -> {
-          leader.onSinkConnected();
+          IntStream.range(0, world.shards.count()).forEach(leader::onSinkConnected);
           for (SimulatedZone peer : world.zones()) {
             if (!peer.equals(zone)) {
               EnumSet.allOf(Lane.class).forEach(lane -> leader.onPeerConnected(peer.name, lane));
@@ -57,16 +58,19 @@ final class ZoneTerm extends Term implements ZoneHost {
   }
 
   @Override
-  public boolean toSink(Request request) {
+  public boolean toSink(int shard, Request request) {
     if (world.network.drops()) {
       return false;
     }
     request.getAdvance().getBundlesList().forEach(this::checkSigned);
-    world.sink.call(
-        zone.name,
-        new Caller(zone.name, Caller.Role.PEER, "1"),
-        request,
-        reply -> loop().run(() -> leader.onSinkReply(reply)));
+    world
+        .sinks
+        .get(shard)
+        .call(
+            zone.name,
+            new Caller(zone.name, Caller.Role.PEER, "1"),
+            request,
+            reply -> loop().run(() -> leader.onSinkReply(shard, reply)));
     return true;
   }
 

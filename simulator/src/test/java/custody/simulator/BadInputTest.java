@@ -7,6 +7,7 @@ import custody.api.DrainPlan;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.core.Setting;
@@ -30,7 +31,7 @@ class BadInputTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void nothingThrowsAndReplicasStillAgree(long seed) {
-    var world = new World(seed, 3, 50, null);
+    var world = new World(seed, 3, Shards.ONE, 50, null);
     world.settings.put(Setting.WITNESS_EVERY_MS, 1000);
     world.lineages.expectForks();
     Network.Tap traffic =
@@ -72,7 +73,10 @@ class BadInputTest {
       case PeerCall call -> world.zone(real.to()).hearCall(real.from(), call);
       case PeerAnswer answer -> world.zone(real.to()).hearAnswer(real.from(), answer);
       case Request request ->
-          send(world, real.to().equals(Caller.SINK) ? world.sink : world.zone(real.to()), request);
+          send(
+              world,
+              real.to().equals(Caller.SINK) ? world.sinks.getFirst() : world.zone(real.to()),
+              request);
       default -> {}
     }
   }

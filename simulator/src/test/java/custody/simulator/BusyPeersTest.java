@@ -18,12 +18,12 @@ class BusyPeersTest extends Script {
   @Test
   void aSlowSinkIsSentEachAdvanceOnce() {
     Network.Tap advances = network.record(packet -> packet.goes("z1", SINK) && packet.isAdvance());
-    world.sink.setQuorumDelay(COMMIT_MS);
+    world.sinks.getFirst().setQuorumDelay(COMMIT_MS);
 
     moveAndWait(z1, z2);
 
     assertThat(advances.packets()).hasSize(1);
-    world.sink.setQuorumDelay(2);
+    world.sinks.getFirst().setQuorumDelay(2);
   }
 
   @Test

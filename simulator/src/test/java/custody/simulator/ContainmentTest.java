@@ -146,7 +146,7 @@ class ContainmentTest extends Script {
     Reply written =
         new Call(
                 world,
-                world.sink,
+                world.sinks.getFirst(),
                 new Caller("z3", Caller.Role.WORKER, "thief"),
                 Request.newBuilder()
                     .setWrite(WriteRequest.newBuilder().setWorker("thief").addWrites(write))

@@ -156,7 +156,7 @@ class KnownFailuresTest extends Script {
     assertPaysIn(z2);
     z2.operator.retire(JOB).await();
     seconds(1);
-    world.sink.replaceLeader();
+    world.sinks.getFirst().replaceLeader();
     Network.Tap replies =
         network.record(packet -> packet.body() instanceof Reply reply && reply.hasWrite());
 

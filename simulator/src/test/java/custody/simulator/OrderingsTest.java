@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.MoveReply;
 import custody.api.Request;
+import custody.api.Shards;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -58,7 +59,7 @@ class OrderingsTest {
 
   /** Lets these kinds of message through, in order. The rest are lost until the heal. */
   private static MoveReply.Outcome play(List<Kind> order) {
-    var world = new World(1, 2, 50, null);
+    var world = new World(1, 2, Shards.ONE, 50, null);
     world.start(1);
     Operator sender = world.zone("z1").operator;
     sender.create("job", "eu", 100, PayingJob.FOR_EVER).await();

@@ -11,6 +11,7 @@ import custody.api.GetDrainReply;
 import custody.api.MoveReply;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.core.Leader;
 import custody.core.rows.JobRow;
 import custody.core.zone.Drains;
@@ -29,12 +30,25 @@ abstract class Script {
   static final String JOB = "job";
   static final String SINK = Caller.SINK;
 
-  final World world =
-      new World(1, 3, Leader.TICK_MS, Boolean.getBoolean("trace") ? System.out::println : null);
-  final Network network = world.network;
-  final SimulatedZone z1 = world.zone("z1");
-  final SimulatedZone z2 = world.zone("z2");
-  final SimulatedZone z3 = world.zone("z3");
+  final World world;
+  final Network network;
+  final SimulatedZone z1;
+  final SimulatedZone z2;
+  final SimulatedZone z3;
+
+  Script() {
+    this(Shards.ONE);
+  }
+
+  Script(Shards shards) {
+    world =
+        new World(
+            1, 3, shards, Leader.TICK_MS, Boolean.getBoolean("trace") ? System.out::println : null);
+    network = world.network;
+    z1 = world.zone("z1");
+    z2 = world.zone("z2");
+    z3 = world.zone("z3");
+  }
 
   @BeforeEach
   void startWithOneJobPayingInZ1() {
@@ -119,7 +133,11 @@ abstract class Script {
         AdvanceRequest.newBuilder().addAllBundles(bundles).setZone(zone.name).setRoster(roster);
     var replica = new Caller(zone.name, Caller.Role.PEER, "1");
     Reply reply =
-        new Call(world, world.sink, replica, Request.newBuilder().setAdvance(advance).build())
+        new Call(
+                world,
+                world.sinks.getFirst(),
+                replica,
+                Request.newBuilder().setAdvance(advance).build())
             .await();
     assertThat(reply.hasAdvance()).isTrue();
     return reply.getAdvance();

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +103,45 @@ class ParsersTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> FederationFile.read(file))
         .withMessageContainingAll(file.toString(), cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          sink-1-of-2                         | lacks sink-2-of-2
+          sink-1-of-2 sink-2-of-3             | sink-2-of-3 is not one of
+          sink sink-1-of-2 sink-2-of-2        | both
+          sink-1-of-2 sink-1-of-2 sink-2-of-2 | twice
+          sink-3-of-2                         | no shard is named sink-3-of-2
+          sink-1-of-1                         | no shard is named sink-1-of-1
+          sink-01-of-2 sink-2-of-2            | no shard is named sink-01-of-2
+          sink-1-of-65                        | 2 to 64
+          """)
+  void aFederationNeedsExactlyItsShards(String names, String cause) {
+    Federation wrong = withSinks(names.split(" ", -1));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> FederationFile.write(file, wrong))
+        .withMessageContaining(cause);
+  }
+
+  @Test
+  void aDirectoryKeepsTheShardsThatItBeganWith() {
+    FederationFile.write(file, withSinks("sink-2-of-2", "sink-1-of-2"));
+    var directory = new Directory(FederationFile.read(file));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> directory.learn(federation.getSink()))
+        .withMessageContaining("a sink of 2 shards");
+    assertThat(directory.shards().sites()).containsExactly("sink-1-of-2", "sink-2-of-2");
+    assertThat(directory.zones()).isEmpty();
+  }
+
+  private Federation withSinks(String... names) {
+    return FederationFile.of(
+        Stream.of(names)
+            .map(name -> federation.getSink().toBuilder().setName(name).build())
+            .toList());
   }
 
   @Test

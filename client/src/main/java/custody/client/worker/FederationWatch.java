@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import custody.api.Shards;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
 import java.io.UncheckedIOException;
@@ -28,9 +29,7 @@ final class FederationWatch {
     }
     readModifiedMs = modifiedMs;
     try {
-      var federation = FederationFile.read(file);
-      federation.getZonesList().forEach(directory::learn);
-      directory.learn(federation.getSink());
+      Shards.sitesIn(FederationFile.read(file)).forEach(directory::learn);
     } catch (IllegalArgumentException | UncheckedIOException e) {
       LOG.warn("Keeping the federation as it was: {}", e.getMessage());
     }

@@ -17,7 +17,7 @@ import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
-/** Batches writes for the sink, and sends each batch again until it is answered. */
+/** Batches writes for one shard of the sink, and sends each batch again until it is answered. */
 final class SinkWrites {
   static final long FIRST_RESEND_MS = 750;
   static final long LONGEST_RESEND_MS = 3000;

@@ -9,7 +9,6 @@ import custody.transport.FederationFile;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -53,11 +52,10 @@ public final class Worker implements AutoCloseable {
               .formatted(config.directory(), caller));
     }
     var directory = new Directory(FederationFile.read(config.federationFile()));
-    for (String site : List.of(caller.site(), Caller.SINK)) {
-      if (directory.site(site) == null) {
-        throw new IllegalArgumentException(
-            "%s does not list %s: add its site.json".formatted(config.federationFile(), site));
-      }
+    if (directory.site(caller.site()) == null) {
+      throw new IllegalArgumentException(
+          "%s does not list %s: add its site.json"
+              .formatted(config.federationFile(), caller.site()));
     }
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     LOG.info("Worker {} of {} runs {}", id, caller.site(), kinds.keySet());
@@ -83,7 +81,7 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  /** Ends both streams and drops every job. */
+  /** Ends its streams and drops every job. */
   @Override
   public void close() {
     loop.end();

@@ -15,6 +15,7 @@ import custody.api.Order;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Requests;
+import custody.api.Shards;
 import custody.api.Start;
 import custody.api.Stop;
 import custody.api.WorkerOrders;
@@ -27,6 +28,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Every decision that a worker makes, with no threads, sockets, clocks or randomness.
@@ -49,23 +51,28 @@ public final class WorkerCore {
    * @param toSink may be lost, repeated or reordered
    * @param tasks each to be computed once, in any order, and answered by {@link #onComputed}
    */
-  public record Output(List<WorkerReport> toZone, List<Requests> toSink, List<Task> tasks) {}
+  public record Output(List<WorkerReport> toZone, List<ToShard> toSink, List<Task> tasks) {}
+
+  /** Requests for the shard of the sink that has this index. */
+  public record ToShard(int shard, Requests requests) {}
 
   private final String worker;
   private final List<String> kinds;
   private final Map<String, Run> runs = new HashMap<>();
   private final Alarms alarms = new Alarms();
   private final ZoneReports zone = new ZoneReports();
-  private final SinkWrites sink;
+  private final Shards shards;
+  private final List<SinkWrites> sinks;
   private List<Task> tasks = new ArrayList<>();
   private long term;
   private long sequence;
 
   /** {@code worker} must be an id that no other process has ever had. */
-  public WorkerCore(String worker, Collection<String> kinds) {
+  public WorkerCore(String worker, Collection<String> kinds, Shards shards) {
     this.worker = worker;
     this.kinds = List.copyOf(kinds);
-    this.sink = new SinkWrites(worker);
+    this.shards = shards;
+    this.sinks = Stream.generate(() -> new SinkWrites(worker)).limit(shards.count()).toList();
   }
 
   public void onZoneConnected() {
@@ -77,12 +84,12 @@ public final class WorkerCore {
     zone.onDisconnected();
   }
 
-  public void onSinkConnected() {
-    sink.onConnected();
+  public void onSinkConnected(int shard) {
+    sinks.get(shard).onConnected();
   }
 
-  public void onSinkDisconnected() {
-    sink.onDisconnected();
+  public void onSinkDisconnected(int shard) {
+    sinks.get(shard).onDisconnected();
   }
 
   public void onOrders(WorkerOrders orders, long nowMs) {
@@ -112,7 +119,7 @@ public final class WorkerCore {
       case Computed.Stepped(_, ByteString state, long step, Step next) -> {
         confirm(run, state, step);
         run.phase = Phase.PAYING;
-        sink.add(run, next);
+        sinkOf(run).add(run, next);
       }
       case Computed.Replayed(Task task, ByteString state, long step) -> {
         confirm(run, state, step);
@@ -123,24 +130,31 @@ public final class WorkerCore {
     }
   }
 
-  public void onReplies(Replies replies, long nowMs) {
+  public void onReplies(int shard, Replies replies, long nowMs) {
     for (Reply reply : replies.getRepliesList()) {
-      sink.onReply(reply, (step, written) -> onWritten(step, written, nowMs));
+      sinks.get(shard).onReply(reply, (step, written) -> onWritten(step, written, nowMs));
     }
   }
 
   /** Lets time pass, and takes all that has become due since the last call. */
   public Output poll(long nowMs) {
     alarms.ring(nowMs, run -> wake(run, nowMs));
-    var output =
-        new Output(zone.poll(nowMs, this::inventory, runs.values()), sink.poll(nowMs), tasks);
+    var toSink = new ArrayList<ToShard>();
+    for (int shard = 0; shard < sinks.size(); shard++) {
+      for (Requests requests : sinks.get(shard).poll(nowMs)) {
+        toSink.add(new ToShard(shard, requests));
+      }
+    }
+    var output = new Output(zone.poll(nowMs, this::inventory, runs.values()), toSink, tasks);
     tasks = new ArrayList<>();
     return output;
   }
 
   /** When to poll again if no input comes first, or {@code Long.MAX_VALUE}. */
   public long nextPollMs() {
-    return Math.min(alarms.nextMs(), Math.min(zone.nextInventoryMs(), sink.nextResendMs()));
+    return sinks.stream()
+        .mapToLong(SinkWrites::nextResendMs)
+        .reduce(Math.min(alarms.nextMs(), zone.nextInventoryMs()), Math::min);
   }
 
   /** How many jobs it has, failed and finished ones included. */
@@ -276,8 +290,12 @@ public final class WorkerCore {
   private void drop(Run run) {
     runs.remove(run.job);
     alarms.cancel(run);
-    sink.cancel(run);
+    sinkOf(run).cancel(run);
     run.phase = Phase.DROPPED;
+  }
+
+  private SinkWrites sinkOf(Run run) {
+    return sinks.get(shards.indexOf(run.job));
   }
 
   private Inventory.Builder inventory() {

@@ -3,7 +3,6 @@ package custody.client.worker;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import custody.api.Caller;
 import custody.api.JobReport;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -18,12 +17,14 @@ import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +40,7 @@ final class WorkerLoop {
   private final Dialer dialer;
   private final FederationWatch federation;
   private final LeaderStream<WorkerReport, WorkerOrders> zone;
-  private final LeaderStream<Requests, Replies> sink;
+  private final List<LeaderStream<Requests, Replies>> shards;
 
   /** Reports that the stream had no room for. They belong to that stream, and end with it. */
   private final Queue<WorkerReport> unsent = new ArrayDeque<>();
@@ -47,30 +48,40 @@ final class WorkerLoop {
   private boolean ended;
 
   WorkerLoop(String id, Map<String, Job> jobs, Dialer dialer, WorkerConfig config) {
-    this.core = new WorkerCore(id, jobs.keySet());
+    this.core = new WorkerCore(id, jobs.keySet(), dialer.directory().shards());
     this.dialer = dialer;
     this.federation = new FederationWatch(config.federationFile(), dialer.directory());
     jobs.forEach((kind, job) ->
         runners.put(kind, new StepRunner(job, config.stepTimeout(), () -> inbox.add(() -> {}))));
     String site = dialer.credentials().caller().site();
     var fromZone = new Post<>(site, core::onZoneConnected, this::onOrders, this::onZoneLost);
-    var fromSink =
-        new Post<>(Caller.SINK, core::onSinkConnected, this::onReplies, core::onSinkDisconnected);
     zone =
         new LeaderStream<>(dialer, site, WorkersGrpc.getAttachMethod(), config.timing(), fromZone);
-    sink =
-        new LeaderStream<>(
-            dialer, Caller.SINK, SessionGrpc.getOpenMethod(), config.timing(), fromSink);
+    shards =
+        IntStream.range(0, dialer.directory().shards().count())
+            .mapToObj(shard -> streamTo(shard, config))
+            .toList();
+  }
+
+  private LeaderStream<Requests, Replies> streamTo(int shard, WorkerConfig config) {
+    String site = dialer.directory().shards().site(shard);
+    var post =
+        new Post<Replies>(
+            site,
+            () -> core.onSinkConnected(shard),
+            replies -> onReplies(shard, replies),
+            () -> core.onSinkDisconnected(shard));
+    return new LeaderStream<>(dialer, site, SessionGrpc.getOpenMethod(), config.timing(), post);
   }
 
   void run() {
-    try (dialer;
-        zone;
-        sink) {
-      zone.keepStandbys(true);
-      sink.keepStandbys(true);
-      zone.start();
-      sink.start();
+    var streams = new ArrayList<LeaderStream<?, ?>>(shards);
+    streams.addFirst(zone);
+    try {
+      for (LeaderStream<?, ?> stream : streams) {
+        stream.keepStandbys(true);
+        stream.start();
+      }
       while (!ended) {
         takeInputs(carryOut());
       }
@@ -80,6 +91,8 @@ final class WorkerLoop {
       LOG.error("The worker broke down", e);
       throw e;
     } finally {
+      streams.forEach(LeaderStream::close);
+      dialer.close();
       runners.values().forEach(StepRunner::close);
     }
   }
@@ -110,7 +123,7 @@ final class WorkerLoop {
       logFailures(unsent.remove());
     }
     // A write that finds no room is as good as lost on the way, and the core sends it again.
-    output.toSink().forEach(sink::send);
+    output.toSink().forEach(out -> shards.get(out.shard()).send(out.requests()));
     output.tasks().forEach(task -> Objects.requireNonNull(runners.get(task.kind())).add(task));
     long nextMs = unsent.isEmpty() ? core.nextPollMs() : nowMs + RETRY_FULL_STREAM_MS;
     for (StepRunner runner : runners.values()) {
@@ -128,13 +141,13 @@ final class WorkerLoop {
     core.onZoneDisconnected();
   }
 
-  private void onReplies(Replies replies) {
+  private void onReplies(int shard, Replies replies) {
     for (Reply reply : replies.getRepliesList()) {
       if (reply.hasRefusal()) {
         LOG.warn("The sink refused payments, which will wait: {}", reply.getRefusal().getMessage());
       }
     }
-    core.onReplies(replies, nowMs());
+    core.onReplies(shard, replies, nowMs());
   }
 
   private static void logFailures(WorkerReport report) {

@@ -3,6 +3,7 @@ package custody.client.worker;
 import custody.api.JobReport;
 import custody.api.Order;
 import custody.api.Requests;
+import custody.api.Shards;
 import custody.api.WorkerReport;
 import custody.api.Write;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import java.util.List;
 
 /** A connected core with a hand-stepped clock. What it puts out waits until a test passes it on. */
 final class Bench {
-  final WorkerCore core = new WorkerCore("w", List.of(Counter.KIND));
+  final WorkerCore core = new WorkerCore("w", List.of(Counter.KIND), Shards.ONE);
   final ModelSink sink = new ModelSink();
   final List<WorkerReport> toZone = new ArrayList<>();
   final List<Requests> toSink = new ArrayList<>();
@@ -23,7 +24,7 @@ final class Bench {
   Bench(Job job) {
     this.job = job;
     core.onZoneConnected();
-    core.onSinkConnected();
+    core.onSinkConnected(0);
     poll();
   }
 
@@ -41,7 +42,7 @@ final class Bench {
   void poll() {
     WorkerCore.Output output = core.poll(nowMs);
     toZone.addAll(output.toZone());
-    toSink.addAll(output.toSink());
+    output.toSink().forEach(out -> toSink.add(out.requests()));
     tasks.addAll(output.tasks());
   }
 
@@ -51,7 +52,7 @@ final class Bench {
   }
 
   void pay() {
-    take(toSink).forEach(requests -> core.onReplies(sink.answer(requests), nowMs));
+    take(toSink).forEach(requests -> core.onReplies(0, sink.answer(requests), nowMs));
     poll();
   }
 

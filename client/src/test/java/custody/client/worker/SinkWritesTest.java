@@ -29,7 +29,7 @@ class SinkWritesTest {
     }
     assertThat(resentAtMs).containsExactly(750L, 2250L, 5250L, 8250L);
 
-    bench.core.onReplies(bench.sink.answer(first), bench.nowMs);
+    bench.core.onReplies(0, bench.sink.answer(first), bench.nowMs);
     bench.poll();
     bench.compute();
     assertThat(bench.writes()).extracting(Write::getStep).containsExactly(2L);
@@ -42,6 +42,7 @@ class SinkWritesTest {
     long id = Bench.take(bench.toSink).getFirst().getRequests(0).getId();
     var overload = Refusal.newBuilder().setCode(Refusal.Code.RESOURCE_EXHAUSTED);
     bench.core.onReplies(
+        0,
         Replies.newBuilder().addReplies(Reply.newBuilder().setId(id).setRefusal(overload)).build(),
         0);
     bench.runFor(SinkWrites.FIRST_RESEND_MS);
@@ -53,9 +54,9 @@ class SinkWritesTest {
     List.of("a", "b").forEach(bench::create);
     bench.compute();
     Requests first = Bench.take(bench.toSink).getFirst();
-    bench.core.onSinkDisconnected();
+    bench.core.onSinkDisconnected(0);
     bench.order(Orders.stop("a", 1));
-    bench.core.onSinkConnected();
+    bench.core.onSinkConnected(0);
     bench.poll();
     assertThat(bench.writes()).extracting(Write::getJob).containsExactly("b");
     assertThat(bench.toSink.getFirst().getRequests(0).getId())
@@ -81,12 +82,12 @@ class SinkWritesTest {
     jobs.forEach(job -> bench.sink.open(job, 1));
     bench.order(jobs.stream().map(job -> Orders.start(job, 1, 0, 0)).toArray(Order[]::new));
     bench.runFor(0);
-    bench.core.onSinkDisconnected();
+    bench.core.onSinkDisconnected(0);
     bench.skip(60_000);
     bench.compute();
     assertThat(bench.toSink).isEmpty();
 
-    bench.core.onSinkConnected();
+    bench.core.onSinkConnected(0);
     bench.poll();
     List<Requests> backlog = Bench.take(bench.toSink);
     assertThat(backlog.stream().mapToInt(Requests::getSerializedSize).sum())

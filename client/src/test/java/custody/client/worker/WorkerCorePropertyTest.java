@@ -54,8 +54,8 @@ class WorkerCorePropertyTest {
         case 0 -> bench.order(Orders.stop(JOBS.get(index), epochs[index]));
         case 1, 2 -> start(index);
         case 3 -> bench.sink.open(JOBS.get(index), ++epochs[index]);
-        case 4 -> bench.core.onSinkDisconnected();
-        case 5, 6, 7 -> bench.core.onSinkConnected();
+        case 4 -> bench.core.onSinkDisconnected(0);
+        case 5, 6, 7 -> bench.core.onSinkConnected(0);
         default -> passSomethingOn();
       }
       bench.poll();
@@ -66,7 +66,7 @@ class WorkerCorePropertyTest {
       switch (random.nextInt(4)) {
         case 0 -> bench.skip(random.nextInt(300));
         case 1 -> deliver(bench.toSink, (Requests sent) -> replies.add(bench.sink.answer(sent)));
-        case 2 -> deliver(replies, reply -> bench.core.onReplies(reply, bench.nowMs));
+        case 2 -> deliver(replies, reply -> bench.core.onReplies(0, reply, bench.nowMs));
         default -> {
           if (!bench.tasks.isEmpty()) {
             Task task = bench.tasks.remove(random.nextInt(bench.tasks.size()));
@@ -110,7 +110,7 @@ class WorkerCorePropertyTest {
     }
 
     void heal() {
-      bench.core.onSinkConnected();
+      bench.core.onSinkConnected(0);
       for (int index = 0; index < JOBS.size(); index++) {
         start(index);
       }

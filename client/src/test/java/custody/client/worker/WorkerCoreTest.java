@@ -125,7 +125,7 @@ class WorkerCoreTest {
     bench.order(stop("j", 1), start("j", 1, 0, 0));
     bench.compute();
 
-    bench.core.onReplies(late, bench.nowMs);
+    bench.core.onReplies(0, late, bench.nowMs);
     bench.order(stop("j", 1));
 
     assertThat(bench.reports(STOPPED)).extracting(JobReport::getStep).containsExactly(2L, 0L);
@@ -136,11 +136,11 @@ class WorkerCoreTest {
     bench.create("j");
     bench.compute();
     Replies reply = bench.sink.answer(Bench.take(bench.toSink).getFirst());
-    bench.core.onReplies(reply, bench.nowMs);
+    bench.core.onReplies(0, reply, bench.nowMs);
     bench.skip(1000);
     bench.compute();
 
-    bench.core.onReplies(reply, bench.nowMs);
+    bench.core.onReplies(0, reply, bench.nowMs);
     bench.order(stop("j", 1));
 
     assertThat(bench.reports(STOPPED)).extracting(JobReport::getStep).containsExactly(1L);

@@ -5,6 +5,7 @@ import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.Certificate;
 import custody.api.Reply;
+import custody.api.Shards;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
 import custody.core.rows.Unconfirmed;
@@ -20,7 +21,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Takes every record that the sink has not confirmed to it, until it has. */
+/** Takes every record that one shard of the sink has not confirmed to it, until it has. */
 final class Advancer {
   private static final int RECORDS_PER_CALL = 512;
   private static final int JOBS_IN_FLIGHT = 40_000;
@@ -32,6 +33,7 @@ final class Advancer {
 
   private final Term term;
   private final SinkLink sink;
+  private final int turnMs;
   private final Consumer<String> onAnswered;
   private final Queue<Due> fresh = new ArrayDeque<>();
   private final SequencedSet<String> again = new LinkedHashSet<>();
@@ -40,13 +42,15 @@ final class Advancer {
   private long pausedUntilMs = Long.MIN_VALUE;
 
   /** R4: resumes every unconfirmed job. */
-  Advancer(Term term, SinkLink sink, Consumer<String> onAnswered) {
+  Advancer(Term term, Shards shards, SinkLink sink, Consumer<String> onAnswered) {
+    this.turnMs = Math.ceilDiv(Places.TURN_MS, shards.count());
     this.term = term;
     this.sink = sink;
     this.onAnswered = onAnswered;
     this.retryAtMs = term.nowMs();
     // Jobs that arrived together go together, so that each peer's bundle is opened about once.
     term.state().jobs().unconfirmed().entrySet().stream()
+        .filter(job -> shards.indexOf(job.getKey()) == sink.shard())
         .sorted(Comparator.comparingLong(job -> newestCopy(job.getValue())))
         .forEach(job -> again.add(job.getKey()));
   }
@@ -72,7 +76,7 @@ final class Advancer {
 
   void flush() {
     Certificate certificate = term.certifier().newest();
-    long turnEndsMs = term.nowMs() + Places.TURN_MS;
+    long turnEndsMs = term.nowMs() + turnMs;
     while (certificate != null
         && term.nowMs() >= pausedUntilMs
         && sink.inFlight() < JOBS_IN_FLIGHT

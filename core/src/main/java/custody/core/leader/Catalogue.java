@@ -26,7 +26,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Describes the zone, its jobs and its transfers. */
-record Catalogue(Term term, Links links, SinkLink sink, Crew crew, Latencies latencies) {
+record Catalogue(Term term, Links links, SinkLinks sink, Crew crew, Latencies latencies) {
   private static final int SCANNED_PER_PAGE = 5000;
 
   JobInfo describe(String job) {

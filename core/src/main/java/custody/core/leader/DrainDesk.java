@@ -41,11 +41,11 @@ final class DrainDesk {
   private final Term term;
   private final Links links;
   private final Sealer sealer;
-  private final SinkLink sink;
+  private final SinkLinks sink;
   private final Map<String, DrainRun> runs = new TreeMap<>();
   private final Map<String, DrainFeed> feeds = new TreeMap<>();
 
-  DrainDesk(Term term, Links links, Sealer sealer, SinkLink sink) {
+  DrainDesk(Term term, Links links, Sealer sealer, SinkLinks sink) {
     this.term = term;
     this.links = links;
     this.sealer = sealer;

@@ -42,7 +42,7 @@ final class DrainRun {
 
   private final Term term;
   private final Sealer sealer;
-  private final SinkLink sink;
+  private final SinkLinks sink;
   private final Outcomes outcomes;
   private final DrainFeed feed;
   private final String id;
@@ -62,7 +62,7 @@ final class DrainRun {
   private boolean lookedAgain;
   private boolean finishing;
 
-  DrainRun(Term term, Links links, Sealer sealer, SinkLink sink, DrainFeed feed, DrainRow drain) {
+  DrainRun(Term term, Links links, Sealer sealer, SinkLinks sink, DrainFeed feed, DrainRow drain) {
     DrainPlan plan = drain.getInfo().getPlan();
     this.term = term;
     this.sealer = sealer;

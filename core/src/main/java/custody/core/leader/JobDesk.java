@@ -8,6 +8,7 @@ import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
+import custody.api.Shards;
 import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
@@ -17,6 +18,7 @@ import custody.core.log.RetireJob;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.zone.Applied;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers requests to create and retire jobs. */
@@ -25,13 +27,15 @@ final class JobDesk {
   private static final int BYTES_BESIDE_STATE = 1000;
 
   private final Term term;
-  private final Reservations reservations;
+  private final Shards shards;
+  private final List<Reservations> reservations;
   private final Catalogue catalogue;
   private long creatingBytes;
 
-  JobDesk(Term term, SinkLink sink, Catalogue catalogue) {
+  JobDesk(Term term, SinkLinks sink, Catalogue catalogue) {
     this.term = term;
-    this.reservations = new Reservations(term, sink);
+    this.shards = sink.shards();
+    this.reservations = sink.all().stream().map(link -> new Reservations(term, link)).toList();
     this.catalogue = catalogue;
   }
 
@@ -91,26 +95,27 @@ final class JobDesk {
 
   /** This attempt or an earlier one may have reserved the id, and a refusal must leave it free. */
   private void refuse(CreateJob command, Answer answer, Refused refused) {
-    reservations.release(command.getJob(), () -> answer.send(refused.reply()));
+    reservationsOf(command.getJob()).release(command.getJob(), () -> answer.send(refused.reply()));
   }
 
   private void reserve(CreateJob command, Answer answer) {
-    reservations.reserve(
-        command.getJob(),
-        owner -> {
-          if (owner.zone().equals(term.state().name())) {
-            term.proposals()
-                .submitBulk(
-                    Command.newBuilder().setCreate(command),
-                    applied -> onApplied(command, answer, applied));
-          } else {
-            reservations.onUsed(command.getJob());
-            answer.send(
-                owner.hasCreated()
-                    ? created(false, owner.zone())
-                    : unfinishedIn(owner.zone()).reply());
-          }
-        });
+    reservationsOf(command.getJob())
+        .reserve(
+            command.getJob(),
+            owner -> {
+              if (owner.zone().equals(term.state().name())) {
+                term.proposals()
+                    .submitBulk(
+                        Command.newBuilder().setCreate(command),
+                        applied -> onApplied(command, answer, applied));
+              } else {
+                reservationsOf(command.getJob()).onUsed(command.getJob());
+                answer.send(
+                    owner.hasCreated()
+                        ? created(false, owner.zone())
+                        : unfinishedIn(owner.zone()).reply());
+              }
+            });
   }
 
   private static Refused unfinishedIn(String zone) {
@@ -122,7 +127,7 @@ final class JobDesk {
   private void onApplied(CreateJob command, Answer answer, Applied applied) {
     String job = command.getJob();
     String requestId = command.getRequestId();
-    reservations.onUsed(job);
+    reservationsOf(job).onUsed(job);
     if (applied.refusal() != null) {
       refuse(command, answer, applied.refusal());
       return;
@@ -144,7 +149,11 @@ final class JobDesk {
   }
 
   void flush() {
-    reservations.flush();
+    reservations.forEach(Reservations::flush);
+  }
+
+  private Reservations reservationsOf(String job) {
+    return reservations.get(shards.indexOf(job));
   }
 
   private String creatorOf(String job) {

@@ -78,10 +78,10 @@ final class Links {
     of(transfer).reclaim(requireNonNull(of(transfer).find(transfer)));
   }
 
-  /** The nearest zone that can pass a call on to the sink, if there is one. */
-  Optional<Link> relay() {
+  /** The nearest zone that can pass a call on to this shard of the sink, if there is one. */
+  Optional<Link> relay(int shard) {
     return all.stream()
-        .filter(link -> link.neighbour().canRelay())
+        .filter(link -> link.neighbour().canRelay(shard))
         .min(Comparator.comparingInt(link -> link.neighbour().roundTripMs()));
   }
 

@@ -26,7 +26,7 @@ final class Neighbour {
   private long echoedMs = Long.MIN_VALUE;
   private long witnessAtMs;
   private int roundTripMs;
-  private boolean reachesSink;
+  private long shardsReached;
   private boolean learning;
 
   Neighbour(Term term, String zone) {
@@ -41,9 +41,9 @@ final class Neighbour {
     return term.nowMs() - heardMs > term.setting(Setting.SILENT_AFTER_MS) || advertVersion() == 0;
   }
 
-  /** Whether it has just been heard, and said that it reaches the sink. */
-  boolean canRelay() {
-    return reachesSink && term.nowMs() - heardMs < 2L * Link.IDLE_PING_MS;
+  /** Whether it has just been heard, and said that it reaches this shard of the sink. */
+  boolean canRelay(int shard) {
+    return (shardsReached & (1L << shard)) != 0 && term.nowMs() - heardMs < 2L * Link.IDLE_PING_MS;
   }
 
   int roundTripMs() {
@@ -74,7 +74,7 @@ final class Neighbour {
       echoedMs = pong.getSentMs();
       roundTripMs = Math.clamp(term.nowMs() - echoedMs, 0, Integer.MAX_VALUE);
     }
-    reachesSink = pong.getSinkReachable();
+    shardsReached = pong.getShardsReachable();
     Advert advert = pong.getAdvert();
     if (!learning
         && advert.getVersion() > advertVersion()

@@ -29,12 +29,12 @@ final class Reception {
   private record Listener(Ping ping, Consumer<PeerAnswer> reply) {}
 
   private final Term term;
-  private final SinkLink sink;
+  private final SinkLinks sink;
   private final Evidence evidence;
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
 
-  Reception(Term term, SinkLink sink, Evidence evidence) {
+  Reception(Term term, SinkLinks sink, Evidence evidence) {
     this.term = term;
     this.sink = sink;
     this.evidence = evidence;
@@ -52,7 +52,11 @@ final class Reception {
         }
       }
       case ENVELOPES -> receive(zone, call.getEnvelopes(), reply);
-      case RELAY -> relay(call.getRelay(), reply);
+      case RELAY -> {
+        if (sink.has(call.getShard())) {
+          relay(call.getRelay(), sink.get(call.getShard()), reply);
+        }
+      }
       case WITNESS ->
           evidence.consistency(
               call.getWitness(),
@@ -80,7 +84,7 @@ final class Reception {
     var pong =
         Pong.newBuilder()
             .setSentMs(listener.ping().getSentMs())
-            .setSinkReachable(sink.isReachable());
+            .setShardsReachable(sink.reachable());
     if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
       pong.setAdvert(term.state().advert());
     }
@@ -136,13 +140,13 @@ final class Reception {
   }
 
   /** Only an advance is passed on: it carries its own proof, whoever brings it. */
-  private void relay(Request request, Consumer<PeerAnswer> reply) {
-    if (!request.hasAdvance() || !sink.isReachable() || sink.inFlight() > MAX_RELAYED_IN_FLIGHT) {
+  private static void relay(Request request, SinkLink to, Consumer<PeerAnswer> reply) {
+    if (!request.hasAdvance() || !to.isReachable() || to.inFlight() > MAX_RELAYED_IN_FLIGHT) {
       return;
     }
     int records =
         request.getAdvance().getBundlesList().stream().mapToInt(Bundle::getRecordsCount).sum();
-    sink.call(
+    to.call(
         request.toBuilder(),
         1 + records,
         new SinkLink.Outcome() {
@@ -151,6 +155,7 @@ final class Reception {
             reply.accept(
                 PeerAnswer.newBuilder()
                     .setRelayed(answer.toBuilder().setId(request.getId()))
+                    .setShard(to.shard())
                     .build());
           }
 

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** R8: has the sink name the one zone that may start each chain, and gives unused ids back. */
+/** R8: has a shard name the one zone that may start each chain, and gives unused ids back. */
 final class Reservations {
   private static final int IDS_PER_CALL = 1000;
   private static final int RETRY_MS = 100;

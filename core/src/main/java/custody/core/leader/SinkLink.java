@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Makes calls to the sink, directly or through a peer, and says when one is lost. */
+/** Makes calls to one shard of the sink, directly or through a peer, and says when one is lost. */
 final class SinkLink {
   private static final int IDLE_PROBE_MS = 500;
 
@@ -34,6 +34,7 @@ final class SinkLink {
 
   private final Term term;
   private final Links links;
+  private final int shard;
   private final Map<Long, Call> calls = new HashMap<>();
   private final Unanswered<Call> direct = new Unanswered<>();
   private final Unanswered<Call> relayed = new Unanswered<>();
@@ -46,10 +47,15 @@ final class SinkLink {
 
   private int roundTripMs;
 
-  SinkLink(Term term, Links links) {
+  SinkLink(Term term, Links links, int shard) {
+    this.shard = shard;
     this.term = term;
     this.links = links;
     this.heardMs = term.nowMs();
+  }
+
+  int shard() {
+    return shard;
   }
 
   boolean isReachable() {
@@ -74,7 +80,7 @@ final class SinkLink {
   /** Returns false, and forgets the call, if it could not be sent. */
   boolean call(Request.Builder request, int weight, Outcome outcome) {
     var call = new Call(++lastId, outcome);
-    return term.host().toSink(request.setId(call.id).build()) && await(call, direct, weight);
+    return term.host().toSink(shard, request.setId(call.id).build()) && await(call, direct, weight);
   }
 
   /** R6: as {@link #call}, but through a peer while the sink cannot be reached. */
@@ -84,9 +90,10 @@ final class SinkLink {
       return call(request, weight, outcome);
     }
     var call = new Call(++lastId, outcome);
-    PeerCall relay = PeerCall.newBuilder().setRelay(request.setId(call.id)).build();
+    PeerCall relay = PeerCall.newBuilder().setRelay(request.setId(call.id)).setShard(shard).build();
     // A fence through another peer could overtake the calls that it fences.
-    lastRelay = lastRelay.filter(link -> link.neighbour().canRelay()).or(links::relay);
+    lastRelay =
+        lastRelay.filter(link -> link.neighbour().canRelay(shard)).or(() -> links.relay(shard));
     return lastRelay
             .filter(link -> term.host().toPeer(link.zone(), Lane.EXPRESS, relay))
             .isPresent()
@@ -129,7 +136,8 @@ final class SinkLink {
     if (nowMs - probedMs >= IDLE_PROBE_MS) {
       probedMs = nowMs;
       probesSentMs.put(++lastId, nowMs);
-      term.host().toSink(Request.newBuilder().setId(lastId).setAdvance(emptyAdvance()).build());
+      term.host()
+          .toSink(shard, Request.newBuilder().setId(lastId).setAdvance(emptyAdvance()).build());
     }
   }
 

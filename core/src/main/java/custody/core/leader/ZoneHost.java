@@ -13,5 +13,5 @@ public interface ZoneHost extends Host {
   boolean toPeer(String zone, Lane lane, PeerCall call);
 
   /** Returns false if the request was dropped at once. */
-  boolean toSink(Request request);
+  boolean toSink(int shard, Request request);
 }

@@ -8,6 +8,7 @@ import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.core.Access;
@@ -33,8 +34,8 @@ import java.util.function.Consumer;
 public final class ZoneLeader implements Leader {
   private final Term term;
   private final Links links;
-  private final SinkLink sink;
-  private final Advancer advancer;
+  private final SinkLinks sink;
+  private final List<Advancer> advancers;
   private final Crew crew;
   private final Sealer sealer;
   private final Evidence evidence;
@@ -62,9 +63,12 @@ public final class ZoneLeader implements Leader {
     var latencies = new Latencies();
     term = new Term(number, state, host, settings);
     links = new Links(term);
-    sink = new SinkLink(term, links);
+    sink = new SinkLinks(term, links, Shards.of(federation));
     crew = new Crew(term);
-    advancer = new Advancer(term, sink, this::onSinkAnswer);
+    advancers =
+        sink.all().stream()
+            .map(link -> new Advancer(term, sink.shards(), link, this::onSinkAnswer))
+            .toList();
     sealer = new Sealer(term, links, crew);
     evidence = new Evidence(term);
     reception = new Reception(term, sink, evidence);
@@ -171,18 +175,22 @@ public final class ZoneLeader implements Leader {
           link.onVerdicts(heard.verdicts());
         }
       }
-      case RELAYED -> sink.onRelayed(answer.getRelayed());
+      case RELAYED -> {
+        if (sink.has(answer.getShard())) {
+          sink.get(answer.getShard()).onRelayed(answer.getRelayed());
+        }
+      }
       case WITNESS -> link.neighbour().onConsistency(answer.getWitness());
       case ANSWER_NOT_SET -> {}
     }
   }
 
-  public void onSinkConnected() {
-    sink.onConnected();
+  public void onSinkConnected(int shard) {
+    sink.get(shard).onConnected();
   }
 
-  public void onSinkReply(Reply reply) {
-    sink.onReply(reply);
+  public void onSinkReply(int shard, Reply reply) {
+    sink.get(shard).onReply(reply);
   }
 
   public void onCosignature(long size, Cosignature cosignature) {
@@ -225,7 +233,7 @@ public final class ZoneLeader implements Leader {
                     settled.add(transfer.getSeal().getJob());
                   }
                 });
-    changed.forEach(advancer::add);
+    changed.forEach(job -> advancers.get(sink.shards().indexOf(job)).add(job));
     changed.forEach(crew::review);
     changed.forEach(term.jobs()::onChanged);
     settled.forEach(term.jobs()::onChanged);
@@ -245,8 +253,8 @@ public final class ZoneLeader implements Leader {
   public void tick() {
     if (open) {
       links.tick();
-      sink.tick();
-      advancer.tick();
+      sink.all().forEach(SinkLink::tick);
+      advancers.forEach(Advancer::tick);
       crew.roll().tick();
       sealer.tick();
       drains.tick();
@@ -259,7 +267,7 @@ public final class ZoneLeader implements Leader {
     if (open) {
       term.certifier().flush();
       links.flush();
-      advancer.flush();
+      advancers.forEach(Advancer::flush);
       reception.flush();
       jobs.flush();
       sealer.flush();

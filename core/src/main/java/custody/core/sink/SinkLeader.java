@@ -5,6 +5,9 @@ import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetSiteRequest;
+import custody.api.Shards;
+import custody.api.Site;
 import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Committed;
@@ -12,6 +15,7 @@ import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Proposals;
 import custody.core.Refused;
+import custody.core.log.Command;
 import custody.lineage.Roster;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +32,21 @@ public final class SinkLeader implements Leader {
     this.proposals = new Proposals<>(host);
     this.payers = new Payers(proposals);
     this.barriers = new Barriers(host);
-    state.trust().newsIn(federation).forEach(site -> proposals.submit(SinkRequests.learn(site)));
-    proposals.submit(SinkRequests.learn(federation.getSink()), _ -> barriers.release());
+    state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
+    proposals.submit(learn(Shards.sinksIn(federation).getFirst()), _ -> barriers.release());
+  }
+
+  private Command.Builder learn(Site site) {
+    return SinkRequests.command(
+        state.shard().site(),
+        Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site)).build());
   }
 
   @Override
   public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
     var answer = new Answer(request.getId(), reply);
     answer.attempt(() -> {
-      SinkRequests.check(caller, request);
+      SinkRequests.check(state.shard(), caller, request);
       if (!SinkRequests.changesState(request)) {
         barriers.read(answer, () -> state.read(request));
       } else if (request.hasWrite()) {

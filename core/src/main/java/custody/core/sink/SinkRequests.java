@@ -5,8 +5,6 @@ import custody.api.Caller;
 import custody.api.Effects;
 import custody.api.Limits;
 import custody.api.Request;
-import custody.api.SetSiteRequest;
-import custody.api.Site;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.core.Access;
@@ -14,7 +12,9 @@ import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.SinkCall;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the sink decides about a request before it reaches the state. */
@@ -22,9 +22,9 @@ public final class SinkRequests {
 
   private SinkRequests() {}
 
-  /** Throws {@link Refused} if the caller may not make the request, or it is past a limit. */
-  public static void check(Caller caller, Request request) {
-    Access.check(Caller.SINK, caller, request.getCallCase());
+  /** Throws {@link Refused} if the caller may not make the request here, or it is past a limit. */
+  public static void check(Shard shard, Caller caller, Request request) {
+    Access.check(shard.site(), caller, request.getCallCase());
     Inputs.atMost("the request", request.getSerializedSize(), Limits.REQUEST_BYTES, "bytes");
     Inputs.atMost("the request", request.getGetHeads().getJobsCount(), Limits.PAGE_ITEMS, "jobs");
     request.getReserve().getReleasedList().forEach(job -> Inputs.name("a job's id", job));
@@ -32,6 +32,22 @@ public final class SinkRequests {
     if (request.hasWrite()) {
       check(request.getWrite());
     }
+    jobsOf(request).forEach(shard::requireOwn);
+  }
+
+  private static List<String> jobsOf(Request request) {
+    return switch (request.getCallCase()) {
+      case RESERVE ->
+          Stream.concat(
+                  request.getReserve().getJobsList().stream(),
+                  request.getReserve().getReleasedList().stream())
+              .toList();
+      case WRITE -> request.getWrite().getWritesList().stream().map(Write::getJob).toList();
+      case GET_HEADS -> request.getGetHeads().getJobsList();
+      case LIST_PAYMENTS ->
+          Stream.of(request.getListPayments().getJob()).filter(job -> !job.isEmpty()).toList();
+      default -> List.of();
+    };
   }
 
   private static void check(WriteRequest request) {
@@ -68,11 +84,5 @@ public final class SinkRequests {
   public static Command.Builder command(String site, Request request) {
     return Command.newBuilder()
         .setSinkCall(SinkCall.newBuilder().setSite(site).setRequest(request));
-  }
-
-  public static Command.Builder learn(Site site) {
-    return command(
-        Caller.SINK,
-        Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site)).build());
   }
 }

@@ -5,7 +5,6 @@ import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Bundle;
-import custody.api.Federation;
 import custody.api.Head;
 import custody.api.Payment;
 import custody.api.Reply;
@@ -13,9 +12,9 @@ import custody.api.Request;
 import custody.api.ReserveReply;
 import custody.api.ReserveRequest;
 import custody.api.SetSiteReply;
+import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
-import custody.api.Site;
 import custody.api.Write;
 import custody.api.WriteReply;
 import custody.api.WriteRequest;
@@ -37,14 +36,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The sink's state machine: reserve, advance and write, as decided in the order of its log. */
 public final class SinkState {
+  private final Shard shard;
   private final Ledger ledger;
   private final Trust trust;
   private final SinkInfo.Builder totals;
 
-  public SinkState(Ledger ledger) {
+  public SinkState(Shard shard, Ledger ledger) {
+    this.shard = shard;
     this.ledger = ledger;
     this.trust = new Trust(ledger.trust(), ledger::putTrust);
     this.totals = ledger.totals().toBuilder();
+  }
+
+  Shard shard() {
+    return shard;
   }
 
   public Trust trust() {
@@ -91,21 +96,10 @@ public final class SinkState {
       case LIST_HEADS -> reply.setListHeads(Listings.heads(ledger, request.getListHeads()));
       case LIST_PAYMENTS ->
           reply.setListPayments(Listings.payments(ledger, request.getListPayments()));
-      case GET_SINK -> reply.setGetSink(totals.clone().setFederation(federation()));
+      case GET_SINK ->
+          reply.setGetSink(totals.clone().setFederation(Shards.federationOf(trust.sites())));
       default -> throw new IllegalArgumentException(request.getCallCase() + " is not a read");
     };
-  }
-
-  private Federation.Builder federation() {
-    var federation = Federation.newBuilder().setFormat(1);
-    for (Site site : trust.sites()) {
-      if (trust.isZone(site.getName())) {
-        federation.addZones(site);
-      } else {
-        federation.setSink(site);
-      }
-    }
-    return federation;
   }
 
   /** R8: the first zone to ask keeps the id, unless it gives it back without having used it. */
@@ -152,7 +146,11 @@ public final class SinkState {
       OpenBundle open = entry.opened(bundle);
       if (open != null && trust.certifies(bundle.getCertificate())) {
         for (HashedRecord record : open.records()) {
-          byJob.computeIfAbsent(record.record().getJob(), _ -> new ArrayList<>(2)).add(record);
+          String job = record.record().getJob();
+          // A relay may bring them to the wrong shard, which must then say nothing of them.
+          if (shard.owns(job)) {
+            byJob.computeIfAbsent(job, _ -> new ArrayList<>(2)).add(record);
+          }
         }
       }
     }

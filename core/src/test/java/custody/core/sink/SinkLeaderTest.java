@@ -44,7 +44,7 @@ final class SinkLeaderTest implements Host {
 
   private final Queue<Entry> log = new ArrayDeque<>();
   private final List<Reply> replies = new ArrayList<>();
-  private final SinkState state = new SinkState(new StoredLedger(new MemoryStore()));
+  private final SinkState state = new SinkState(Shard.WHOLE, new StoredLedger(new MemoryStore()));
   private final SinkLeader leader =
       new SinkLeader(
           state,

@@ -11,6 +11,7 @@ import custody.api.LinkInfo;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.ZoneInfo;
 import custody.transport.Credentials;
@@ -68,7 +69,7 @@ final class Metrics {
   private static Reply askLeader(Caller caller, Backend backend, ReplicaInfo replica)
       throws InterruptedException {
     var request =
-        replica.getSite().equals(Caller.SINK)
+        Shards.isSink(replica.getSite())
             ? Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance())
             : Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance());
     try {

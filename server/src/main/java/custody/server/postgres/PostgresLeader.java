@@ -16,6 +16,7 @@ import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.LedgerMark;
+import custody.core.sink.Shard;
 import custody.core.sink.SinkRequests;
 import custody.server.Machine;
 import custody.server.postgres.Teller.Call;
@@ -44,6 +45,7 @@ final class PostgresLeader implements Leader {
     }
   }
 
+  private final Shard shard;
   private final Machine state;
   private final Executor loop;
   private final Proposals<Command> proposals;
@@ -59,11 +61,13 @@ final class PostgresLeader implements Leader {
   private List<Site> sitesProposed = List.of();
 
   PostgresLeader(
+      Shard shard,
       Machine state,
       LedgerMark floor,
       Host host,
       Executor loop,
       Function<Consumer<Receipt>, Teller> newTeller) {
+    this.shard = shard;
     this.state = state;
     this.loop = loop;
     proposals = new Proposals<>(host);
@@ -77,7 +81,7 @@ final class PostgresLeader implements Leader {
   public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
     new Answer(request.getId(), reply)
         .attempt(() -> {
-          SinkRequests.check(caller, request);
+          SinkRequests.check(shard, caller, request);
           String outage = teller.outage();
           if (outage != null) {
             throw Refused.unavailable(

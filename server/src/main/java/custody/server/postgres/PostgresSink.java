@@ -12,6 +12,7 @@ import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.log.LedgerMark;
 import custody.core.rows.TrustRow;
+import custody.core.sink.Shard;
 import custody.core.sink.StoredLedger;
 import custody.server.Machine;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public final class PostgresSink implements Machine {
   private static final char SITES = 's';
 
   private final Connector connector;
+  private final Shard shard;
   private final Federation federation;
   private @Nullable Store store;
   private @Nullable Trust trust;
@@ -36,9 +38,10 @@ public final class PostgresSink implements Machine {
    *
    * @throws IllegalArgumentException if the URL, or the role or database that it names, is wrong
    */
-  public PostgresSink(String url, Federation federation) {
+  public PostgresSink(String url, Shard shard, Federation federation) {
     connector = new Connector(url);
     connector.check();
+    this.shard = shard;
     this.federation = federation;
   }
 
@@ -77,12 +80,13 @@ public final class PostgresSink implements Machine {
     LedgerMark floor =
         mark != null ? mark : LedgerMark.newBuilder().setSink(UUID.randomUUID().toString()).build();
     return new PostgresLeader(
+        shard,
         this,
         floor,
         host,
         loop,
         onCommitted ->
-            new Teller(connector, new Fence(floor, term), federation, host, onCommitted));
+            new Teller(connector, new Fence(floor, term), shard, federation, host, onCommitted));
   }
 
   private static IllegalStateException embedded() {

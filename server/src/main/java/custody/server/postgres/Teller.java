@@ -9,6 +9,7 @@ import custody.core.Committed;
 import custody.core.Host;
 import custody.core.log.Entry;
 import custody.core.log.LedgerMark;
+import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import java.time.Duration;
@@ -41,6 +42,7 @@ final class Teller {
 
   private final Connector connector;
   private final Fence fence;
+  private final Shard shard;
   private final Federation federation;
   private final Host clocks;
   private final Consumer<Receipt> onCommitted;
@@ -51,11 +53,13 @@ final class Teller {
   Teller(
       Connector connector,
       Fence fence,
+      Shard shard,
       Federation federation,
       Host clocks,
       Consumer<Receipt> onCommitted) {
     this.connector = connector;
     this.fence = fence;
+    this.shard = shard;
     this.federation = federation;
     this.clocks = clocks;
     this.onCommitted = onCommitted;
@@ -100,7 +104,7 @@ final class Teller {
     Shift(Sql sql) {
       this.sql = sql;
       ledger = new PostgresLedger(sql);
-      state = new SinkState(ledger);
+      state = new SinkState(shard, ledger);
       leader = new SinkLeader(state, federation, this);
     }
 

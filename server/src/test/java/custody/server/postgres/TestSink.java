@@ -13,6 +13,7 @@ import custody.core.Leader;
 import custody.core.MemoryStore;
 import custody.core.Store;
 import custody.core.log.Entry;
+import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.core.sink.StoredLedger;
@@ -46,7 +47,7 @@ final class TestSink implements AutoCloseable {
   }
 
   PostgresSink replica(String url) {
-    var replica = new PostgresSink(url, federation);
+    var replica = new PostgresSink(url, Shard.WHOLE, federation);
     replica.load(rows);
     return replica;
   }
@@ -67,7 +68,7 @@ final class TestSink implements AutoCloseable {
     private Term(@Nullable String url, long number) {
       leader =
           url == null
-              ? new SinkLeader(new SinkState(new StoredLedger(rows)), federation, this)
+              ? new SinkLeader(new SinkState(Shard.WHOLE, new StoredLedger(rows)), federation, this)
               : replica(url).lead(number, this, this::run);
     }
 

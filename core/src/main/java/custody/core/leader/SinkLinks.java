@@ -1,0 +1,42 @@
+package custody.core.leader;
+
+import custody.api.Shards;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The link to each of the sink's shards. */
+record SinkLinks(Shards shards, List<SinkLink> all) {
+  SinkLinks(Term term, Links links, Shards shards) {
+    this(
+        shards,
+        IntStream.range(0, shards.count()).mapToObj(i -> new SinkLink(term, links, i)).toList());
+  }
+
+  SinkLink get(int shard) {
+    return all.get(shard);
+  }
+
+  /** A peer may name any number. */
+  boolean has(int shard) {
+    return shard >= 0 && shard < all.size();
+  }
+
+  /** Whether every shard is. */
+  boolean isReachable() {
+    return all.stream().allMatch(SinkLink::isReachable);
+  }
+
+  /** A bit for each shard that is reachable. */
+  long reachable() {
+    return all.stream().filter(SinkLink::isReachable).mapToLong(link -> 1L << link.shard()).sum();
+  }
+
+  /** To the farthest shard. */
+  int roundTripMs() {
+    int longest = 0;
+    for (SinkLink link : all) {
+      longest = Math.max(longest, link.roundTripMs());
+    }
+    return longest;
+  }
+}
