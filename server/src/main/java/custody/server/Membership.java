@@ -11,8 +11,6 @@ import custody.core.Leader;
 import custody.core.Refused;
 import custody.replication.Replica;
 import custody.transport.FederationFile;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,12 +22,11 @@ import org.slf4j.LoggerFactory;
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final int TICKS_BETWEEN_CHECKS = 20;
-  private static final int MAX_WAITING = 100;
 
   private final String site;
   private final Replica replica;
   private final Machine machine;
-  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private final SiteWaiters waiting = new SiteWaiters();
   private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
   private int ticks;
 
@@ -62,10 +59,7 @@ final class Membership {
                 if (result.hasRefusal() || !described.getName().equals(site)) {
                   reply.accept(result);
                 } else {
-                  waiting.add(() -> reply.accept(result));
-                  if (waiting.size() > MAX_WAITING) {
-                    waiting.removeFirst();
-                  }
+                  waiting.add(described.getVersion(), new Answer(request.getId(), reply));
                 }
               });
         });
@@ -77,8 +71,7 @@ final class Membership {
       return;
     }
     if (of(own).equals(replica.members())) {
-      waiting.forEach(Runnable::run);
-      waiting.clear();
+      waiting.acknowledgeAll();
     } else {
       change =
           replica

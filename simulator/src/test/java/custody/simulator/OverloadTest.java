@@ -3,8 +3,13 @@ package custody.simulator;
 import static custody.api.MoveReply.Outcome.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Caller;
+import custody.api.MoveRequest;
 import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest extends Script {
@@ -22,5 +27,25 @@ class OverloadTest extends Script {
         .allMatch(move -> move.await().getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED);
     assertThat(z1.state().jobs().countHeld()).isEqualTo(refused.size() + 1);
     assertThat(refused.stream().map(Call::again).toList()).allMatch(move -> move.outcome() == DONE);
+  }
+
+  @Test
+  void everyCopyOfAMoveIsAnsweredAndOnlyTheLatestAreRefused() {
+    var move = MoveRequest.newBuilder().setJob(JOB).setEpoch(1).setTo("z2").setRequestId("copied");
+    var replies = new TreeMap<Long, Reply>();
+    for (int id = 1; id <= 1005; id++) {
+      Request copy = Request.newBuilder().setId(id).setMove(move).build();
+      var caller = new Caller("z1", Caller.Role.OPERATOR, "ada");
+      z1.deliver(term ->
+          term.leader().onRequest(caller, copy, reply -> replies.put(reply.getId(), reply)));
+    }
+
+    until(() -> replies.size() == 1005);
+
+    assertThat(replies.headMap(1001L).values())
+        .allMatch(reply -> reply.getMove().getOutcome() == DONE);
+    assertThat(replies.tailMap(1001L).values())
+        .allMatch(reply -> reply.getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED);
+    assertThat(z1.operator.call(Request.newBuilder().setMove(move)).outcome()).isEqualTo(DONE);
   }
 }

@@ -83,10 +83,11 @@ final class MoveDesk {
         new Identity(request.getJob(), request.getEpoch(), request.getTo(), request.getRequestId());
     Call first = open.get(identity);
     if (first != null) {
-      first.answers().add(answer);
-      if (first.answers().size() > MAX_COPIES) {
-        first.answers().removeFirst();
+      // The newest is refused, since the first did change something.
+      if (first.answers().size() >= MAX_COPIES) {
+        throw Refused.overloaded("copies of this move are waiting for its outcome, and it goes on");
       }
+      first.answers().add(answer);
       return;
     }
     // A move that may be sealed already is never told that it changed nothing.
