@@ -14,6 +14,7 @@ import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.RetireJobReply;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.api.VouchRequest;
 import custody.transport.Credentials;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A client of a whole federation. It finds each site's leader, batches the calls that are waiting,
@@ -56,7 +58,10 @@ public final class CustodyClient implements AutoCloseable {
   private final Mover mover = new Mover(this, locator);
   private boolean closed;
 
-  /** With each site it uses the first of that site's own credentials, or else the first of all. */
+  /**
+   * With each site it uses the first of that site's own credentials, or else the first of all. With
+   * a shard of the sink, another shard's come before a zone's.
+   */
   public CustodyClient(Directory directory, List<Credentials> credentials, Route route) {
     this(directory, credentials, _ -> route, DEFAULT_TIMEOUT);
   }
@@ -109,7 +114,7 @@ public final class CustodyClient implements AutoCloseable {
     return attempt(() -> session(site).connected());
   }
 
-  /** Makes any call of a zone or the sink. Waits out overload; any other refusal is a failure. */
+  /** Makes any call of one site. Waits out overload; any other refusal is a failure. */
   public CompletableFuture<Reply> call(String site, Request request) {
     return call(site, request, timeout);
   }
@@ -201,7 +206,12 @@ public final class CustodyClient implements AutoCloseable {
   }
 
   void requireKnown(String site) {
-    if (directory.site(site) == null) {
+    if (Shards.isSink(site) && !directory.shards().sites().contains(site)) {
+      throw CustodyException.refused(
+          Status.Code.NOT_FOUND,
+          "there is no site \"%s\": the sink is %s"
+              .formatted(site, String.join(", ", directory.shards().sites())));
+    } else if (directory.site(site) == null) {
       throw CustodyException.refused(
           Status.Code.NOT_FOUND,
           "there is no zone \"%s\": the federation has %s"
@@ -225,10 +235,17 @@ public final class CustodyClient implements AutoCloseable {
       throw CustodyException.refused(Status.Code.CANCELLED, "the client is closed");
     }
     requireKnown(site);
-    var own = credentials.stream().filter(it -> it.caller().site().equals(site)).findFirst();
     return dialers.computeIfAbsent(
-        new Way(own.orElse(credentials.getFirst()), routes.apply(site)),
+        new Way(credentialsFor(site), routes.apply(site)),
         way -> new Dialer(way.credentials(), directory, way.route()));
+  }
+
+  private Credentials credentialsFor(String site) {
+    return Stream.concat(
+            credentials.stream().filter(it -> it.caller().site().equals(site)),
+            credentials.stream().filter(it -> Shards.isSink(site) && it.caller().isOfSink()))
+        .findFirst()
+        .orElse(credentials.getFirst());
   }
 
   private static String orNew(String requestId) {

@@ -3,7 +3,6 @@ package custody.client;
 import static custody.client.CustodyClient.await;
 
 import com.google.common.collect.Comparators;
-import custody.api.Caller;
 import custody.api.GetHeadsRequest;
 import custody.api.JobInfo;
 import custody.api.Request;
@@ -38,14 +37,14 @@ final class Locator {
     return follow(job, atSink.hasHead() ? atSink.getHead().getZone() : atSink.getReservedBy());
   }
 
-  /** Null if the sink does not answer soon. Throws if it has never heard of the job. */
+  /** Null if the job's shard does not answer soon. Throws if it has never heard of the job. */
   @Nullable SinkJob askSink(String job) {
     var request = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(job));
     List<SinkJob> heads;
     try {
       var patience = Comparators.min(client.timeout(), SINK_PATIENCE);
-      heads =
-          await(client.call(Caller.SINK, request.build(), patience)).getGetHeads().getJobsList();
+      String shard = client.directory().shards().siteOf(job);
+      heads = await(client.call(shard, request.build(), patience)).getGetHeads().getJobsList();
     } catch (CustodyException e) {
       return null;
     }

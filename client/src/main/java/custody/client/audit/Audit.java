@@ -1,6 +1,5 @@
 package custody.client.audit;
 
-import custody.api.Caller;
 import custody.api.GetSinkRequest;
 import custody.api.Reply;
 import custody.api.Request;
@@ -43,10 +42,8 @@ final class Audit {
   }
 
   AuditReport run(Auditor.Progress progress) {
-    Reply sink =
-        inquiry.ask(
-            Caller.SINK, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
-    long total = sink == null ? 0 : sink.getGetSink().getJobs();
+    long total =
+        Inquiry.concurrently(inquiry.shards().sites(), this::jobsAt).stream().reduce(0L, Long::sum);
     progress.passed(0, total);
     TreeCheck.Result trees =
         new TreeCheck(inquiry).run(onlyZone == null ? inquiry.zones() : List.of(onlyZone));
@@ -71,6 +68,12 @@ final class Audit {
         findingCount,
         List.copyOf(findings),
         unreachable);
+  }
+
+  private long jobsAt(String shard) {
+    Reply reply =
+        inquiry.ask(shard, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
+    return reply == null ? 0 : reply.getGetSink().getJobs();
   }
 
   private Checked check(Page whole) {

@@ -6,7 +6,7 @@ import java.util.SortedMap;
 /**
  * What an audit saw.
  *
- * @param jobs how many chains it examined
+ * @param jobs how many chains it examined, which leaves out those of an unreachable shard
  * @param incompleteJobs how many of those lack an unreachable zone's records
  * @param records how many certified records those chains hold
  * @param checkpoints how many checkpoints kept by peers it compared with their zone's tree

@@ -1,25 +1,27 @@
 package custody.client.audit;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
-import custody.api.Caller;
-import custody.api.HeadsReply;
 import custody.api.JobInfo;
 import custody.api.Limits;
 import custody.api.ListHeadsRequest;
-import custody.api.ListJobsReply;
 import custody.api.ListJobsRequest;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
-import java.util.ArrayDeque;
+import custody.client.SinkClient;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the sink's list of heads with every zone's list of held jobs, all in order of id. */
+/** Merges every shard's list of heads with every zone's list of held jobs, all in order of id. */
 final class Census {
   /** A range of ids: the sink's heads in it, and the jobs in it that zones say they hold. */
   record Page(List<SinkJob> heads, List<JobInfo> claims) {
@@ -30,80 +32,104 @@ final class Census {
     }
   }
 
-  private final Inquiry inquiry;
-  private final List<Holdings> zones;
+  /** One reply's part of a site's list. The last has no next. */
+  private record Part<T>(List<T> items, String next) {}
 
-  /** Null once the sink's list has ended. */
-  private @Nullable String after = "";
+  private final Inquiry inquiry;
+  private final List<PeekingIterator<JobInfo>> zones;
+  private final Iterator<List<SinkJob>> heads;
 
   Census(Inquiry inquiry) {
     this.inquiry = inquiry;
-    this.zones = inquiry.zones().stream().map(zone -> new Holdings(inquiry, zone)).toList();
+    zones = inquiry.zones().stream().map(this::holdings).toList();
+    var shards = inquiry.shards().sites().stream().map(this::heads).toList();
+    heads = Iterators.partition(Iterators.mergeSorted(shards, SinkClient.BY_ID), Limits.PAGE_ITEMS);
   }
 
-  /** The next range, or null at the end or once the sink is unreachable. */
+  /** The next range, or null at the end or once no shard is reachable. */
   @Nullable Page nextPage() {
-    if (after == null) {
-      // Jobs past the sink's last: created meanwhile, or never known to it.
-      var claims = new ArrayList<JobInfo>();
-      zones.forEach(zone -> zone.take(null, claims));
-      return claims.isEmpty() ? null : new Page(List.of(), claims);
-    }
-    var request = ListHeadsRequest.newBuilder().setAfter(after).setLimit(Limits.PAGE_ITEMS);
-    Reply reply = inquiry.ask(Caller.SINK, Request.newBuilder().setListHeads(request));
-    if (reply == null) {
+    if (inquiry.shards().sites().stream().allMatch(it -> inquiry.whyUnreachable(it) != null)) {
       return null;
     }
-    HeadsReply page = reply.getListHeads();
-    after = page.getNext().isEmpty() ? null : page.getNext();
-    var claims = new ArrayList<JobInfo>();
-    if (page.getJobsCount() > 0) {
-      zones.forEach(zone -> zone.take(page.getJobsList().getLast().getJobBytes(), claims));
+    if (heads.hasNext()) {
+      List<SinkJob> page = heads.next();
+      return new Page(page, claimsUpTo(page.getLast().getJobBytes()));
     }
-    return new Page(page.getJobsList(), claims);
+    // Jobs past the sink's last: created meanwhile, or never known to it.
+    List<JobInfo> claims = claimsUpTo(null);
+    return claims.isEmpty() ? null : new Page(List.of(), claims);
   }
 
-  /** One zone's list, read a page ahead so that the zones' round trips overlap. */
-  private static final class Holdings {
-    private final Inquiry inquiry;
-    private final String zone;
-    private final Deque<JobInfo> unread = new ArrayDeque<>();
-    private @Nullable CompletableFuture<ListJobsReply> coming;
+  /** Takes the zones' jobs up to this id, if any, but no more than bounded memory allows. */
+  private List<JobInfo> claimsUpTo(@Nullable ByteString last) {
+    var order = ByteString.unsignedLexicographicalComparator();
+    var claims = new ArrayList<JobInfo>();
+    for (PeekingIterator<JobInfo> zone : zones) {
+      for (int taken = 0; taken < 2 * Limits.PAGE_ITEMS && zone.hasNext(); taken++) {
+        if (last != null && order.compare(zone.peek().getJobBytes(), last) > 0) {
+          break;
+        }
+        claims.add(zone.next());
+      }
+    }
+    return claims;
+  }
 
-    Holdings(Inquiry inquiry, String zone) {
-      this.inquiry = inquiry;
-      this.zone = zone;
+  private Iterator<SinkJob> heads(String shard) {
+    return new Listing<>(
+        shard,
+        after -> Request.newBuilder().setListHeads(ListHeadsRequest.newBuilder().setAfter(after)),
+        reply -> new Part<>(reply.getListHeads().getJobsList(), reply.getListHeads().getNext()));
+  }
+
+  private PeekingIterator<JobInfo> holdings(String zone) {
+    var jobs =
+        new Listing<>(
+            zone,
+            after -> Request.newBuilder().setListJobs(ListJobsRequest.newBuilder().setAfter(after)),
+            reply -> new Part<>(reply.getListJobs().getJobsList(), reply.getListJobs().getNext()));
+    return Iterators.peekingIterator(
+        Iterators.transform(jobs, job -> job.toBuilder().setZone(zone).build()));
+  }
+
+  /**
+   * One site's list, read a page ahead so that the sites' round trips overlap. It ends early if the
+   * inquiry gives the site up.
+   */
+  private final class Listing<T> extends AbstractIterator<T> {
+    private final String site;
+    private final Function<String, Request.Builder> requestAfter;
+    private final Function<Reply, Part<T>> partOf;
+    private Iterator<T> unread = Collections.emptyIterator();
+    private @Nullable CompletableFuture<@Nullable Reply> coming;
+
+    Listing(
+        String site,
+        Function<String, Request.Builder> requestAfter,
+        Function<Reply, Part<T>> partOf) {
+      this.site = site;
+      this.requestAfter = requestAfter;
+      this.partOf = partOf;
       coming = request("");
     }
 
-    /** Moves out the jobs up to this id, if any, but no more than bounded memory allows. */
-    void take(@Nullable ByteString last, List<JobInfo> claims) {
-      for (int taken = 0; taken < 2 * Limits.PAGE_ITEMS && refill(); taken++) {
-        ByteString id = unread.getFirst().getJobBytes();
-        if (last != null && ByteString.unsignedLexicographicalComparator().compare(id, last) > 0) {
-          return;
+    @Override
+    protected @Nullable T computeNext() {
+      while (!unread.hasNext()) {
+        Reply reply = coming == null ? null : coming.join();
+        if (reply == null) {
+          return endOfData();
         }
-        claims.add(unread.removeFirst().toBuilder().setZone(zone).build());
+        Part<T> part = partOf.apply(reply);
+        unread = part.items().iterator();
+        coming = part.next().isEmpty() ? null : request(part.next());
       }
+      return unread.next();
     }
 
-    private boolean refill() {
-      while (unread.isEmpty() && coming != null) {
-        ListJobsReply page = coming.join();
-        unread.addAll(page.getJobsList());
-        coming = page.getNext().isEmpty() ? null : request(page.getNext());
-      }
-      return !unread.isEmpty();
-    }
-
-    private CompletableFuture<ListJobsReply> request(String after) {
-      return CompletableFuture.supplyAsync(() -> read(after), Thread::startVirtualThread);
-    }
-
-    private ListJobsReply read(String after) {
-      var request = ListJobsRequest.newBuilder().setAfter(after);
-      Reply reply = inquiry.ask(zone, Request.newBuilder().setListJobs(request));
-      return reply == null ? ListJobsReply.getDefaultInstance() : reply.getListJobs();
+    private CompletableFuture<@Nullable Reply> request(String after) {
+      return CompletableFuture.supplyAsync(
+          () -> inquiry.ask(site, requestAfter.apply(after)), Thread::startVirtualThread);
     }
   }
 }

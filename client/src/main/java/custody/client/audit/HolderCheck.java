@@ -52,12 +52,10 @@ final class HolderCheck {
             .sorted()
             .gather(Gatherers.windowFixed(Limits.PAGE_ITEMS))
             .toList()) {
-      List<SinkJob> heads = inquiry.heads(jobs);
-      if (heads != null) {
-        Inquiry.concurrently(
-                heads, job -> lookAgain(job, suspects.getOrDefault(job.getJob(), List.of())))
-            .forEach(finding -> finding.ifPresent(findings::add));
-      }
+      Inquiry.concurrently(
+              inquiry.heads(jobs),
+              job -> lookAgain(job, suspects.getOrDefault(job.getJob(), List.of())))
+          .forEach(finding -> finding.ifPresent(findings::add));
     }
     return findings;
   }

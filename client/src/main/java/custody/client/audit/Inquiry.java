@@ -1,11 +1,13 @@
 package custody.client.audit;
 
-import custody.api.Caller;
+import static java.util.stream.Collectors.groupingBy;
+
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.lineage.Rosters;
@@ -36,6 +38,7 @@ final class Inquiry {
 
   private final Auditor.Calls calls;
   private final List<String> zones;
+  private final Shards shards;
   private final Rosters rosters;
   private final Duration patience;
   private final Map<String, String> unreachable = new ConcurrentHashMap<>();
@@ -43,6 +46,7 @@ final class Inquiry {
   Inquiry(Auditor.Calls calls, Federation federation, Rosters rosters, Duration patience) {
     this.calls = calls;
     this.zones = federation.getZonesList().stream().map(Site::getName).toList();
+    this.shards = Shards.of(federation);
     this.rosters = rosters;
     this.patience = patience;
     federation.getZonesList().stream()
@@ -52,6 +56,10 @@ final class Inquiry {
 
   List<String> zones() {
     return zones;
+  }
+
+  Shards shards() {
+    return shards;
   }
 
   Rosters rosters() {
@@ -67,7 +75,7 @@ final class Inquiry {
 
   /** The site's answer, or null if it is unreachable or refuses. NOT_FOUND counts as an answer. */
   @Nullable Reply ask(String site, Request.Builder request) {
-    if (!site.equals(Caller.SINK) && !zones.contains(site)) {
+    if (!zones.contains(site) && !shards.sites().contains(site)) {
       unreachable.putIfAbsent(site, site + " is not in the federation file");
     }
     long deadlineNanos = System.nanoTime() + patience.toNanos();
@@ -87,11 +95,19 @@ final class Inquiry {
     return null;
   }
 
-  /** What the sink has for each job that it knows, or null if it is unreachable. */
-  @Nullable List<SinkJob> heads(Collection<String> jobs) {
+  /** What the sink has for each job, leaving out those whose shard is unreachable. */
+  List<SinkJob> heads(Collection<String> jobs) {
+    Map<String, List<String>> byShard = jobs.stream().collect(groupingBy(shards::siteOf));
+    return concurrently(byShard.entrySet(), part -> headsAt(part.getKey(), part.getValue()))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<SinkJob> headsAt(String shard, List<String> jobs) {
     var request = GetHeadsRequest.newBuilder().addAllJobs(jobs);
-    Reply reply = ask(Caller.SINK, Request.newBuilder().setGetHeads(request));
-    return reply == null ? null : reply.getGetHeads().getJobsList();
+    Reply reply = ask(shard, Request.newBuilder().setGetHeads(request));
+    return reply == null ? List.of() : reply.getGetHeads().getJobsList();
   }
 
   /** Repeats an attempt until it succeeds or the patience runs out, and says which. */

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import custody.api.Caller;
 import custody.api.Limits;
 import custody.api.SinkJob;
 import custody.client.audit.Lineage.Status;
@@ -38,16 +37,13 @@ final class LineageFetcher {
       throw new IllegalArgumentException("a job id has 1 to " + Limits.NAME_CHARS + " characters");
     }
     List<SinkJob> heads = inquiry.heads(jobs);
-    if (heads == null) {
-      String problem = "the head is missing because " + inquiry.whyUnreachable(Caller.SINK);
-      return jobs.stream()
-          .map(job -> new Lineage(job, Status.INCOMPLETE, problem, null, List.of()))
-          .toList();
-    }
     var found = new HashMap<String, Lineage>();
+    heads.stream()
+        .filter(job -> !job.hasHead())
+        .forEach(job -> found.put(job.getJob(), unknown(job.getJob())));
     fetchUpTo(heads).forEach(lineage -> found.put(lineage.job(), lineage));
     return jobs.stream()
-        .map(job -> Objects.requireNonNullElseGet(found.get(job), () -> unknown(job)))
+        .map(job -> Objects.requireNonNullElseGet(found.get(job), () -> headless(job)))
         .toList();
   }
 
@@ -121,6 +117,14 @@ final class LineageFetcher {
     } catch (LineageException e) {
       return new Answer(jobs, List.of(), e.getMessage());
     }
+  }
+
+  private Lineage headless(String job) {
+    String why = inquiry.whyUnreachable(inquiry.shards().siteOf(job));
+    return why == null
+        ? unknown(job)
+        : new Lineage(
+            job, Status.INCOMPLETE, "the head is missing because " + why, null, List.of());
   }
 
   private static Lineage unknown(String job) {

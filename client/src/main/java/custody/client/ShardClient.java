@@ -1,0 +1,91 @@
+package custody.client;
+
+import custody.api.GetHeadsRequest;
+import custody.api.GetSinkRequest;
+import custody.api.HeadsReply;
+import custody.api.ListHeadsRequest;
+import custody.api.ListPaymentsReply;
+import custody.api.ListPaymentsRequest;
+import custody.api.Payment;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SetSiteReply;
+import custody.api.SetSiteRequest;
+import custody.api.SinkInfo;
+import custody.api.SinkJob;
+import custody.api.Site;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The calls of one of the sink's shards, typed. A sink that is not divided is its own only shard. A
+ * stream blocks for each page, so never read one on a network thread.
+ */
+public final class ShardClient {
+  private final CustodyClient client;
+  private final String name;
+
+  ShardClient(CustodyClient client, String name) {
+    this.client = client;
+    this.name = name;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public CompletableFuture<SinkInfo> info() {
+    var get = GetSinkRequest.getDefaultInstance();
+    return call(Request.newBuilder().setGetSink(get), Reply::getGetSink);
+  }
+
+  /** Every job of this shard, in order of id. */
+  public Stream<SinkJob> heads() {
+    var list = ListHeadsRequest.newBuilder();
+    return Pages.of(
+        "",
+        after -> call(Request.newBuilder().setListHeads(list.setAfter(after)), Reply::getListHeads),
+        HeadsReply::getNext,
+        HeadsReply::getJobsList);
+  }
+
+  /**
+   * This shard's ledger in order of sequence, from its start if that is 0. It has every payment
+   * made before this call, and ends however fast more arrive. To follow the ledger, call it again
+   * with the last sequence that it gave.
+   */
+  public Stream<Payment> paymentsAfter(long sequence) {
+    return payments("", sequence);
+  }
+
+  public CompletableFuture<SetSiteReply> setSite(Site site) {
+    var set = SetSiteRequest.newBuilder().setSite(site);
+    return call(Request.newBuilder().setSetSite(set), Reply::getSetSite);
+  }
+
+  CompletableFuture<List<SinkJob>> heads(List<String> jobs) {
+    var get = GetHeadsRequest.newBuilder().addAllJobs(jobs);
+    return call(Request.newBuilder().setGetHeads(get), reply -> reply.getGetHeads().getJobsList());
+  }
+
+  Stream<Payment> payments(String job, long start) {
+    CompletableFuture<SinkInfo> atStart = info();
+    var list = ListPaymentsRequest.newBuilder().setJob(job);
+    return Pages.of(
+            start,
+            after ->
+                call(
+                    Request.newBuilder().setListPayments(list.setAfter(after)),
+                    Reply::getListPayments),
+            // The last page's next is 0, and Pages ends on the cursor that it began with.
+            page -> page.getNext() == 0 ? start : page.getNext(),
+            ListPaymentsReply::getPaymentsList)
+        .takeWhile(payment -> payment.getSequence() <= CustodyClient.await(atStart).getPayments());
+  }
+
+  private <T> CompletableFuture<T> call(Request.Builder request, Function<Reply, T> result) {
+    return client.call(name, request.build()).thenApply(result);
+  }
+}
