@@ -4,6 +4,7 @@ import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { loadSync } from '@grpc/proto-loader';
+import crc32 from 'crc-32';
 import * as job from './job.js';
 import { LeaderStream } from './leader-stream.js';
 
@@ -22,8 +23,8 @@ const [protoDirectory, directory, federationFile] = process.argv.slice(2);
 const worker = randomBytes(8).toString('hex');
 /** @type {LeaderStream<T.WorkerReport, T.WorkerOrders>} */
 const zone = new LeaderStream();
-/** @type {LeaderStream<T.Requests, T.Replies>} */
-const sink = new LeaderStream();
+/** @type {LeaderStream<T.Requests, T.Replies>[]} One for each of the sink's shards, in order. */
+const shards = [];
 /** @type {Map<string, T.Run>} By job id. */
 const runs = new Map();
 /** @type {Map<number, (written: T.Written) => void>} By request id. */
@@ -85,12 +86,13 @@ async function execute(run) {
 async function pay(run, step, effects) {
   const id = ++lastRequestId;
   const writes = [{ job: run.job, epoch: run.epoch, opening: run.opening, step, effects }];
+  const shard = shards[(crc32.buf(Buffer.from(run.job)) >>> 0) % shards.length];
   /** @type {Promise<T.Written>} */
   const reply = new Promise((resolve) => awaitingReply.set(id, resolve));
   /** @type {T.Written | undefined} */
   let written;
   while (!written && isLive(run)) {
-    sink.send({ requests: [{ id, write: { worker, writes } }] });
+    shard.send({ requests: [{ id, write: { worker, writes } }] });
     written = await Promise.race([reply, sleep(REPEAT_MS, undefined)]);
   }
   awaitingReply.delete(id);
@@ -154,7 +156,7 @@ const options = { includeDirs: [protoDirectory], longs: Number, enums: String, d
 /** @type {unknown} */
 const definitions = loadSync('custody/v1/services.proto', options);
 const api = /** @type {T.Api} */ (definitions);
-/** @type {{ zones: T.Site[], sink: T.Site }} */
+/** @type {{ zones: T.Site[], sink?: T.Site, sinkShards: T.Site[] }} */
 const federation = JSON.parse(readFileSync(federationFile, 'utf8'));
 const { subject } = new X509Certificate(readFileSync(join(directory, 'tls.crt'))).toLegacyObject();
 const home = federation.zones.find((site) => site.name === subject.O);
@@ -166,7 +168,13 @@ if (!home) {
 console.log(`worker ${worker} of ${home.name} runs ${job.kind}`);
 zone.onConnected = () => reportInventory(true);
 zone.onMessage = obey;
-sink.onMessage = takeReplies;
 zone.keepOpen(directory, home, api['custody.v1.Workers'].Attach);
-sink.keepOpen(directory, federation.sink, api['custody.v1.Session'].Open);
+// The file may list the shards in any order, and sink-10-of-12 comes after sink-9-of-12.
+const sinks = federation.sink ? [federation.sink] : federation.sinkShards;
+for (const site of sinks.sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true }))) {
+  const shard = new LeaderStream();
+  shards.push(shard);
+  shard.onMessage = takeReplies;
+  shard.keepOpen(directory, site, api['custody.v1.Session'].Open);
+}
 setInterval(() => reportInventory(false), INVENTORY_MS);
