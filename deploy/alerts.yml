@@ -36,7 +36,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.site }} cannot reach the sink, so its jobs may not be paying."
+          summary: "{{ $labels.site }} cannot reach the sink, or a shard of it, so its jobs may not be paying."
       - alert: CustodyJobsNotRunning
         expr: max by (site) (custody_jobs_without_worker) > 0
         for: 1m
@@ -58,7 +58,7 @@ groups:
         expr: max by (site) (increase(custody_sink_forks_refused_total[10m])) > 0
         labels: {severity: page}
         annotations:
-          summary: "The sink refused a second branch of a chain. Run `custody audit`."
+          summary: "{{ $labels.site }} refused a second branch of a chain. Run `custody audit`."
       - alert: CustodyCheckpointsContradict
         expr: max by (site) (custody_alarms) > 0
         labels: {severity: page}

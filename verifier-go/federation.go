@@ -25,9 +25,9 @@ func readFederation(path string) (map[string]site, error) {
 	}
 	defer file.Close()
 	var federation struct {
-		Format int
-		Zones  []site
-		Sink   json.RawMessage
+		Format           int
+		Zones            []site
+		Sink, SinkShards json.RawMessage
 	}
 	decoder := json.NewDecoder(file)
 	decoder.DisallowUnknownFields() // A misspelt list of revoked keys must not pass for none.

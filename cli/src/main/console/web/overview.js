@@ -5,9 +5,13 @@ import { HANDOFF_PROMISE_MS, condition, dot, serves } from "./health.js";
 import { badge, count, duration, panel, siteLink, sum, table } from "./parts.js";
 import { drains, transfers } from "./work.js";
 
+const SINK = /^sink(-\d+-of-\d+)?$/;
+
 /** @type {(now: Moment, past: Moment[]) => Child} */
 export function overview(now, past) {
-  const zones = now.sites.filter((site) => site.name !== "sink");
+  const zones = now.sites.filter((site) => !SINK.test(site.name));
+  const shards = now.sites.length - zones.length;
+  const sink = shards > 1 ? `a sink of ${count(shards)} shards` : "the sink";
   const legend =
     now.flows.length > MAX_FLOWS
       ? `the busiest ${count(MAX_FLOWS)}; red is a silent link`
@@ -15,7 +19,7 @@ export function overview(now, past) {
   return [
     figures(now, past, zones),
     panel("flows", "Live flows", legend, flowMap(zones, now.flows)),
-    panel("sites", "Zones", `${count(zones.length)} and the sink`, sites(now)),
+    panel("sites", "Zones", `${count(zones.length)} and ${sink}`, sites(now)),
     drains(zones),
     transfers(zones),
   ];

@@ -1,4 +1,4 @@
-// One zone, or the sink.
+// One zone, the sink, or a shard of it.
 import { html } from "./dom.js";
 import { condition, dot, role } from "./health.js";
 import { badge, count, duration, empty, panel, siteLink, table } from "./parts.js";

@@ -69,12 +69,14 @@ public final class Connection {
     return paths.stream().map(Credentials::load).toList();
   }
 
-  /** The sites for which the credentials are an operator's. */
+  /** The sites for which the credentials are an operator's. Any shard's serve at every shard. */
   public List<String> operatedSites(Directory directory) {
     return credentials(directory).stream()
         .map(Credentials::caller)
         .filter(caller -> caller.role() == Caller.Role.OPERATOR)
-        .map(Caller::site)
+        .flatMap(caller ->
+            caller.isOfSink() ? directory.shards().sites().stream() : Stream.of(caller.site()))
+        .distinct()
         .toList();
   }
 

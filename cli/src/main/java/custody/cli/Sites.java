@@ -2,14 +2,22 @@ package custody.cli;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import custody.api.Caller;
+import com.google.common.collect.Maps;
+import custody.api.Federation;
+import custody.api.Shards;
+import custody.api.SinkInfo;
 import custody.api.Site;
+import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.transport.Directory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -19,9 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class Sites {
   private Sites() {}
 
-  /** The zones, then the sink. */
+  /** The zones, then the sink or its shards. */
   public static List<String> names(Directory directory) {
-    return Stream.concat(zones(directory, null).stream(), Stream.of(Caller.SINK)).toList();
+    return Stream.concat(zones(directory, null).stream(), directory.shards().sites().stream())
+        .toList();
   }
 
   /** The zone that was asked for, or else every zone that is not written off. */
@@ -36,7 +45,7 @@ public final class Sites {
 
   /** Returns the name if it is a zone's. */
   public static String zone(Directory directory, String name) {
-    if (name.equals(Caller.SINK) || directory.site(name) == null) {
+    if (Shards.isSink(name) || directory.site(name) == null) {
       throw unknown("zone", name, zones(directory, null));
     }
     return name;
@@ -50,6 +59,13 @@ public final class Sites {
     return site;
   }
 
+  /** The newest description that any of these shards has of each zone. */
+  public static Directory newestIn(List<SinkInfo> shards) {
+    var newest = new Directory(Federation.getDefaultInstance());
+    shards.forEach(shard -> shard.getFederation().getZonesList().forEach(newest::learn));
+    return newest;
+  }
+
   /** Goes on past a site that fails, and throws for all that did once the others are done. */
   public static void each(List<String> sites, Consumer<String> action) {
     var leftOut = new LeftOut();
@@ -61,6 +77,17 @@ public final class Sites {
       }
     }
     leftOut.throwIfAny();
+  }
+
+  /** Like {@link #each}, but calls the sites side by side, and gives their answers in order. */
+  public static <T> Map<String, T> ask(
+      List<String> sites, Function<String, CompletableFuture<T>> call) {
+    Map<String, CompletableFuture<T>> calls = Maps.toMap(sites, call::apply);
+    var answers = new LinkedHashMap<String, T>();
+    each(
+        sites,
+        site -> answers.put(site, CustodyClient.await(Objects.requireNonNull(calls.get(site)))));
+    return answers;
   }
 
   /** Like {@link #each}, but reads the sites' sorted listings side by side, and merges them. */

@@ -1,5 +1,6 @@
 package custody.cli;
 
+import custody.api.Shards;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -40,6 +41,11 @@ public final class Text {
   /** "1 job", "2,000 jobs". */
   public static String count(long number, String noun) {
     return number(number) + " " + noun + (number == 1 ? "" : "s");
+  }
+
+  /** "the sink", "a sink of 4 shards". */
+  public static String sink(Shards shards) {
+    return shards.count() == 1 ? "the sink" : shards.toString();
   }
 
   /** "40 ms", "3.2 s", "5 min 12 s", "2 h 5 min". */

@@ -5,7 +5,6 @@ import static custody.client.CustodyClient.await;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import custody.api.Caller;
 import custody.api.GetSinkRequest;
 import custody.api.GetZoneRequest;
 import custody.api.ListTransfersRequest;
@@ -13,6 +12,7 @@ import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.TransferInfo;
 import custody.api.ZoneInfo;
@@ -76,7 +76,7 @@ final class Overview {
             .gather(Gatherers.mapConcurrent(members.size(), member -> ask(name, member)))
             .toList();
     try {
-      return name.equals(Caller.SINK) ? readSink(replicas) : readZone(name, replicas);
+      return Shards.isSink(name) ? readSink(name, replicas) : readZone(name, replicas);
     } catch (CustodyException e) {
       return new Reading(name, now(), replicas, null, null, List.of(), e.getMessage());
     }
@@ -91,10 +91,10 @@ final class Overview {
     }
   }
 
-  private Reading readSink(List<Replica> replicas) {
+  private Reading readSink(String name, List<Replica> replicas) {
     var get = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
-    var sink = call(Caller.SINK, get).getGetSink().toBuilder().clearFederation().build();
-    return new Reading(Caller.SINK, now(), replicas, null, sink, List.of(), "");
+    var sink = call(name, get).getGetSink().toBuilder().clearFederation().build();
+    return new Reading(name, now(), replicas, null, sink, List.of(), "");
   }
 
   private Reading readZone(String name, List<Replica> replicas) {

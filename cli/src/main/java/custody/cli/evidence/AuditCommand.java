@@ -1,5 +1,6 @@
 package custody.cli.evidence;
 
+import custody.api.Shards;
 import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Text;
@@ -10,6 +11,9 @@ import custody.cli.output.Table;
 import custody.client.CustodyClient;
 import custody.client.audit.AuditReport;
 import custody.client.audit.Auditor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,13 +68,21 @@ public final class AuditCommand implements Callable<Integer> {
                   + ": every chain is whole, every tree only grew, and no job has two holders.";
           case FAILED ->
               Style.RED.on("The audit failed") + ": " + Text.count(report.findingCount(), "fault");
-          case INCOMPLETE ->
-              Style.RED.on("The audit is incomplete")
-                  + Text.printable(
-                      ": it could not read %s, and lacks records of %s."
-                          .formatted(
-                              String.join(", ", report.unreachable().keySet()),
-                              Text.count(report.incompleteJobs(), "job")));
+          case INCOMPLETE -> Style.RED.on("The audit is incomplete") + Text.printable(gaps(report));
         });
+  }
+
+  private static String gaps(AuditReport report) {
+    Set<String> unread = report.unreachable().keySet();
+    List<String> shards = unread.stream().filter(Shards::isSink).toList();
+    var gaps = new ArrayList<String>();
+    if (!shards.isEmpty()) {
+      gaps.add("has not checked the jobs of " + String.join(", ", shards));
+    }
+    if (shards.size() < unread.size()) {
+      gaps.add("lacks records of " + Text.count(report.incompleteJobs(), "job"));
+    }
+    return ": it could not read %s, and %s."
+        .formatted(String.join(", ", unread), String.join(", and ", gaps));
   }
 }

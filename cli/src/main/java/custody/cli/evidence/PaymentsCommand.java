@@ -3,9 +3,12 @@ package custody.cli.evidence;
 import custody.api.Effect;
 import custody.api.Payment;
 import custody.cli.Connection;
+import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
+import custody.client.SinkClient;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -25,7 +28,19 @@ public final class PaymentsCommand implements Runnable {
       listing.print(
           "job step epoch zone time payer payee amount currency reference",
           "No payments.",
-          rows -> client.sink().payments(job).forEach(step -> add(step, rows)));
+          rows -> read(client, step -> add(step, rows)));
+    }
+  }
+
+  private void read(CustodyClient client, Consumer<Payment> each) {
+    if (job.isEmpty()) {
+      Sites.merge(
+          client.directory().shards().sites(),
+          shard -> client.sink().shard(shard).paymentsAfter(0),
+          SinkClient.BY_TIME,
+          each);
+    } else {
+      client.sink().payments(job).forEach(each);
     }
   }
 

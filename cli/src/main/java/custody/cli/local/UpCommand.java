@@ -34,6 +34,12 @@ public final class UpCommand implements Runnable {
   @Option(names = "--zones", paramLabel = "N", description = "How many zones. Default: 3.")
   @Nullable Integer zones;
 
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "How many shards the sink has. Default: 1.")
+  @Nullable Integer shards;
+
   @Option(names = "--replicas", paramLabel = "N", description = "3 or 5 in each site. Default: 3.")
   @Nullable Integer replicas;
 
@@ -61,9 +67,12 @@ public final class UpCommand implements Runnable {
               cluster.nodes().size());
       output.say(
           started,
-          "%s and the sink are up: %d processes, in %s. See `custody status`; stop with `custody down`."
+          "%s and %s are up: %d processes, in %s. See `custody status`; stop with `custody down`."
               .formatted(
-                  Text.count(started.zones().size(), "zone"), started.processes(), started.home()));
+                  Text.count(started.zones().size(), "zone"),
+                  Text.sink(cluster.plan().shards()),
+                  started.processes(),
+                  started.home()));
     }
   }
 
@@ -88,15 +97,16 @@ public final class UpCommand implements Runnable {
   private ClusterPlan asked(ClusterPlan plan) {
     try {
       return new ClusterPlan(
-          Objects.requireNonNullElse(zones, plan.zones()),
-          Objects.requireNonNullElse(replicas, plan.replicas()),
-          Objects.requireNonNullElse(workers, plan.workers()),
-          plan.jobsPerZone(),
-          plan.stateMibPerZone(),
-          settings.isEmpty() ? plan.settings() : settings,
-          jars.isEmpty()
-              ? plan.jobJars()
-              : jars.stream().map(jar -> jar.toAbsolutePath().normalize().toString()).toList());
+              Objects.requireNonNullElse(zones, plan.zones()),
+              Objects.requireNonNullElse(replicas, plan.replicas()),
+              Objects.requireNonNullElse(workers, plan.workers()),
+              plan.jobsPerZone(),
+              plan.stateMibPerZone(),
+              settings.isEmpty() ? plan.settings() : settings,
+              jars.isEmpty()
+                  ? plan.jobJars()
+                  : jars.stream().map(jar -> jar.toAbsolutePath().normalize().toString()).toList())
+          .withShards(Objects.requireNonNullElse(shards, plan.shards().count()));
     } catch (DrillException e) {
       throw new Failure(Exit.BAD_INPUT, Errors.messageOf(e));
     }

@@ -88,7 +88,7 @@ final class ProcessOptions {
 
   private String commandFor(Caller self) {
     return switch (self.role()) {
-      case PEER -> self.site().equals(Caller.SINK) ? "sink" : "node";
+      case PEER -> self.isOfSink() ? "sink" : "node";
       case WORKER -> "worker";
       case OPERATOR, AUDITOR ->
           throw Failure.badInput(

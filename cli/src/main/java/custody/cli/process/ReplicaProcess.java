@@ -19,7 +19,7 @@ public abstract class ReplicaProcess implements Callable<Integer> {
   public static final class OfZone extends ReplicaProcess {}
 
   /** The sink's replica. */
-  @Command(name = "sink", description = "Run one replica of the sink.")
+  @Command(name = "sink", description = "Run one replica of the sink, or of a shard of it.")
   public static final class OfSink extends ReplicaProcess {}
 
   @Override

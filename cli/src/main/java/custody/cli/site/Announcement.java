@@ -1,7 +1,5 @@
 package custody.cli.site;
 
-import static custody.client.CustodyClient.await;
-
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
@@ -9,9 +7,7 @@ import custody.api.Site;
 import custody.cli.Sites;
 import custody.client.CustodyClient;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,9 +21,7 @@ record Announcement(String site, long version, List<String> told, List<String> u
     untold.remove(site.getName());
     List<String> told = untold.stream().filter(operated::contains).toList();
     untold.removeAll(told);
-    var answers = new HashMap<String, CompletableFuture<Reply>>();
-    told.forEach(name -> answers.put(name, tell(client, name, site)));
-    Sites.each(told, name -> await(Objects.requireNonNull(answers.get(name))));
+    var _ = Sites.ask(told, name -> tell(client, name, site));
     return new Announcement(site.getName(), site.getVersion(), told, untold);
   }
 

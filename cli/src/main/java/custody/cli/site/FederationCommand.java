@@ -1,6 +1,7 @@
 package custody.cli.site;
 
 import custody.api.Federation;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.cli.Connection;
 import custody.cli.Failure;
@@ -39,8 +40,11 @@ public final class FederationCommand {
     Federation federation = Federations.add(home.federationPath(), sites);
     output.say(
         federation,
-        "%s lists %s and the sink."
-            .formatted(home.federationPath(), Text.count(federation.getZonesCount(), "zone")));
+        "%s lists %s and %s."
+            .formatted(
+                home.federationPath(),
+                Text.count(federation.getZonesCount(), "zone"),
+                Text.sink(Shards.of(federation))));
   }
 
   @Command(

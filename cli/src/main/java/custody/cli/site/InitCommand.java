@@ -1,6 +1,6 @@
 package custody.cli.site;
 
-import custody.api.Caller;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.cli.Failure;
 import custody.cli.HomeDirectory;
@@ -17,10 +17,13 @@ import picocli.CommandLine.Parameters;
 /** {@code custody init}. */
 @Command(
     name = "init",
-    description = "Make the keys of a new zone, or of the sink.",
+    description = "Make the keys of a new zone, the sink, or a shard of it.",
     footer = "%nOnly site.json is public. Each replica also uses the port after its own.")
 public final class InitCommand implements Runnable {
-  @Parameters(index = "0", paramLabel = "SITE", description = "The zone's name, or sink.")
+  @Parameters(
+      index = "0",
+      paramLabel = "SITE",
+      description = "The zone's name, sink, or a shard like sink-1-of-4.")
   String name;
 
   @Parameters(
@@ -51,9 +54,9 @@ public final class InitCommand implements Runnable {
       table.add(
           SiteDirectory.replicaName(i + 1),
           "move it to %s, for `custody %s`"
-              .formatted(addresses.get(i), name.equals(Caller.SINK) ? "sink" : "node"));
+              .formatted(addresses.get(i), Shards.isSink(name) ? "sink" : "node"));
     }
-    if (!name.equals(Caller.SINK)) {
+    if (!Shards.isSink(name)) {
       table.add("worker", "to each worker's machine, for `custody worker`");
     }
     table.add("operator, auditor", "to the people who will use this command");

@@ -1,6 +1,7 @@
 package custody.cli.site;
 
 import custody.api.Caller;
+import custody.api.Shards;
 import custody.cli.Failure;
 import custody.cli.HomeDirectory;
 import custody.cli.Sites;
@@ -36,7 +37,8 @@ public final class KeysCommand {
       name = "list",
       description = "List the certificates issued here, and the roster's signing keys.")
   void list(
-      @Parameters(paramLabel = "SITE", description = "A zone, or sink.") String site,
+      @Parameters(paramLabel = "SITE", description = "A zone, sink, or a shard like sink-1-of-4.")
+          String site,
       @Mixin HomeDirectory home,
       @Mixin Listing listing)
       throws IOException {
@@ -50,7 +52,7 @@ public final class KeysCommand {
               .toList();
     }
     List<String> signing =
-        site.equals(Caller.SINK) ? List.of() : Rotation.roster(home.site(site)).keys();
+        Shards.isSink(site) ? List.of() : Rotation.roster(home.site(site)).keys();
     listing.print(
         "use expires key",
         "No keys.",
@@ -94,7 +96,7 @@ public final class KeysCommand {
       @Mixin Output output) {
     for (Path directory : directories) {
       Caller holder = Credentials.load(directory).caller();
-      if (holder.role() != Caller.Role.PEER || holder.site().equals(Caller.SINK)) {
+      if (holder.role() != Caller.Role.PEER || holder.isOfSink()) {
         throw Failure.badInput("%s belongs to %s. Only a zone's replicas sign", directory, holder);
       }
     }

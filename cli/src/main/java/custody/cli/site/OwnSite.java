@@ -2,15 +2,17 @@ package custody.cli.site;
 
 import static custody.client.CustodyClient.await;
 
-import custody.api.Caller;
 import custody.api.Member;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.cli.Connection;
 import custody.cli.Failure;
+import custody.cli.Sites;
 import custody.cli.output.Output;
 import custody.cli.zone.SiteStatus;
 import custody.client.CustodyClient;
 import custody.drill.Await;
+import custody.transport.Directory;
 import custody.transport.FederationFile;
 import custody.transport.SiteKeys;
 import java.nio.file.Files;
@@ -24,7 +26,10 @@ import picocli.CommandLine.Parameters;
 
 /** A site whose root keys are in the home directory, and how changes to it are put into force. */
 final class OwnSite {
-  @Parameters(index = "0", paramLabel = "SITE", description = "A zone, or sink.")
+  @Parameters(
+      index = "0",
+      paramLabel = "SITE",
+      description = "A zone, sink, or a shard like sink-1-of-4.")
   String name;
 
   @Mixin Connection connection;
@@ -46,13 +51,13 @@ final class OwnSite {
   }
 
   boolean isSink() {
-    return name.equals(Caller.SINK);
+    return Shards.isSink(name);
   }
 
   /** Its description as the running site has it. */
   Site inForce(CustodyClient client) {
     return isSink()
-        ? await(client.sink().info()).getFederation().getSink()
+        ? Sites.site(new Directory(await(client.sink().shard(name).info()).getFederation()), name)
         : await(client.zone(name).info()).getSite();
   }
 

@@ -150,7 +150,11 @@ public final class ReplicaCommand {
       name = "vouch",
       description = "Let a waiting replica trust its own disk. Explains the risk first.")
   void vouch(
-      @Parameters(index = "0", paramLabel = "SITE", description = "A zone, or sink.") String site,
+      @Parameters(
+              index = "0",
+              paramLabel = "SITE",
+              description = "A zone, sink, or a shard like sink-1-of-4.")
+          String site,
       @Parameters(index = "1", paramLabel = "NUMBER", description = "The waiting replica.")
           int number,
       @Option(names = "--accept-risk", description = "Go ahead.") boolean accepted,

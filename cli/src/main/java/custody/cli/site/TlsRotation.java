@@ -3,6 +3,7 @@ package custody.cli.site;
 import static custody.client.CustodyClient.await;
 
 import custody.api.Caller;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -98,8 +99,8 @@ record TlsRotation(OwnSite own) {
         new CustodyClient(directory, probe, _ -> Route.DIRECT, own.connection.timeout())) {
       var _ =
           await(
-              site.equals(Caller.SINK)
-                  ? client.sink().info().thenApply(_ -> site)
+              Shards.isSink(site)
+                  ? client.sink().shard(site).info().thenApply(_ -> site)
                   : client.zone(site).info().thenApply(_ -> site));
       return Optional.empty();
     } catch (CustodyException e) {

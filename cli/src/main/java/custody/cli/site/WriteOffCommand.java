@@ -1,7 +1,7 @@
 package custody.cli.site;
 
-import static custody.client.CustodyClient.await;
-
+import com.google.common.collect.Maps;
+import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.cli.Connection;
 import custody.cli.Failure;
@@ -9,10 +9,14 @@ import custody.cli.Sites;
 import custody.cli.output.Listing;
 import custody.cli.zone.SiteStatus;
 import custody.client.CustodyClient;
+import custody.client.ShardClient;
 import custody.lineage.Succession;
 import custody.transport.Directory;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,10 +39,7 @@ final class WriteOffCommand implements Runnable {
   @Override
   public void run() {
     try (CustodyClient client = connection.open()) {
-      Site site = asTheSinkKnowsIt(client);
-      if (!site.getWrittenOff()) {
-        site = writeOff(client, site);
-      }
+      Site site = writeOffAtEveryShard(client);
       var _ = Federations.add(connection.home().federationPath(), List.of(site));
       listStranded(client);
       List<String> untold =
@@ -52,12 +53,45 @@ final class WriteOffCommand implements Runnable {
     }
   }
 
-  private Site asTheSinkKnowsIt(CustodyClient client) {
-    var known = new Directory(await(client.sink().info()).getFederation());
-    return Sites.site(known, Sites.zone(known, zone));
+  /**
+   * Returns the zone's last description once every shard has it. Until then, a job that was made
+   * again could pay beside its old self. Nothing is changed unless every shard answers first.
+   */
+  private Site writeOffAtEveryShard(CustodyClient client) {
+    Map<String, SinkInfo> shards =
+        ask(client, client.directory().shards().sites(), ShardClient::info);
+    Directory known = Sites.newestIn(List.copyOf(shards.values()));
+    Site site = Sites.site(known, Sites.zone(known, zone));
+    List<String> lacking =
+        List.copyOf(Maps.filterValues(shards, shard -> !hasWrittenItOff(shard)).keySet());
+    if (lacking.isEmpty()) {
+      return site;
+    }
+    requireGivenUp(client, site);
+    // The last version, so that no description that its operator once made can follow it.
+    Site last = site.toBuilder().setWrittenOff(true).setVersion(Long.MAX_VALUE).build();
+    var _ = ask(client, lacking, shard -> shard.setSite(last));
+    return last;
   }
 
-  private Site writeOff(CustodyClient client, Site site) {
+  private boolean hasWrittenItOff(SinkInfo shard) {
+    return shard.getFederation().getZonesList().stream()
+        .anyMatch(site -> site.getName().equals(zone) && site.getWrittenOff());
+  }
+
+  private <T> Map<String, T> ask(
+      CustodyClient client, List<String> shards, Function<ShardClient, CompletableFuture<T>> call) {
+    try {
+      return Sites.ask(shards, shard -> call.apply(client.sink().shard(shard)));
+    } catch (Failure e) {
+      throw new Failure(
+          e.exitCode(),
+          "%s%nThe write-off of %s is not confirmed by all of the sink, so its jobs may still pay. Make none of them again until this command succeeds"
+              .formatted(e.getMessage(), zone));
+    }
+  }
+
+  private void requireGivenUp(CustodyClient client, Site site) {
     if (SiteStatus.askReplicas(client, site).stream().anyMatch(SiteStatus.Replica::serves)) {
       throw Failure.failed("%s is running. Drain it, and stop it first", zone);
     }
@@ -66,10 +100,6 @@ final class WriteOffCommand implements Runnable {
           "no job in %s, or on its way to or from it, will ever pay again, even if the zone comes back. To go ahead, add --accept-risk",
           zone);
     }
-    // The last version, so that no description that its operator once made can follow it.
-    Site last = site.toBuilder().setWrittenOff(true).setVersion(Long.MAX_VALUE).build();
-    var _ = await(client.sink().setSite(last));
-    return last;
   }
 
   private void listStranded(CustodyClient client) {

@@ -3,17 +3,19 @@ package custody.cli.zone;
 import static custody.client.CustodyClient.await;
 
 import com.google.common.base.Throwables;
-import custody.api.Caller;
 import custody.api.LinkInfo;
 import custody.api.Member;
 import custody.api.ReplicaInfo;
+import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
 import custody.cli.Errors;
+import custody.cli.Sites;
 import custody.cli.Text;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
+import custody.transport.Directory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * What a site and its replicas say of themselves.
  *
  * @param zone set if it is a zone, and its leader answered
- * @param sink set if it is the sink, and its leader answered
+ * @param sink set if it is the sink or a shard of it, and its leader answered
  * @param problems whatever needs an operator's attention, in words
  */
 public record SiteStatus(
@@ -92,8 +94,8 @@ public record SiteStatus(
             replicas.stream().anyMatch(Replica::distrusted)
                 ? "its state is unknown, and it may be well: check your credentials and the federation file"
                 : "it has no leader, and serves nothing until enough replicas are back");
-      } else if (name.equals(Caller.SINK)) {
-        sink = await(client.sink().info());
+      } else if (Shards.isSink(name)) {
+        sink = await(client.sink().shard(name).info());
       } else {
         zone = await(client.zone(name).info());
         problems.addAll(problemsOf(zone, site));
@@ -115,6 +117,26 @@ public record SiteStatus(
         .replica(site, member.getAddress(), client.timeout())
         .handle((info, error) ->
             error == null ? Replica.answered(member, info) : Replica.failed(member, error));
+  }
+
+  /** Adds a problem for each zone that one of these shards knows better than this one does. */
+  SiteStatus comparedWith(List<SinkInfo> shards) {
+    if (sink == null) {
+      return this;
+    }
+    var own = new Directory(sink.getFederation());
+    var all = new ArrayList<>(problems);
+    for (Site newest : Sites.newestIn(shards).zones()) {
+      Site known = own.site(newest.getName());
+      if (known == null || known.getVersion() < newest.getVersion()) {
+        all.add(
+            (newest.getWrittenOff()
+                    ? "it has not taken the write-off of %1$s. Run `custody federation write-off %1$s` again"
+                    : "another shard has a newer description of %1$s. Run `custody federation announce %1$s`")
+                .formatted(newest.getName()));
+      }
+    }
+    return new SiteStatus(site, replicas, zone, sink, all);
   }
 
   boolean answered() {

@@ -1,13 +1,17 @@
 package custody.cli.zone;
 
+import custody.api.Caller;
+import custody.api.SinkInfo;
 import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Sites;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import custody.transport.Directory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +27,10 @@ import picocli.CommandLine.Parameters;
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  @Parameters(arity = "0..1", paramLabel = "SITE", description = "A zone, or sink.")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "SITE",
+      description = "A zone, sink, or a shard like sink-1-of-4.")
   @Nullable String site;
 
   @Mixin Connection connection;
@@ -32,18 +39,28 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (CustodyClient client = connection.open(TIMEOUT)) {
-      List<String> names = site == null ? Sites.names(client.directory()) : List.of(site);
-      List<SiteStatus> sites =
+      List<String> names = names(client.directory());
+      List<SiteStatus> answers =
           names.stream()
               .map(name -> Sites.site(client.directory(), name))
               .gather(Gatherers.mapConcurrent(names.size(), it -> SiteStatus.ask(client, it)))
               .toList();
-      if (site == null) {
+      List<SinkInfo> shards =
+          answers.stream().map(SiteStatus::sink).filter(Objects::nonNull).toList();
+      List<SiteStatus> sites = answers.stream().map(it -> it.comparedWith(shards)).toList();
+      if (site == null || sites.size() > 1) {
         output.show(Map.of("sites", sites), () -> StatusView.printAll(sites));
       } else {
         output.show(sites.getFirst(), () -> StatusView.printOne(sites.getFirst()));
       }
       return sites.stream().allMatch(it -> it.problems().isEmpty()) ? Exit.OK : Exit.FAILED;
     }
+  }
+
+  private List<String> names(Directory directory) {
+    if (site == null) {
+      return Sites.names(directory);
+    }
+    return site.equals(Caller.SINK) ? directory.shards().sites() : List.of(site);
   }
 }

@@ -2,6 +2,7 @@ package custody.cli.zone;
 
 import custody.api.LinkInfo;
 import custody.api.ReplicaInfo;
+import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
@@ -12,6 +13,7 @@ import custody.core.zone.Drains;
 import custody.lineage.Roster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Sites' status as tables. */
 final class StatusView {
@@ -45,13 +47,21 @@ final class StatusView {
       table.add(cells.toArray());
     }
     table.print();
-    SinkInfo sink = sites.getLast().sink();
-    if (sink != null) {
-      System.out.printf(
-          "%nThe ledger has %s by %s.%n",
-          Text.count(sink.getPayments(), "payment"), Text.count(sink.getJobs(), "job"));
-    }
+    printLedger(sites.stream().filter(site -> Shards.isSink(site.site())).toList());
     printProblems(sites);
+  }
+
+  private static void printLedger(List<SiteStatus> shards) {
+    List<SinkInfo> heard = shards.stream().map(SiteStatus::sink).filter(Objects::nonNull).toList();
+    List<String> silent =
+        shards.stream().filter(it -> !it.answered()).map(SiteStatus::site).toList();
+    if (!heard.isEmpty()) {
+      System.out.printf(
+          "%nThe ledger has %s by %s%s.%n",
+          Text.count(heard.stream().mapToLong(SinkInfo::getPayments).sum(), "payment"),
+          Text.count(heard.stream().mapToLong(SinkInfo::getJobs).sum(), "job"),
+          silent.isEmpty() ? "" : ", not counting " + String.join(", ", silent));
+    }
   }
 
   static void printOne(SiteStatus site) {
