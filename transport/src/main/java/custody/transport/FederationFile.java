@@ -106,6 +106,7 @@ public final class FederationFile {
     require(
         federation.getFormat() == FORMAT,
         "its format is %d, and this version reads %d".formatted(federation.getFormat(), FORMAT));
+    checkSink(federation);
     var names = new HashSet<String>();
     for (var site : Shards.sitesIn(federation)) {
       check(site);
@@ -114,7 +115,6 @@ public final class FederationFile {
     for (var zone : federation.getZonesList()) {
       require(!Shards.isSink(zone.getName()), zone.getName() + " is listed among the zones");
     }
-    checkSink(federation);
   }
 
   private static void checkSink(Federation federation) {
