@@ -125,12 +125,4 @@ So one sink suits about 6 million jobs that pay every minute, at half its limit,
 may come first: at 130 bytes a payment, 2 million jobs write 370 GB a day, rebuilding a replica copies the whole
 ledger, and nothing archives old payments. They are in files of their own key range, so that can be added without changing the rules.
 
-Sharding is not built. No rule involves two jobs, so it needs no transaction between shards:
-
-- The federation lists a fixed number of sinks, and a hash of the job's id picks one. Each has its own log and payment sequence.
-- A zone keeps a `SinkLink` and an `Advancer` for each, and a worker a `SinkWrites`. A bundle proves any subset of its records, so
-  certificates stay as they are. A relay names the shard.
-- A shard refuses a job that is not its own. Otherwise a zone with a wrong list could create a job twice.
-- Readers of the ledger follow one sequence for each shard.
-- Changing the number of shards is the hard part, since a job's head must have one home at all times. Starting with more
-  shards than machines avoids it.
+[shards.md](shards.md) is how it was divided.
