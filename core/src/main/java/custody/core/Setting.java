@@ -21,7 +21,7 @@ public enum Setting {
   ELECTION_TIMEOUT_MS(400, 300),
   CACHE_MIB(32, 1),
   /** The sink's cache of jobs, which takes at most a third of the heap, and only as it fills. */
-  JOB_CACHE_MIB(512, 1);
+  JOB_CACHE_MIB(1024, 1);
 
   /** The one setting that is not a number: the JDBC URL of a database for the sink's ledger. */
   public static final String LEDGER = "ledger";
