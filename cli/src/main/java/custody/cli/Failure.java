@@ -21,6 +21,12 @@ public final class Failure extends RuntimeException {
     return new Failure(Exit.FAILED, format.formatted(arguments));
   }
 
+  /** The same failure, with a line of advice after it. */
+  @FormatMethod
+  public Failure advising(String format, Object... arguments) {
+    return new Failure(exitCode, getMessage() + "\n" + format.formatted(arguments));
+  }
+
   public int exitCode() {
     return exitCode;
   }

@@ -59,10 +59,10 @@ public final class Sites {
     return site;
   }
 
-  /** The newest description that any of these shards has of each zone. */
+  /** The newest description that any of these shards has of each site. */
   public static Directory newestIn(List<SinkInfo> shards) {
     var newest = new Directory(Federation.getDefaultInstance());
-    shards.forEach(shard -> shard.getFederation().getZonesList().forEach(newest::learn));
+    shards.forEach(shard -> Shards.sitesIn(shard.getFederation()).forEach(newest::learn));
     return newest;
   }
 

@@ -1,11 +1,13 @@
 package custody.client;
 
+import com.google.common.collect.Iterables;
 import custody.api.Caller;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.transport.Credentials;
 import custody.transport.Directory;
@@ -44,9 +46,13 @@ final class ScriptedSites implements AutoCloseable {
   private final List<CustodyClient> clients = new ArrayList<>();
 
   ScriptedSites(Path home) throws IOException {
+    this(home, Shards.ONE);
+  }
+
+  ScriptedSites(Path home, Shards shards) throws IOException {
     this.home = home;
     var sites = new ArrayList<Site>();
-    for (String name : List.of("z01", "z02", "sink")) {
+    for (String name : Iterables.concat(List.of("z01", "z02"), shards.sites())) {
       try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         sites.add(
             SiteKeys.create(

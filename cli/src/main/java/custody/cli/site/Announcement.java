@@ -4,6 +4,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.Site;
+import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.client.CustodyClient;
 import java.util.ArrayList;
@@ -21,7 +22,13 @@ record Announcement(String site, long version, List<String> told, List<String> u
     untold.remove(site.getName());
     List<String> told = untold.stream().filter(operated::contains).toList();
     untold.removeAll(told);
-    var _ = Sites.ask(told, name -> tell(client, name, site));
+    try {
+      var _ = Sites.ask(told, name -> tell(client, name, site));
+    } catch (Failure e) {
+      throw e.advising(
+          "To tell the sites that are left out, run `custody federation announce %s`",
+          site.getName());
+    }
     return new Announcement(site.getName(), site.getVersion(), told, untold);
   }
 

@@ -84,10 +84,9 @@ final class WriteOffCommand implements Runnable {
     try {
       return Sites.ask(shards, shard -> call.apply(client.sink().shard(shard)));
     } catch (Failure e) {
-      throw new Failure(
-          e.exitCode(),
-          "%s%nThe write-off of %s is not confirmed by all of the sink, so its jobs may still pay. Make none of them again until this command succeeds"
-              .formatted(e.getMessage(), zone));
+      throw e.advising(
+          "The write-off of %s is not confirmed by all of the sink, so its jobs may still pay. Make none of them again until this command succeeds",
+          zone);
     }
   }
 

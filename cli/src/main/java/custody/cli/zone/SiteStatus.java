@@ -98,7 +98,7 @@ public record SiteStatus(
         sink = await(client.sink().shard(name).info());
       } else {
         zone = await(client.zone(name).info());
-        problems.addAll(problemsOf(zone, site));
+        problems.addAll(problemsOf(zone, site, client.directory().shards()));
       }
     } catch (CustodyException e) {
       problems.add(e.getMessage());
@@ -119,14 +119,14 @@ public record SiteStatus(
             error == null ? Replica.answered(member, info) : Replica.failed(member, error));
   }
 
-  /** Adds a problem for each zone that one of these shards knows better than this one does. */
+  /** Adds a problem for each site that one of these shards knows better than this one does. */
   SiteStatus comparedWith(List<SinkInfo> shards) {
     if (sink == null) {
       return this;
     }
     var own = new Directory(sink.getFederation());
     var all = new ArrayList<>(problems);
-    for (Site newest : Sites.newestIn(shards).zones()) {
+    for (Site newest : Shards.sitesIn(Sites.newestIn(shards).federation())) {
       Site known = own.site(newest.getName());
       if (known == null || known.getVersion() < newest.getVersion()) {
         all.add(
@@ -143,10 +143,13 @@ public record SiteStatus(
     return zone != null || sink != null;
   }
 
-  private static List<String> problemsOf(ZoneInfo zone, Site inFile) {
+  private static List<String> problemsOf(ZoneInfo zone, Site inFile, Shards shards) {
     var problems = new ArrayList<String>();
     if (!zone.getSinkReachable()) {
-      problems.add("it cannot reach the sink");
+      problems.add(
+          shards.count() == 1
+              ? "it cannot reach the sink"
+              : "it cannot reach some shard of the sink");
     }
     List<String> silent =
         zone.getLinksList().stream().filter(LinkInfo::getSilent).map(LinkInfo::getZone).toList();

@@ -15,6 +15,7 @@ import custody.api.CustodyRecord;
 import custody.api.Federation;
 import custody.api.RecordType;
 import custody.api.RetiredRoster;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.client.CustodyClient;
 import custody.lineage.Base64Text;
@@ -24,6 +25,7 @@ import custody.lineage.Hashes;
 import custody.lineage.NoteSigner;
 import custody.transport.FederationFile;
 import custody.transport.SigningKeys;
+import custody.transport.SiteKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +78,16 @@ class ExportIT {
   void acceptGenuineExports() throws IOException {
     String both = cluster.ok("lineage", "export", "exported", "exported-too").out();
     verify(both).forEach(result -> result.exits(0).says("8 records", "exported-too"));
+  }
+
+  @Test
+  void readAFederationFileWithShards() throws IOException {
+    for (String shard : new Shards(2).sites()) {
+      federation.addSinkShards(
+          SiteKeys.create(directory.resolve(shard), shard, List.of("127.0.0.1:7000")));
+    }
+    federation.clearSink();
+    verify(text()).forEach(result -> result.exits(0).says("8 records"));
   }
 
   @Test

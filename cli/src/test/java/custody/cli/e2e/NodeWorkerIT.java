@@ -1,13 +1,19 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import custody.api.Federation;
 import custody.api.Payment;
 import custody.client.CustodyClient;
+import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -59,6 +65,28 @@ class NodeWorkerIT {
           .containsExactly(100L, 100L, 50L);
       eventually(() -> cluster.ok("job", "show", "node-broken").says("failed", "the state needs"));
       cluster.ok("job", "retire", "node-broken");
+    }
+  }
+
+  @Test
+  void paysAtEachJobsShardInWhateverOrderTheFileListsThem() throws IOException {
+    try (var cluster = Cluster.up("--zones=1", "--shards=2", "--workers=0");
+        CustodyClient client = cluster.client()) {
+      Federation federation = client.directory().federation();
+      FederationFile.write(
+          cluster.home().resolve("federation.json"),
+          federation.toBuilder()
+              .clearSinkShards()
+              .addAllSinkShards(federation.getSinkShardsList().reversed())
+              .build());
+      List<String> jobs = IntStream.range(0, 16).mapToObj(i -> "prêt-" + i).toList();
+      assertThat(jobs).map(client.directory().shards()::indexOf).contains(0, 1);
+      var state = ByteString.copyFromUtf8("{\"owed\":2,\"instalment\":1,\"everyMs\":1}");
+      try (var _ = worker(cluster, "z01")) {
+        jobs.forEach(job -> await(client.create("z01", job, "loan", Map.of(), state)));
+        eventually(() ->
+            assertThat(jobs).allSatisfy(job -> assertThat(client.sink().payments(job)).hasSize(2)));
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.api.Federation;
 import custody.api.MoveReply;
+import custody.api.Shards;
 import custody.cli.local.LedgerCheck;
 import custody.client.CustodyClient;
 import custody.drill.job.SettlementJob;
@@ -51,8 +52,7 @@ final class Traffic implements AutoCloseable {
   private void move() {
     while (!stopping) {
       Federation federation = FederationFile.read(cluster.home().resolve("federation.json"));
-      federation.getZonesList().forEach(client.directory()::learn);
-      client.directory().learn(federation.getSink());
+      Shards.sitesIn(federation).forEach(client.directory()::learn);
       var replies = new HashMap<String, CompletableFuture<MoveReply>>();
       for (int i = 0; i < JOBS; i++) {
         replies.put(jobs.get(i), client.move(jobs.get(i), zone(i + rounds.get() + 1), "traffic"));
