@@ -56,6 +56,13 @@ public final class LocalPostgres implements AutoCloseable {
         .formatted(port, database, password);
   }
 
+  public void createDatabase(String name) {
+    String existing = "postgresql://custody:%s@127.0.0.1:%s/postgres".formatted(password, port);
+    if (!succeeds("createdb", "--maintenance-db=" + existing, name)) {
+      throw failure("Cannot make the database " + name);
+    }
+  }
+
   private void initialize() throws IOException {
     Path passwordFile = Files.writeString(home.resolve("password"), password);
     if (AS_ROOT) {

@@ -37,6 +37,9 @@ public final class ScenarioCommand implements Callable<Integer> {
   @Option(names = "--replicas", paramLabel = "N", description = "3 or 5.")
   @Nullable Integer replicas;
 
+  @Option(names = "--shards", paramLabel = "N", description = "How many shards the sink has.")
+  @Nullable Integer shards;
+
   @Option(names = "--jobs", paramLabel = "N", description = "How many jobs.")
   @Nullable Integer jobs;
 
@@ -62,6 +65,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         new Knobs(
             requireNonNullElse(zones, usual.zones()),
             requireNonNullElse(replicas, usual.replicas()),
+            requireNonNullElse(shards, usual.shards()),
             requireNonNullElse(jobs, usual.jobs()),
             requireNonNullElse(perMinute, usual.perMinute()),
             requireNonNullElse(seconds, usual.seconds()),

@@ -71,6 +71,19 @@ class DrillIT {
   }
 
   @Test
+  void aShardsFaultHoldsUpOnlyItsOwnJobs() {
+    Report report = drill("one-shard-at-a-time");
+
+    assertThat(report.moves().done()).isEqualTo(3);
+    assertThat(report.drains().getFirst().moved()).isEqualTo(300);
+    assertThat(report.audits().verified()).isEqualTo(2);
+    // Each bound is what is left of the fault when the move is asked for.
+    assertThat(report.byPrefix().get("relayed-").max()).isLessThan(11_000);
+    assertThat(report.byPrefix().get("spared-").max()).isLessThan(8000);
+    assertThat(report.byPrefix().get("stalled-").max()).isGreaterThan(10_000);
+  }
+
+  @Test
   @Tag("postgresql")
   void noPaymentIsDoubledOrLostWhenPostgresIsKilled() {
     assertThat(drill("postgres-killed").drains().getFirst().left()).isZero();

@@ -2,6 +2,7 @@ package custody.drill.check;
 
 import custody.api.Federation;
 import custody.api.Head;
+import custody.api.Shards;
 import custody.drill.DrillException;
 import custody.drill.Parallel;
 import custody.drill.record.Ended;
@@ -37,8 +38,10 @@ public final class Checker {
   public static Report check(Path directory) {
     var files = new RecordFiles(directory);
     try (InputStream scenario = Files.newInputStream(files.scenario())) {
-      var timeline = new Timeline(ScenarioReader.parse(ScenarioReader.text(scenario)));
-      Report report = new Checker(timeline).check(files);
+      Federation federation = FederationFile.read(files.federation());
+      String text = ScenarioReader.text(scenario);
+      var timeline = new Timeline(ScenarioReader.parse(text, Shards.of(federation)));
+      Report report = new Checker(timeline).check(files, federation);
       Files.writeString(files.report(), report.toJson() + "\n");
       return report;
     } catch (IOException e) {
@@ -47,12 +50,17 @@ public final class Checker {
     }
   }
 
-  private Report check(RecordFiles files) throws IOException {
-    Federation federation = FederationFile.read(files.federation());
+  private Report check(RecordFiles files, Federation federation) throws IOException {
+    List<ShardChecks> shards =
+        timeline.scenario.shards().sites().stream()
+            .map(shard -> new ShardChecks(shard, timeline, findings))
+            .toList();
     int parts = partCount(files.directory());
     try (var shuffle = new Shuffle(Files.createTempDirectory(files.directory(), "sort"), parts)) {
-      Parallel.run(new Sorter(files, timeline, shuffle, findings).tasks(federation), threads());
+      Parallel.run(
+          new Sorter(files, timeline, shuffle, findings).tasks(federation, shards), threads());
       checkComplete(files);
+      shards.forEach(ShardChecks::checkEnd);
       Parallel.run(shuffle.tasks(this::checkJob), threads());
     }
     return new Reporter(timeline, findings).report();

@@ -20,9 +20,17 @@ final class Findings {
    * A move that was heard done.
    *
    * @param line the move's or the drain's
+   * @param shard the job's
    */
   record Handoff(
-      int line, boolean drained, String prefix, String from, String to, long dueUs, long heardUs) {
+      int line,
+      boolean drained,
+      String prefix,
+      String from,
+      String to,
+      String shard,
+      long dueUs,
+      long heardUs) {
     long durationUs() {
       return heardUs - dueUs;
     }

@@ -57,13 +57,14 @@ record MoveTally(Timeline timeline, Findings findings) {
     return Ascii.toLowerCase(reason.name());
   }
 
-  private static Handoff handoff(History history, Call done) {
+  private Handoff handoff(History history, Call done) {
     return new Handoff(
         done.getLine(),
         /* drained= */ false,
         history.creator().prefix(),
         done.getSite().intern(),
         done.getRequest().getMove().getTo().intern(),
+        timeline.shardOf(history.job()),
         done.getDueUs(),
         done.getHeardUs());
   }
@@ -81,6 +82,7 @@ record MoveTally(Timeline timeline, Findings findings) {
         history.creator().prefix(),
         drained.getFrom().intern(),
         job.getTo().intern(),
+        timeline.shardOf(history.job()),
         slotUs,
         drained.getHeardUs());
   }

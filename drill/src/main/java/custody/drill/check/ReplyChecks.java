@@ -114,7 +114,7 @@ record ReplyChecks(Timeline timeline, Findings findings) {
   private void checkFenced(History history, long endedEpoch, long heardUs) {
     Payment last = history.ledger().lastUpTo(endedEpoch);
     if (last != null
-        && (last.getSequence() > timeline.mostPaymentsBy(heardUs)
+        && (last.getSequence() > timeline.mostPaymentsBy(timeline.shardOf(history.job()), heardUs)
             || (timeline.sharedClock() && last.getTimeMs() * 1000 > heardUs))) {
       findings.violation(
           Check.NO_PAYMENT_AFTER_DONE,

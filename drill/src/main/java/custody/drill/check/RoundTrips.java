@@ -1,6 +1,5 @@
 package custody.drill.check;
 
-import custody.api.Caller;
 import custody.drill.scenario.Line;
 import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
@@ -32,8 +31,8 @@ final class RoundTrips {
   }
 
   /** The least that a handoff can take, {@code atUs} after set-up. */
-  long floorUs(String from, String to, long atUs) {
-    return Math.max(roundTripUs(from, to, atUs), roundTripUs(from, Caller.SINK, atUs));
+  long floorUs(String from, String to, String shard, long atUs) {
+    return Math.max(roundTripUs(from, to, atUs), roundTripUs(from, shard, atUs));
   }
 
   private long roundTripUs(String from, String to, long atUs) {

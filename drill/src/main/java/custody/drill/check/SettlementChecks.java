@@ -2,7 +2,6 @@ package custody.drill.check;
 
 import static java.util.Objects.requireNonNull;
 
-import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.Payment;
@@ -83,7 +82,7 @@ record SettlementChecks(Timeline timeline, Findings findings) {
       if (outage.getBeginUs() >= settledUs || endUs <= transfer.sealedUs()) {
         continue;
       }
-      if (isInTheWay(fault, transfer.seal())) {
+      if (isInTheWay(outage, fault, transfer.seal())) {
         longestUs = healedUs == 0 ? 0 : Math.max(longestUs, outage.getBeginUs() - healedUs);
         healedUs = Math.max(healedUs, endUs);
         if (fault instanceof Op.Cut && endUs <= settledUs) {
@@ -121,13 +120,14 @@ record SettlementChecks(Timeline timeline, Findings findings) {
     }
   }
 
-  private static boolean isInTheWay(Op fault, CustodyRecord seal) {
-    List<String> sites = List.of(seal.getZone(), seal.getPeer(), Caller.SINK);
+  private boolean isInTheWay(Outage outage, Op fault, CustodyRecord seal) {
+    List<String> sites = List.of(seal.getZone(), seal.getPeer(), timeline.shardOf(seal.getJob()));
     if (fault instanceof Op.Cut cut) {
       Stream<String> cutOff = sites.stream().filter(cut.a()::contains);
       return cutOff.anyMatch(
           a -> sites.stream().anyMatch(b -> !b.equals(a) && cut.b().contains(b)));
     }
-    return fault instanceof Op.Harm harm && sites.contains(harm.site());
+    return fault instanceof Op.Harm harm
+        && Timeline.sitesOf(outage, harm).stream().anyMatch(sites::contains);
   }
 }

@@ -1,9 +1,5 @@
 package custody.drill.check;
 
-import static java.util.stream.Collectors.groupingBy;
-
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.DrainedJob;
@@ -13,6 +9,7 @@ import custody.api.ListPaymentsReply;
 import custody.api.Payment;
 import custody.api.RecordsReply;
 import custody.api.Request;
+import custody.api.SinkJob;
 import custody.drill.DrillException;
 import custody.drill.record.Call;
 import custody.drill.record.Drained;
@@ -25,7 +22,6 @@ import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
 import custody.lineage.Rosters;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,12 +34,12 @@ record Sorter(RecordFiles files, Timeline timeline, Shuffle shuffle, Findings fi
   private static final int PAGES_AT_ONCE = 8;
 
   /** One for each file. They may run at once. */
-  List<Runnable> tasks(Federation federation) {
+  List<Runnable> tasks(Federation federation, List<ShardChecks> shards) {
     var rosters = new Rosters(federation);
     var tasks = new ArrayList<Runnable>();
     tasks.add(this::sortEvents);
-    tasks.add(() -> forEachPage(files.ledger(), ListPaymentsReply.parser(), this::sortPayments));
-    tasks.add(() -> forEachPage(files.heads(), HeadsReply.parser(), this::sortHeads));
+    shards.forEach(shard -> tasks.add(() -> sortLedger(shard)));
+    shards.forEach(shard -> tasks.add(() -> sortHeads(shard)));
     federation
         .getZonesList()
         .forEach(zone -> tasks.add(() -> sortRecords(zone.getName(), rosters)));
@@ -84,20 +80,34 @@ record Sorter(RecordFiles files, Timeline timeline, Shuffle shuffle, Findings fi
     }
   }
 
-  private void sortPayments(ListPaymentsReply page) {
-    page.getPaymentsList().stream()
-        .collect(groupingBy(Payment::getJob))
-        .forEach((job, payments) -> shuffle.add(about(job).addAllPayments(payments).build()));
+  private void sortLedger(ShardChecks checks) {
+    forEachPage(
+        MessageFile.read(files.ledger(checks.shard), ListPaymentsReply.parser())
+            .peek(checks::checkSequence),
+        page -> {
+          for (Payment payment : page.getPaymentsList()) {
+            // A stray is kept, since it may be a step that was paid twice.
+            var _ = checks.checkOwns(payment.getJob(), "a payment");
+            shuffle.add(about(payment.getJob()).addPayments(payment).build());
+          }
+        });
   }
 
-  private void sortHeads(HeadsReply page) {
-    page.getJobsList().forEach(job -> shuffle.add(about(job.getJob()).setAtSink(job).build()));
+  private void sortHeads(ShardChecks checks) {
+    forEachPage(
+        MessageFile.read(files.heads(checks.shard), HeadsReply.parser()),
+        page -> {
+          for (SinkJob job : page.getJobsList()) {
+            if (checks.checkOwns(job.getJob(), "a head")) {
+              shuffle.add(about(job.getJob()).setAtSink(job).build());
+            }
+          }
+        });
   }
 
   private void sortRecords(String zone, Rosters rosters) {
     forEachPage(
-        files.records(zone),
-        RecordsReply.parser(),
+        MessageFile.read(files.records(zone), RecordsReply.parser()),
         page -> {
           try {
             List<Roster> named = page.getRostersList().stream().map(rosters::open).toList();
@@ -126,14 +136,13 @@ record Sorter(RecordFiles files, Timeline timeline, Shuffle shuffle, Findings fi
     return JobFacts.newBuilder().setJob(job);
   }
 
-  private static <P extends MessageLite> void forEachPage(
-      Path file, Parser<P> parser, Consumer<P> sort) {
+  private static <P> void forEachPage(Stream<P> pages, Consumer<P> sort) {
     Function<P, P> sorted =
         page -> {
           sort.accept(page);
           return page;
         };
-    try (Stream<P> pages = MessageFile.read(file, parser)) {
+    try (pages) {
       pages.gather(Gatherers.mapConcurrent(PAGES_AT_ONCE, sorted)).forEach(_ -> {});
     }
   }

@@ -3,7 +3,6 @@ package custody.drill.check;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import custody.api.Caller;
 import custody.drill.check.Findings.Handoff;
 import custody.drill.record.Outage;
 import custody.drill.record.Usage;
@@ -49,7 +48,8 @@ final class Speeds {
     var links = new RoundTrips(timeline.scenario);
     return Spread.ofMicros(
         measured.stream()
-            .mapToLong(h -> h.durationUs() - links.floorUs(h.from(), h.to(), h.dueUs() - begunUs)));
+            .mapToLong(h ->
+                h.durationUs() - links.floorUs(h.from(), h.to(), h.shard(), h.dueUs() - begunUs)));
   }
 
   Map<String, Spread> byPrefix() {
@@ -104,13 +104,14 @@ final class Speeds {
     var pauses = new ArrayList<Report.LeaderPause>();
     for (Outage outage : timeline.outages) {
       if (outage.getWasLeader() && timeline.scenario.op(outage.getLine()) instanceof Op.Harm harm) {
+        String site = Timeline.sitesOf(outage, harm).getFirst();
         pauses.add(
             new Report.LeaderPause(
                 outage.getLine(),
                 harm.kind().op(),
-                harm.site(),
+                site,
                 (outage.getBeginUs() - begunUs) / 1e3,
-                longestPauseUs(harm.site(), outage) / 1e3));
+                longestPauseUs(site, outage) / 1e3));
       }
     }
     return pauses;
@@ -121,7 +122,7 @@ final class Speeds {
     List<Handoff> done =
         all.stream()
             .filter(h -> h.heardUs() > outage.getBeginUs())
-            .filter(h -> site.equals(Caller.SINK) || h.from().equals(site))
+            .filter(h -> h.shard().equals(site) || h.from().equals(site))
             .toList();
     long longestUs = 0;
     long waitingSinceUs = Long.MAX_VALUE;

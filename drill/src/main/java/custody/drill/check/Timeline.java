@@ -9,8 +9,10 @@ import custody.drill.record.Ended;
 import custody.drill.record.Event;
 import custody.drill.record.Outage;
 import custody.drill.record.Usage;
+import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,10 +41,14 @@ final class Timeline {
   @Nullable Usage usage;
   long peakUnsettled;
 
-  private final NavigableMap<Long, SinkInfo> sinkByTimeAsked = new TreeMap<>();
+  private final List<String> shardNames;
+
+  /** What each shard said of itself, by the time when it was asked. */
+  private final Map<String, NavigableMap<Long, SinkInfo>> counts = new HashMap<>();
 
   Timeline(Scenario scenario) {
     this.scenario = scenario;
+    this.shardNames = scenario.shards().sites();
   }
 
   void add(Event event) {
@@ -67,7 +73,9 @@ final class Timeline {
 
   private void add(Call call) {
     if (call.getReply().hasGetSink()) {
-      sinkByTimeAsked.put(call.getSentUs(), call.getReply().getGetSink());
+      counts
+          .computeIfAbsent(call.getSite(), _ -> new TreeMap<>())
+          .put(call.getSentUs(), call.getReply().getGetSink());
     } else if (call.getReply().hasWatchDrain()) {
       var news =
           new DrainNews(
@@ -85,19 +93,35 @@ final class Timeline {
     return ended != null && ended.getSharedClock();
   }
 
-  /**
-   * The most payments that the sink can have accepted by then. No clock but the drill's is used.
-   */
-  long mostPaymentsBy(long timeUs) {
-    Map.Entry<Long, SinkInfo> later = sinkByTimeAsked.ceilingEntry(timeUs);
+  String shardOf(String job) {
+    return shardNames.get(scenario.shards().indexOf(job));
+  }
+
+  /** The most payments that the shard can have accepted by then. It takes no clock but ours. */
+  long mostPaymentsBy(String shard, long timeUs) {
+    Map.Entry<Long, SinkInfo> later = countsOf(shard).ceilingEntry(timeUs);
     return later == null ? Long.MAX_VALUE : later.getValue().getPayments();
+  }
+
+  long mostPaymentsCounted(String shard) {
+    return countsOf(shard).values().stream().mapToLong(SinkInfo::getPayments).max().orElse(0);
+  }
+
+  private NavigableMap<Long, SinkInfo> countsOf(String shard) {
+    return counts.getOrDefault(shard, Collections.emptyNavigableMap());
   }
 
   /** The writes that the sink called stale between the drill's first and last look. */
   long staleRejected() {
-    return sinkByTimeAsked.isEmpty()
-        ? 0
-        : sinkByTimeAsked.lastEntry().getValue().getStaleRejected()
-            - sinkByTimeAsked.firstEntry().getValue().getStaleRejected();
+    return counts.values().stream()
+        .mapToLong(it ->
+            it.lastEntry().getValue().getStaleRejected()
+                - it.firstEntry().getValue().getStaleRejected())
+        .sum();
+  }
+
+  /** The sites that an outage of this line struck. */
+  static List<String> sitesOf(Outage outage, Op.Harm harm) {
+    return outage.getSite().isEmpty() ? harm.sites() : List.of(outage.getSite());
   }
 }

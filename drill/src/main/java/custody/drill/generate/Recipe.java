@@ -7,18 +7,18 @@ import java.util.stream.Stream;
 
 /** The scenarios that are too big to write by hand. docs/drills.md describes each. */
 public enum Recipe {
-  PEAK(Loads::peak, new Knobs(5, 3, 100_000, 30_000, 60, 340)),
-  EXODUS(Loads::exodus, new Knobs(5, 3, 100_000, 30_000, 60, 340)),
-  FULL_SIZE(Loads::peak, new Knobs(40, 3, 2_000_000, 30_000, 300, 340)),
-  DRAIN(Loads::drain, new Knobs(3, 3, 150_000, 0, 0, 0)),
-  DRAIN_STORM(Loads::drainStorm, new Knobs(5, 3, 150_000, 30_000, 10, 340)),
-  CHAIN_GROWTH(Loads::chainGrowth, new Knobs(7, 3, 300, 6000, 30, 340)),
-  SLOWEST(Loads::slowest, new Knobs(5, 3, 100_000, 30_000, 60, 340)),
-  OVERLOAD(Loads::overload, new Knobs(3, 3, 250_000, 3_000_000, 60, 340)),
-  TIMEOUT_RACE(Troubles::timeoutRace, new Knobs(5, 3, 50_000, 600_000, 60, 340)),
-  CUTS(Troubles::cuts, new Knobs(5, 3, 100_000, 30_000, 112, 340)),
-  MINORITY(Troubles::minority, new Knobs(5, 3, 100_000, 30_000, 144, 340)),
-  CHAOS(Troubles::chaos, new Knobs(5, 3, 100_000, 240_000, 360, 340));
+  PEAK(Loads::peak, new Knobs(5, 3, 1, 100_000, 30_000, 60, 340)),
+  EXODUS(Loads::exodus, new Knobs(5, 3, 1, 100_000, 30_000, 60, 340)),
+  FULL_SIZE(Loads::peak, new Knobs(40, 3, 1, 2_000_000, 30_000, 300, 340)),
+  DRAIN(Loads::drain, new Knobs(3, 3, 1, 150_000, 0, 0, 0)),
+  DRAIN_STORM(Loads::drainStorm, new Knobs(5, 3, 1, 150_000, 30_000, 10, 340)),
+  CHAIN_GROWTH(Loads::chainGrowth, new Knobs(7, 3, 1, 300, 6000, 30, 340)),
+  SLOWEST(Loads::slowest, new Knobs(5, 3, 1, 100_000, 30_000, 60, 340)),
+  OVERLOAD(Loads::overload, new Knobs(3, 3, 1, 250_000, 3_000_000, 60, 340)),
+  TIMEOUT_RACE(Troubles::timeoutRace, new Knobs(5, 3, 1, 50_000, 600_000, 60, 340)),
+  CUTS(Troubles::cuts, new Knobs(5, 3, 1, 100_000, 30_000, 112, 340)),
+  MINORITY(Troubles::minority, new Knobs(5, 3, 1, 100_000, 30_000, 144, 340)),
+  CHAOS(Troubles::chaos, new Knobs(5, 3, 1, 100_000, 240_000, 360, 340));
 
   @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.
   private final Consumer<Draft> write;

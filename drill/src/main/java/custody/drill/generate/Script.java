@@ -52,6 +52,8 @@ final class Script {
       knobs.zones(),
       "replicas",
       knobs.replicas(),
+      "shards",
+      knobs.shards(),
       "warmup_ms",
       warmupMs,
       "settings",

@@ -6,6 +6,7 @@ import static custody.drill.scenario.Op.Harm.FOLLOWER;
 import static custody.drill.scenario.Op.Harm.LEADER;
 import static custody.drill.scenario.Op.Harm.WORKER;
 
+import custody.api.Shards;
 import custody.drill.scenario.Op.Harm;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,17 +55,22 @@ final class Troubles {
   static void cuts(Draft draft) {
     Loads.peak(draft);
     Script script = draft.script();
-    double turnMs = draft.knobs().seconds() * 1000.0 / 7;
+    Knobs knobs = draft.knobs();
+    double turnMs = knobs.seconds() * 1000.0 / 7;
     long forMs = Math.round(turnMs / 2);
     script.cut(WARMUP_MS, Z01, Z02, forMs, /* oneWay= */ true);
     script.cut(WARMUP_MS + turnMs, Z02, Z01, forMs, /* oneWay= */ true);
     for (int atMs = 0; atMs < turnMs - 3000; atMs += 2500) {
       script.cut(WARMUP_MS + 2 * turnMs + atMs, Z01, Z02, 2000, /* oneWay= */ false);
     }
-    script.cut(WARMUP_MS + 3 * turnMs, Z01, List.of(SINK), forMs, /* oneWay= */ false);
-    script.cut(WARMUP_MS + 4 * turnMs, List.of(SINK), Z02, forMs, /* oneWay= */ true);
+    script.cut(WARMUP_MS + 3 * turnMs, Z01, List.of(knobs.shard(0)), forMs, /* oneWay= */ false);
+    script.cut(WARMUP_MS + 4 * turnMs, List.of(knobs.shard(1)), Z02, forMs, /* oneWay= */ true);
     script.cut(
-        WARMUP_MS + 5 * turnMs, List.of("z01", "z02"), List.of(SINK), forMs, /* oneWay= */ false);
+        WARMUP_MS + 5 * turnMs,
+        List.of("z01", "z02"),
+        List.of(knobs.shard(2)),
+        forMs,
+        /* oneWay= */ false);
     script.cut(WARMUP_MS + 6 * turnMs, draft.zones(), List.of(SINK), forMs, /* oneWay= */ false);
   }
 
@@ -110,14 +116,17 @@ final class Troubles {
     }
     draft.knobs().siteNames().forEach(site -> harmAtRandom(draft, site));
     RandomGenerator random = draft.random();
-    var sites = new ArrayList<>(draft.knobs().siteNames());
+    var sites = new ArrayList<>(draft.knobs().zonesAndSink());
+    int sinkCuts = 0;
     for (double atMs = WARMUP_MS; atMs < draft.endMs(); atMs += random.nextInt(5000, 25_000)) {
       Collections.shuffle(sites, random);
       // From 2 to 60 seconds, mostly short.
       long forMs = Math.round(2000 * Math.pow(30, Math.pow(random.nextDouble(), 2)));
-      draft
-          .script()
-          .cut(atMs, List.of(sites.get(0)), List.of(sites.get(1)), forMs, random.nextBoolean());
+      var ends = new ArrayList<>(sites.subList(0, 2));
+      if (ends.contains(SINK)) {
+        ends.set(ends.indexOf(SINK), draft.knobs().shard(sinkCuts++));
+      }
+      draft.script().cut(atMs, ends.subList(0, 1), ends.subList(1, 2), forMs, random.nextBoolean());
     }
   }
 
@@ -129,7 +138,7 @@ final class Troubles {
     double atMs = random.nextInt(5000, 45_000);
     while (atMs < draft.endMs()) {
       Harm.Kind kind = HARMS.get(random.nextInt(HARMS.size()));
-      int choices = kind.losesData() || site.equals(SINK) ? 2 : 3;
+      int choices = kind.losesData() || Shards.isSink(site) ? 2 : 3;
       String who = List.of(LEADER, FOLLOWER, WORKER).get(random.nextInt(choices));
       int forMs = random.nextInt(500, 8000);
       draft.script().harm(atMs, kind.op(), site, who, forMs);

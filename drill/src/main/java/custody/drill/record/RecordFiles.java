@@ -1,5 +1,6 @@
 package custody.drill.record;
 
+import custody.api.Caller;
 import java.nio.file.Path;
 
 /** The files of a drill's output directory. docs/drills.md specifies them. */
@@ -19,14 +20,19 @@ public record RecordFiles(Path directory) {
     return directory.resolve("events.pb.gz");
   }
 
-  /** The sink's replies to ListHeads. */
-  public Path heads() {
-    return directory.resolve("heads.pb.gz");
+  /** A shard's replies to ListHeads. */
+  public Path heads(String shard) {
+    return ofShard("heads", shard);
   }
 
-  /** The sink's replies to ListPayments. */
-  public Path ledger() {
-    return directory.resolve("ledger.pb.gz");
+  /** A shard's replies to ListPayments. */
+  public Path ledger(String shard) {
+    return ofShard("ledger", shard);
+  }
+
+  /** Such as ledger.pb.gz, or ledger-1-of-4.pb.gz. */
+  private Path ofShard(String kind, String shard) {
+    return directory.resolve(shard.replace(Caller.SINK, kind) + ".pb.gz");
   }
 
   /** A zone's replies to ListRecords. */

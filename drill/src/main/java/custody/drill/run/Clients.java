@@ -2,6 +2,7 @@ package custody.drill.run;
 
 import custody.api.Caller;
 import custody.client.CustodyClient;
+import custody.drill.scenario.Scenario;
 import custody.transport.Credentials;
 import custody.transport.Directory;
 import java.nio.file.Files;
@@ -10,13 +11,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
-/** Makes the clients that a drill of these zones needs. */
-record Clients(Stage stage, List<String> zones) {
-  /** The operator of every zone and of the sink, already dialling. */
+/** Makes the clients that a scenario needs. */
+record Clients(Stage stage, Scenario scenario) {
+  /** The operator of every zone and shard, already dialling. */
   CustodyClient operator(Duration timeout) {
-    List<String> sites = Stream.concat(zones.stream(), Stream.of(Caller.SINK)).toList();
+    List<String> sites = scenario.cluster().plan().siteNames();
     List<Credentials> credentials =
         sites.stream()
             .map(site -> Credentials.load(stage.layout().credentials(site, Caller.Role.OPERATOR)))
@@ -31,7 +31,7 @@ record Clients(Stage stage, List<String> zones) {
   /** A worker of each zone whose worker credentials are at hand. */
   Map<String, CustodyClient> workers() {
     var workers = new HashMap<String, CustodyClient>();
-    for (String zone : zones) {
+    for (String zone : scenario.zones()) {
       Path directory = stage.layout().credentials(zone, Caller.Role.WORKER);
       if (Files.isDirectory(directory)) {
         var credentials = List.of(Credentials.load(directory));

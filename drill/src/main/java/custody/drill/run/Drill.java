@@ -2,6 +2,7 @@ package custody.drill.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import custody.api.Shards;
 import custody.drill.ClusterLayout;
 import custody.drill.Directories;
 import custody.drill.DrillException;
@@ -41,7 +42,7 @@ public final class Drill {
     narrator.accept("Starting the cluster");
     try (var stage = new LocalStage(scenario, files, launcher)) {
       stage.start();
-      play(stage, files);
+      play(scenario, stage, files);
     } catch (DrillException e) {
       // The logs have moved since the message was written.
       String oldLogs = new ClusterLayout(files.cluster()).logs().toString();
@@ -58,19 +59,20 @@ public final class Drill {
   public void runOnCluster(Path home, Path out) {
     var layout = new ClusterLayout(home);
     var stage = new RunningStage(FederationFile.read(layout.federationFile()), layout);
-    stage.checkCanPlay(scenario);
+    Scenario fitted = ScenarioReader.parse(text, Shards.of(stage.federation()));
+    stage.checkCanPlay(fitted);
     Directories.createEmpty(out);
-    play(stage, new RecordFiles(out));
+    play(fitted, stage, new RecordFiles(out));
   }
 
-  private void play(Stage stage, RecordFiles files) {
+  private void play(Scenario played, Stage stage, RecordFiles files) {
     try (OutputStream copy = MessageFile.gzip(files.scenario())) {
       copy.write(text.getBytes(UTF_8));
       FederationFile.write(files.federation(), stage.federation());
     } catch (IOException e) {
       throw new DrillException("Cannot write in " + files.directory() + ": " + e, e);
     }
-    try (var runner = new Runner(scenario, stage, files, narrator)) {
+    try (var runner = new Runner(played, stage, files, narrator)) {
       runner.run();
     }
   }

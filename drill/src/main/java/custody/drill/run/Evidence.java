@@ -3,14 +3,10 @@ package custody.drill.run;
 import static custody.client.CustodyClient.await;
 
 import com.google.protobuf.MessageLite;
-import custody.api.Caller;
 import custody.api.HeadsReply;
-import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.ListPaymentsReply;
-import custody.api.ListPaymentsRequest;
 import custody.api.ListRecordsRequest;
-import custody.api.Payment;
 import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.api.Request;
@@ -26,20 +22,16 @@ import custody.drill.record.RecordFiles;
 import custody.drill.scenario.JobNames;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
 
 /**
- * Copies the sink's heads, then its ledger, then every zone's records. Jobs keep paying meanwhile,
- * and in that order each part covers all that the one before refers to.
+ * Copies each shard's heads, then its ledger, then every zone's records. Jobs keep paying
+ * meanwhile, and in that order each part covers all that the one before refers to.
  */
 final class Evidence {
-  private static final int PAGES_AHEAD = 8;
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -56,18 +48,16 @@ final class Evidence {
 
   /** Returns what could not be fetched. */
   List<String> collect() {
-    long openEpochs = copy(files.heads(), this::copyHeads);
-    // The two sums meet once every job has paid in its newest epoch, which may take a moment.
-    var _ =
-        Await.poll(
-            PATIENCE,
-            POLL_INTERVAL,
-            () -> copy(files.ledger(), this::copyLedger),
-            paidEpochs -> paidEpochs >= openEpochs || !missing.isEmpty());
+    Parallel.forEach(client.directory().shards().sites(), this::copyShard);
     Parallel.forEach(
         client.directory().zones().stream().map(Site::getName).toList(),
         zone -> this.<RecordsReply>copy(files.records(zone), file -> copyRecords(zone, file)));
     return List.copyOf(missing);
+  }
+
+  private void copyShard(String shard) {
+    long openEpochs = this.<HeadsReply>copy(files.heads(shard), file -> copyHeads(shard, file));
+    this.<ListPaymentsReply>copy(files.ledger(shard), file -> copyLedger(shard, file, openEpochs));
   }
 
   private <M extends MessageLite> long copy(Path path, ToLongFunction<MessageFile<M>> copier) {
@@ -80,11 +70,11 @@ final class Evidence {
   }
 
   /** Returns the sum of the scenario's jobs' epochs. */
-  private long copyHeads(MessageFile<HeadsReply> file) {
+  private long copyHeads(String shard, MessageFile<HeadsReply> file) {
     var list = ListHeadsRequest.newBuilder();
     long epochs = 0;
     do {
-      HeadsReply page = ask(Caller.SINK, Request.newBuilder().setListHeads(list)).getListHeads();
+      HeadsReply page = ask(shard, Request.newBuilder().setListHeads(list)).getListHeads();
       file.append(page);
       for (SinkJob job : page.getJobsList()) {
         epochs += jobs.creator(job.getJob()) == null ? 0 : job.getHead().getEpoch();
@@ -95,35 +85,10 @@ final class Evidence {
   }
 
   /** Returns the sum of the last epochs in which the scenario's jobs paid. */
-  private long copyLedger(MessageFile<ListPaymentsReply> file) {
-    var lastEpochs = new HashMap<String, Long>();
-    // Jobs may pay faster than the ledger can be read, so the copy ends at the present count.
-    long count = await(client.sink().info()).getPayments();
-    var ahead = new ArrayDeque<CompletableFuture<Reply>>();
-    for (long copied = 0; copied < count; ) {
-      for (long after = copied + (long) ahead.size() * Limits.PAGE_ITEMS;
-          after < count && ahead.size() < PAGES_AHEAD;
-          after += Limits.PAGE_ITEMS) {
-        ahead.add(askForPayments(after));
-      }
-      ListPaymentsReply page = await(ahead.remove()).getListPayments();
-      file.append(page);
-      for (Payment payment : page.getPaymentsList()) {
-        if (jobs.creator(payment.getJob()) != null) {
-          lastEpochs.put(payment.getJob(), payment.getEpoch());
-        }
-      }
-      if (page.getNext() != copied + Limits.PAGE_ITEMS) {
-        ahead.clear();
-      }
-      copied = page.getNext() == 0 ? count : page.getNext();
-    }
-    return lastEpochs.values().stream().mapToLong(Long::longValue).sum();
-  }
-
-  private CompletableFuture<Reply> askForPayments(long after) {
-    var list = ListPaymentsRequest.newBuilder().setAfter(after);
-    return client.call(Caller.SINK, Request.newBuilder().setListPayments(list).build());
+  private long copyLedger(String shard, MessageFile<ListPaymentsReply> file, long openEpochs) {
+    var ledger = new LedgerCopy(request -> client.call(shard, request), jobs, file::append);
+    // The two sums meet once every job has paid in its newest epoch, which may take a moment.
+    return Await.poll(PATIENCE, POLL_INTERVAL, ledger::catchUp, paid -> paid >= openEpochs);
   }
 
   /** Returns the size of the tree. */

@@ -36,13 +36,13 @@ final class Harms {
   }
 
   /** Blocks until the harm is over. */
-  Outage.Builder inflict(Harm harm) {
+  Outage.Builder inflict(Harm harm, String site) {
     Victim victim =
         Await.value(
             PATIENCE,
             POLL_INTERVAL,
-            () -> claim(harm),
-            "%s has no %s free to %s.".formatted(harm.site(), harm.who(), harm.kind().op()));
+            () -> claim(harm, site),
+            "%s has no %s free to %s.".formatted(site, harm.who(), harm.kind().op()));
     Node node = victim.node();
     try {
       cluster.crash(node).ifPresent(crashes::add);
@@ -54,6 +54,7 @@ final class Harms {
       return Outage.newBuilder()
           .setBeginUs(beginUs)
           .setEndUs(Clock.nowUs())
+          .setSite(site)
           .setProcess(node.name())
           .setWasLeader(victim.leads());
     } finally {
@@ -61,13 +62,13 @@ final class Harms {
     }
   }
 
-  private Optional<Victim> claim(Harm harm) {
+  private Optional<Victim> claim(Harm harm, String site) {
     if (harm.who().equals(Harm.WORKER)) {
-      return Optional.of(new Victim(Node.worker(harm.site(), 1), false))
+      return Optional.of(new Victim(Node.worker(site, 1), false))
           .filter(victim -> harmed.add(victim.node()));
     }
     List<Node> free =
-        cluster.nodes(harm.site()).stream()
+        cluster.nodes(site).stream()
             .filter(node -> node.isReplica() && !harmed.contains(node))
             .toList();
     Node leader = cluster.currentLeader(free).orElse(null);
@@ -75,7 +76,7 @@ final class Harms {
         switch (harm.who()) {
           case Harm.LEADER -> Stream.ofNullable(leader);
           case Harm.FOLLOWER -> free.stream().filter(node -> !node.equals(leader));
-          default -> Stream.of(Node.replica(harm.site(), Integer.parseInt(harm.who())));
+          default -> Stream.of(Node.replica(site, Integer.parseInt(harm.who())));
         };
     return candidates
         .filter(harmed::add)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import custody.api.Federation;
 import custody.drill.ClusterLayout;
+import custody.drill.ClusterPlan;
 import custody.drill.Directories;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A fresh cluster on this machine, behind the drill's proxies. Only its logs outlive it. */
@@ -42,7 +44,8 @@ final class LocalStage implements Stage {
     this.database = scenario.cluster().hasOwnDatabase() ? LocalPostgres.create() : null;
     var settings = new HashMap<>(scenario.cluster().settings());
     if (database != null) {
-      settings.put(Op.Cluster.LEDGER, database.url("postgres"));
+      scenario.shards().sites().forEach(database::createDatabase);
+      settings.put(Op.Cluster.LEDGER, database.url(ClusterPlan.SITE));
     }
     this.cluster =
         LocalCluster.create(
@@ -84,15 +87,19 @@ final class LocalStage implements Stage {
   }
 
   @Override
-  public CompletableFuture<Outage.Builder> inflict(Op.Fault fault) {
+  public List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault) {
     return switch (fault) {
-      case Op.Cut cut -> wiring.cut(cut);
-      // Forking and copying disks would pin a virtual thread's carrier.
+      case Op.Cut cut -> List.of(wiring.cut(cut));
+      case Op.Harm harm when harm.who().equals(Op.Harm.DATABASE) ->
+          List.of(inBackground(() -> killDatabase(harm)));
       case Op.Harm harm ->
-          CompletableFuture.supplyAsync(
-              () -> harm.who().equals(Op.Harm.DATABASE) ? killDatabase(harm) : harms.inflict(harm),
-              Thread.ofPlatform().daemon()::start);
+          harm.sites().stream().map(site -> inBackground(() -> harms.inflict(harm, site))).toList();
     };
+  }
+
+  /** Forking and copying disks would pin a virtual thread's carrier. */
+  private static CompletableFuture<Outage.Builder> inBackground(Supplier<Outage.Builder> harm) {
+    return CompletableFuture.supplyAsync(harm, Thread.ofPlatform().daemon()::start);
   }
 
   private synchronized Outage.Builder killDatabase(Op.Harm harm) {
@@ -110,7 +117,7 @@ final class LocalStage implements Stage {
         scenario
             .ops(Op.Harm.class)
             .filter(harm -> harm.kind() == Op.Harm.Kind.ROLLBACK)
-            .map(Op.Harm::site)
+            .flatMap(harm -> harm.sites().stream())
             .distinct()
             .toList();
     Parallel.forEach(

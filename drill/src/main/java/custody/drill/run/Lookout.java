@@ -2,7 +2,6 @@ package custody.drill.run;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import custody.api.Caller;
 import custody.api.GetSinkRequest;
 import custody.api.GetZoneRequest;
 import custody.api.Reply;
@@ -12,6 +11,7 @@ import custody.client.CustodyClient;
 import custody.drill.Readiness;
 import custody.drill.record.Census;
 import custody.drill.record.Event;
+import custody.drill.scenario.Scenario;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,29 +31,41 @@ final class Lookout implements AutoCloseable {
   private final CustodyClient client;
   private final Recorder recorder;
   private final List<String> zones;
-  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
+  private final List<String> shards;
+  private final ScheduledExecutorService timer;
 
-  Lookout(CustodyClient client, Recorder recorder, List<String> zones) {
+  Lookout(CustodyClient client, Recorder recorder, Scenario scenario) {
     this.client = client;
     this.recorder = recorder;
-    this.zones = zones;
+    this.zones = scenario.zones();
+    this.shards = scenario.shards().sites();
+    // A thread each, so that a shard that is down leaves no hole in what is known of the others.
+    this.timer = Executors.newScheduledThreadPool(1 + shards.size());
   }
 
   void start() {
     long censusMs = Math.max(100, CENSUS_INTERVAL_MS_PER_ZONE * zones.size());
     var _ = timer.scheduleWithFixedDelay(this::takeCensus, 0, censusMs, MILLISECONDS);
-    var _ = timer.scheduleWithFixedDelay(this::countPayments, 0, SINK_INTERVAL_MS, MILLISECONDS);
+    for (String shard : shards) {
+      var _ =
+          timer.scheduleWithFixedDelay(
+              () -> countPayments(shard), 0, SINK_INTERVAL_MS, MILLISECONDS);
+    }
   }
 
-  /** How many payments the sink has accepted, or 0 if it does not say. */
+  /** How many payments the sink has accepted, without those of a shard that does not say. */
   long countPayments() {
+    return shards.stream().mapToLong(this::countPayments).sum();
+  }
+
+  private long countPayments(String shard) {
     var request = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()).build();
     return recorder
         .call(
             Cue.now(0),
-            Caller.SINK,
+            shard,
             request,
-            it -> client.call(Caller.SINK, it, PATIENCE).thenApply(Lookout::withoutFederation))
+            it -> client.call(shard, it, PATIENCE).thenApply(Lookout::withoutFederation))
         .join()
         .getReply()
         .getGetSink()

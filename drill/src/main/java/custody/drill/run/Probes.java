@@ -1,11 +1,11 @@
 package custody.drill.run;
 
 import com.google.protobuf.ByteString;
-import custody.api.Caller;
 import custody.api.GetRecordsRequest;
 import custody.api.MoveReply;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.client.CustodyClient;
@@ -33,17 +33,19 @@ final class Probes implements AutoCloseable {
 
   private final Calls calls;
   private final Map<String, CustodyClient> workers;
+  private final Shards shards;
   private final AtomicLong nextUs = new AtomicLong();
 
   /** Takes a client with worker credentials for each zone that is to be probed. */
-  Probes(Calls calls, Map<String, CustodyClient> workers) {
+  Probes(Calls calls, Map<String, CustodyClient> workers, Shards shards) {
     this.calls = calls;
     this.workers = workers;
-    workers
-        .values()
-        .forEach(worker -> {
-          var _ = worker.connect(Caller.SINK);
-        });
+    this.shards = shards;
+    for (CustodyClient worker : workers.values()) {
+      for (String shard : shards.sites()) {
+        var _ = worker.connect(shard);
+      }
+    }
   }
 
   /** Probes after this move, unless another was chosen too recently. */
@@ -85,14 +87,15 @@ final class Probes implements AutoCloseable {
   private void write(CustodyClient worker, String job, long epoch, ByteString opening) {
     var write = Write.newBuilder().setJob(job).setEpoch(epoch).setOpening(opening);
     var request = WriteRequest.newBuilder().setWorker("drill-probe").addWrites(write);
+    String shard = shards.siteOf(job);
     var _ =
         calls
             .recorder()
             .call(
                 Cue.now(0),
-                Caller.SINK,
+                shard,
                 Request.newBuilder().setWrite(request).build(),
-                it -> worker.exchange(Caller.SINK, it, PATIENCE));
+                it -> worker.exchange(shard, it, PATIENCE));
   }
 
   @Override

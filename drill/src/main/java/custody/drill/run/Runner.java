@@ -44,13 +44,13 @@ final class Runner implements AutoCloseable {
     this.stage = stage;
     this.files = files;
     this.narrator = narrator;
-    var clients = new Clients(stage, scenario.zones());
+    var clients = new Clients(stage, scenario);
     operator = clients.operator(CALL_TIMEOUT);
     observer = clients.operator(CustodyClient.DEFAULT_TIMEOUT);
     recorder = new Recorder(files);
     var calls = new Calls(operator, recorder, Long.toString(Clock.nowUs() / 1000, 36));
-    probes = new Probes(calls, clients.workers());
-    lookout = new Lookout(observer, recorder, scenario.zones());
+    probes = new Probes(calls, clients.workers(), scenario.shards());
+    lookout = new Lookout(observer, recorder, scenario);
     underway = new Underway(recorder);
     traffic = new Traffic(scenario, stage, calls, probes, underway::onProgress);
   }

@@ -14,9 +14,9 @@ final class Sizing {
   private Sizing() {}
 
   static ClusterPlan plan(Scenario scenario) {
-    Op.Cluster cluster = scenario.cluster();
-    return ClusterPlan.ofZones(cluster.zones())
-        .withReplicas(cluster.replicas())
+    return scenario
+        .cluster()
+        .plan()
         .withJobs(
             mostInOneZone(scenario, _ -> 1), mostInOneZone(scenario, Op.Create::stateBytes) >> 20);
   }

@@ -25,8 +25,8 @@ interface Stage extends AutoCloseable {
 
   void setLink(Op.Link link);
 
-  /** Completes when the fault has healed. */
-  CompletableFuture<Outage.Builder> inflict(Op.Fault fault);
+  /** Each outage that the fault causes, which completes when it has healed. */
+  List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault);
 
   void endSetUp();
 

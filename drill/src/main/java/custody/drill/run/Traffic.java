@@ -16,11 +16,13 @@ import custody.client.audit.Auditor;
 import custody.client.audit.Lineage;
 import custody.drill.record.Audit;
 import custody.drill.record.Event;
+import custody.drill.record.Outage;
 import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Carries out one line of a scenario at a time, without waiting for it. */
 final class Traffic {
@@ -51,11 +53,7 @@ final class Traffic {
       case Op.Policy policy -> setPolicy(cue, policy);
       case Op.Drain drain -> inBackground(() -> drain(cue, drain));
       case Op.Audit audit -> inBackground(() -> audit(cue, audit));
-      case Op.Fault fault ->
-          stage
-              .inflict(fault)
-              .thenAccept(
-                  it -> calls.recorder().add(Event.newBuilder().setOutage(it.setLine(cue.line()))));
+      case Op.Fault fault -> inflict(cue, fault);
       case Op.Link link -> {
         stage.setLink(link);
         yield completedFuture(true);
@@ -66,6 +64,15 @@ final class Traffic {
 
   private static CompletableFuture<?> inBackground(Runnable steps) {
     return CompletableFuture.runAsync(steps, Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<?> inflict(Cue cue, Op.Fault fault) {
+    Consumer<Outage.Builder> record =
+        outage -> calls.recorder().add(Event.newBuilder().setOutage(outage.setLine(cue.line())));
+    return CompletableFuture.allOf(
+        stage.inflict(fault).stream()
+            .map(outage -> outage.thenAccept(record))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> setPolicy(Cue cue, Op.Policy policy) {

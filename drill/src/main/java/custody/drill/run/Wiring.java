@@ -32,7 +32,7 @@ final class Wiring implements AutoCloseable {
         scenario
             .ops(Op.Harm.class)
             .filter(harm -> harm.kind() == Op.Harm.Kind.ISOLATE)
-            .map(Op.Harm::site)
+            .flatMap(harm -> harm.sites().stream())
             .collect(toSet());
     proxied =
         !sitesWithIsolations.isEmpty() || scenario.ops(Op.Between.class).findAny().isPresent();

@@ -1,5 +1,7 @@
 package custody.drill.scenario;
 
+import custody.api.Shards;
+import custody.drill.ClusterPlan;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -7,11 +9,20 @@ import java.util.Map;
 /** What one line of a scenario asks for. docs/drills.md gives the meaning of each field. */
 public sealed interface Op {
   /** The first line. */
-  record Cluster(int zones, int replicas, long warmupMs, Map<String, String> settings)
+  record Cluster(
+      int zones, int replicas, Shards shards, long warmupMs, Map<String, String> settings)
       implements Op {
     public static final String LEDGER = "ledger";
 
-    /** Whether the drill starts a database for the sink. */
+    public ClusterPlan plan() {
+      return ClusterPlan.ofZones(zones).withReplicas(replicas).withShards(shards.count());
+    }
+
+    Cluster withShards(Shards others) {
+      return new Cluster(zones, replicas, others, warmupMs, settings);
+    }
+
+    /** Whether the drill starts a database server for the sink. */
     public boolean hasOwnDatabase() {
       return "postgresql".equals(settings.get(LEDGER));
     }
@@ -96,12 +107,13 @@ public sealed interface Op {
   record Audit(String job) implements Op {}
 
   /**
-   * Harms one process for a while.
+   * Harms one process of each site for a while.
    *
+   * @param sites one, or every shard of the sink
    * @param who {@link #LEADER}, {@link #FOLLOWER}, {@link #WORKER}, {@link #DATABASE} or a
    *     replica's number
    */
-  record Harm(Kind kind, String site, String who, long forMs) implements Fault {
+  record Harm(Kind kind, List<String> sites, String who, long forMs) implements Fault {
     public static final String LEADER = "leader";
     public static final String FOLLOWER = "follower";
     public static final String WORKER = "worker";

@@ -4,6 +4,7 @@ import static java.lang.Integer.MAX_VALUE;
 
 import custody.api.Caller;
 import custody.api.Limits;
+import custody.api.Shards;
 import custody.drill.ClusterPlan;
 import custody.drill.scenario.Op.Harm;
 import custody.lineage.Labels;
@@ -28,7 +29,7 @@ final class OpReader {
     this.cluster = cluster;
     this.jobs = jobs;
     this.sites =
-        ClusterPlan.ofZones(cluster.zones()).siteNames().stream()
+        cluster.plan().siteNames().stream()
             .collect(Collectors.toMap(Function.identity(), Function.identity()));
   }
 
@@ -43,7 +44,11 @@ final class OpReader {
       throw new BadLine("\"replicas\" is 4. Make it 3 or 5.");
     }
     return new Op.Cluster(
-        zones, replicas, fields.whole("warmup_ms", 0, MAX_VALUE, 0), fields.settings("settings"));
+        zones,
+        replicas,
+        new Shards(fields.whole("shards", 1, Shards.MOST, 1)),
+        fields.whole("warmup_ms", 0, MAX_VALUE, 0),
+        fields.settings("settings"));
   }
 
   Op read(Fields fields, boolean timed) {
@@ -129,18 +134,21 @@ final class OpReader {
   }
 
   private Harm harm(Harm.Kind kind, Fields fields, boolean timed) {
-    var harm = new Harm(kind, site(fields.text("zone")), fields.textOrNumber("who"), forMs(fields));
+    var harm =
+        new Harm(kind, sites(fields.text("zone")), fields.textOrNumber("who"), forMs(fields));
     if (harm.who().equals(Harm.DATABASE)) {
-      if (kind != Harm.Kind.KILL || !harm.site().equals(Caller.SINK) || !cluster.hasOwnDatabase()) {
+      if (kind != Harm.Kind.KILL
+          || !harm.sites().equals(sites(Caller.SINK))
+          || !cluster.hasOwnDatabase()) {
         throw new BadLine(
-            "a database can only be killed, at the sink, with the setting \"ledger\":\"postgresql\".");
+            "a database can only be killed, at the whole sink, with the setting \"ledger\":\"postgresql\".");
       }
     } else if (!harm.who().matches("leader|follower|worker|[1-" + cluster.replicas() + "]")) {
       throw new BadLine(
           "\"who\" is %s. Make it leader, follower, worker or a number from 1 to %d."
               .formatted(Fields.quote(harm.who()), cluster.replicas()));
     }
-    if (harm.who().equals(Harm.WORKER) && harm.site().equals(Caller.SINK)) {
+    if (harm.who().equals(Harm.WORKER) && Shards.isSink(harm.sites().getFirst())) {
       throw new BadLine("the sink has no workers. Choose a replica, or a zone.");
     }
     if (harm.who().equals(Harm.WORKER) && kind.losesData()) {
@@ -176,11 +184,15 @@ final class OpReader {
   }
 
   private List<String> sites(Fields fields, String name) {
-    return fields.texts(name).stream().map(this::site).toList();
+    return fields.texts(name).stream().flatMap(it -> sites(it).stream()).distinct().toList();
+  }
+
+  private List<String> sites(String name) {
+    return name.equals(Caller.SINK) ? cluster.shards().sites() : List.of(site(name));
   }
 
   private String zone(String name) {
-    if (name.equals(Caller.SINK)) {
+    if (Shards.isSink(name)) {
       throw new BadLine("the sink holds no jobs. Name a zone.");
     }
     return site(name);
@@ -188,6 +200,11 @@ final class OpReader {
 
   private String site(String name) {
     String site = sites.get(name);
+    if (site == null && Shards.isSink(name)) {
+      throw new BadLine(
+          "there is no shard %s, since the cluster has %s. Use \"sink\", or correct \"shards\"."
+              .formatted(Fields.quote(name), cluster.shards()));
+    }
     if (site == null) {
       throw new BadLine(
           "there is no zone %s. Use z01 to %s, or add zones on the first line."

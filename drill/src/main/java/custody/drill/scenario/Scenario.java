@@ -1,7 +1,7 @@
 package custody.drill.scenario;
 
 import com.google.common.collect.Lists;
-import custody.drill.ClusterPlan;
+import custody.api.Shards;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,7 +14,11 @@ import java.util.stream.Stream;
  */
 public record Scenario(Op.Cluster cluster, JobNames jobs, List<Line> setUp, List<Line> timed) {
   public List<String> zones() {
-    return ClusterPlan.ofZones(cluster.zones()).zoneNames();
+    return cluster.plan().zoneNames();
+  }
+
+  public Shards shards() {
+    return cluster.shards();
   }
 
   public Stream<Line> lines() {

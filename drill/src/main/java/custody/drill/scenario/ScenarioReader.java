@@ -2,6 +2,7 @@ package custody.drill.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import custody.api.Shards;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,21 +46,30 @@ public final class ScenarioReader {
    * @throws IllegalArgumentException naming the first bad line, the cause and the fix
    */
   public static Scenario parse(String text) {
+    return parse(text, cluster -> cluster);
+  }
+
+  /** Parses it for a cluster that has these shards, whatever the first line says. */
+  public static Scenario parse(String text, Shards shards) {
+    return parse(text, cluster -> cluster.withShards(shards));
+  }
+
+  private static Scenario parse(String text, UnaryOperator<Op.Cluster> amend) {
     var reader = new ScenarioReader(text);
     try {
-      return reader.read();
+      return reader.read(amend);
     } catch (BadLine e) {
       throw new IllegalArgumentException(
           "Scenario line " + Math.max(1, reader.number) + ": " + e.getMessage(), e);
     }
   }
 
-  private Scenario read() {
+  private Scenario read(UnaryOperator<Op.Cluster> amend) {
     Fields first = nextLine();
     if (first == null) {
       throw new BadLine("the file is empty. Begin with {\"op\":\"cluster\",\"zones\":3}.");
     }
-    Op.Cluster cluster = OpReader.cluster(first);
+    Op.Cluster cluster = amend.apply(OpReader.cluster(first));
     first.refuseOthers();
     var jobs = new JobNames();
     var ops = new OpReader(cluster, jobs);

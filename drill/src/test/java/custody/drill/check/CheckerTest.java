@@ -7,30 +7,38 @@ import static custody.api.RecordType.SEAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.DrainInfo;
 import custody.api.MoveReply.Outcome;
+import custody.api.Shards;
 import custody.api.Written;
 import custody.drill.DrillException;
+import custody.drill.record.Call;
+import custody.drill.record.Outage;
 import custody.drill.record.RecordFiles;
 import custody.lineage.HashedRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A flawless record passes, and every check fails on a record with the flaw that it looks for. */
 class CheckerTest {
-  private static List<Notary> sites = List.of();
+  private static final Shards THREE = new Shards(3);
+  private static final Map<String, Notary> SITES = new HashMap<>();
 
   @TempDir Path directory;
 
@@ -43,11 +51,77 @@ class CheckerTest {
 
   @BeforeAll
   static void makeKeys(@TempDir Path keys) throws IOException {
-    sites =
-        List.of(
-            Notary.create(keys, "z01", 7000),
-            Notary.create(keys, "z02", 7100),
-            Notary.create(keys, Caller.SINK, 7200));
+    for (String site : Iterables.concat(List.of("z01", "z02", Caller.SINK), THREE.sites())) {
+      SITES.put(site, Notary.create(keys, site, 7000 + 100 * SITES.size()));
+    }
+  }
+
+  static Stream<Shards> sinks() {
+    return Stream.of(Shards.ONE, THREE);
+  }
+
+  static Stream<Arguments> flawsAtEachSink() {
+    return Stream.concat(
+        sinks().flatMap(shards -> flaws().map(flaw -> Arguments.of(shards, flaw))),
+        shardFlaws().map(flaw -> Arguments.of(THREE, flaw)));
+  }
+
+  private static Stream<Flaw> shardFlaws() {
+    return Stream.of(
+        new Flaw(
+            Check.JOB_AT_OWN_SHARD,
+            "a second head",
+            s -> s.otherHeads.addJobsBuilder().setJob(Story.JOB).setReservedBy("z02")),
+        new Flaw(
+            Check.JOB_AT_OWN_SHARD,
+            "a payment at another shard",
+            s -> s.otherLedger.addPayments(s.ledger.removeLast().setSequence(1))),
+        new Flaw(
+            Check.STEPS_PAID_ONCE,
+            "a step paid at two shards",
+            s -> s.otherLedger.addPayments(s.ledger.getFirst())),
+        new Flaw(
+            Check.LEDGER_HAS_NO_GAPS,
+            "another shard has lost all that it counted",
+            s -> s.moreCalls.add(countOf(s.other, 2060, 1))),
+        new Flaw(
+            Check.NO_PAYMENT_AFTER_DONE,
+            "\"done\" too early, which another shard's count would hide",
+            s -> {
+              s.ended.setSharedClock(false);
+              s.count.getReplyBuilder().getGetSinkBuilder().setPayments(0);
+              s.moreCalls.add(countOf(s.other, 2055, 9));
+            }),
+        new Flaw(
+            Check.SETTLES_WITHIN_30_S,
+            "a stall while another shard is paused",
+            s -> stall(s).setLine(9).setSite(s.other)),
+        new Flaw(
+            Check.SETTLES_WITHIN_30_S,
+            "a stall while another shard is cut off",
+            s -> stallInCutFrom(s, s.other)));
+  }
+
+  private static Call.Builder countOf(String shard, long atMs, long payments) {
+    Call.Builder call = Story.call(0, shard, atMs, atMs + 1);
+    call.getReplyBuilder().getGetSinkBuilder().setPayments(payments);
+    return call;
+  }
+
+  /** Delays the first payment until 31 s after the zones' cut, behind the outage returned. */
+  private static Outage.Builder stall(Story story) {
+    story.ledger.get(1).setTimeMs(Story.ms(33_000));
+    story.outages.add(Story.outage(0, 1900, 32_000));
+    return story.outages.getLast();
+  }
+
+  private static void stallInCutFrom(Story story, String shard) {
+    story.moreLines =
+        """
+        {"at_ms":70000,"op":"cut","a":["z02"],"b":["%s"],"for_ms":30100}
+        """
+            .formatted(shard);
+    stall(story).setLine(10);
   }
 
   static Stream<Flaw> flaws() {
@@ -60,6 +134,16 @@ class CheckerTest {
         new Flaw(
             Check.STEPS_PAID_ONCE, "a step paid twice", s -> s.pay(3, "z01", 61_000).setStep(3)),
         new Flaw(Check.NO_STEP_LOST, "a gap in the ledger", s -> s.ledger.remove(1)),
+        new Flaw(
+            Check.LEDGER_HAS_NO_GAPS, "a skipped sequence", s -> s.ledger.getLast().setSequence(4)),
+        new Flaw(
+            Check.LEDGER_HAS_NO_GAPS,
+            "a sequence used twice",
+            s -> s.ledger.getLast().setSequence(2)),
+        new Flaw(
+            Check.LEDGER_HAS_NO_GAPS,
+            "a lost end",
+            s -> s.moreCalls.add(countOf(s.own, 70_000, 4))),
         new Flaw(
             Check.EFFECTS_FOLLOW_STATE,
             "a payment from another state",
@@ -180,9 +264,10 @@ class CheckerTest {
             }));
   }
 
-  @Test
-  void aFlawlessRecordPassesAndIsMeasured() throws IOException {
-    Report report = check(new Story());
+  @ParameterizedTest
+  @MethodSource("sinks")
+  void aFlawlessRecordPassesAndIsMeasured(Shards shards) throws IOException {
+    Report report = check(new Story(shards));
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.promisesHeld()).isTrue();
@@ -198,10 +283,21 @@ class CheckerTest {
     assertThat(new RecordFiles(directory).report()).content().contains("\"peak_unsettled\"");
   }
 
+  @Test
+  void aFaultOfTheJobsOwnShardExcusesAStall() throws IOException {
+    var paused = new Story(THREE);
+    stall(paused).setLine(9).setSite(paused.own);
+    var cut = new Story(THREE);
+    stallInCutFrom(cut, cut.own);
+
+    assertThat(check(paused).violations()).isEmpty();
+    assertThat(check(cut).violations()).isEmpty();
+  }
+
   @ParameterizedTest
-  @MethodSource("flaws")
-  void aFlawIsCaught(Flaw flaw) throws IOException {
-    var story = new Story();
+  @MethodSource("flawsAtEachSink")
+  void aFlawIsCaught(Shards shards, Flaw flaw) throws IOException {
+    var story = new Story(shards);
     flaw.spoil().accept(story);
 
     Report report = check(story);
@@ -212,13 +308,13 @@ class CheckerTest {
 
   @Test
   void everyCheckHasAFlaw() {
-    assertThat(flaws().map(Flaw::check)).contains(Check.values());
+    assertThat(Stream.concat(flaws(), shardFlaws()).map(Flaw::check)).contains(Check.values());
   }
 
   @Test
   void aRecordThatIsCutShortIsRefused() throws IOException {
-    new Story().write(directory, sites);
-    Path ledger = new RecordFiles(directory).ledger();
+    write(new Story(Shards.ONE));
+    Path ledger = new RecordFiles(directory).ledger(Caller.SINK);
     byte[] bytes = Files.readAllBytes(ledger);
     Files.write(ledger, Arrays.copyOf(bytes, bytes.length / 2));
 
@@ -228,7 +324,12 @@ class CheckerTest {
   }
 
   private Report check(Story story) throws IOException {
-    story.write(directory, sites);
+    write(story);
     return Checker.check(directory);
+  }
+
+  private void write(Story story) throws IOException {
+    Stream<String> sites = Stream.concat(Stream.of("z01", "z02"), story.shards.sites().stream());
+    story.write(directory, sites.map(SITES::get).toList());
   }
 }

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.Head;
@@ -17,6 +16,7 @@ import custody.api.ListPaymentsReply;
 import custody.api.MoveReply;
 import custody.api.Payment;
 import custody.api.RecordType;
+import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Written;
 import custody.client.worker.Step;
@@ -59,7 +59,16 @@ final class Story {
       {"at_ms":1500,"op":"kill","zone":"z02","who":"leader","for_ms":1000}
       {"at_ms":60000,"op":"drain","zone":"z02"}
       {"at_ms":70000,"op":"audit","job":"j0"}
+      {"at_ms":70000,"op":"pause","zone":"sink","who":"leader","for_ms":60000}
       """;
+
+  final Shards shards;
+
+  /** The job's shard. */
+  final String own;
+
+  /** The shard after it, which is the same if there is one sink. */
+  final String other;
 
   /** Positions and hashes are filled in when the record is written. */
   final List<CustodyRecord.Builder> chain = new ArrayList<>();
@@ -67,8 +76,9 @@ final class Story {
   final List<Payment.Builder> ledger = new ArrayList<>();
   final Call.Builder create = call(2, "z01", -900, -800);
   final Call.Builder move = call(5, "z01", 1000, 2050);
-  final Call.Builder probe = call(0, Caller.SINK, 2051, 2052);
-  final Call.Builder count = call(0, Caller.SINK, 2060, 2061);
+  final Call.Builder probe;
+  final Call.Builder count;
+  final List<Call.Builder> moreCalls = new ArrayList<>();
   final Call.Builder watch = call(7, "z02", 60_000, 60_050);
   final Audit.Builder audit = Audit.newBuilder().setLine(8).setJob(JOB);
   final List<Outage.Builder> outages = new ArrayList<>(List.of(outage(4, 0, 2000)));
@@ -76,10 +86,21 @@ final class Story {
   Consumer<List<HashedRecord>> spoilRecords = _ -> {};
   Consumer<SinkJob.Builder> spoilSink = _ -> {};
   int signatures = 2;
+  String moreLines = "";
+
+  /** What the other shard holds. */
+  final ListPaymentsReply.Builder otherLedger = ListPaymentsReply.newBuilder();
+
+  final HeadsReply.Builder otherHeads = HeadsReply.newBuilder();
 
   private ByteString state = SettlementJob.initialState(JOB, 256, 60_000);
 
-  Story() {
+  Story(Shards shards) {
+    this.shards = shards;
+    own = shards.siteOf(JOB);
+    other = shards.site((shards.indexOf(JOB) + 1) % shards.count());
+    probe = call(0, own, 2051, 2052);
+    count = call(0, own, 2060, 2061);
     record(CREATE, 1, "z01", "", -850);
     pay(1, "z01", -700);
     record(SEAL, 1, "z01", "z02", 1001).setRequestId("move");
@@ -146,7 +167,7 @@ final class Story {
     return payment;
   }
 
-  private static Call.Builder call(int line, String site, long dueMs, long heardMs) {
+  static Call.Builder call(int line, String site, long dueMs, long heardMs) {
     var call = Call.newBuilder().setLine(line).setSite(site).setHeardUs(ms(heardMs) * 1000);
     return call.setDueUs(ms(dueMs) * 1000).setSentUs(ms(dueMs) * 1000 + 100);
   }
@@ -154,14 +175,18 @@ final class Story {
   void write(Path directory, List<Notary> sites) throws IOException {
     var files = new RecordFiles(directory);
     try (OutputStream scenario = MessageFile.gzip(files.scenario())) {
-      scenario.write(SCENARIO.getBytes(UTF_8));
+      scenario.write((SCENARIO + moreLines).getBytes(UTF_8));
     }
     FederationFile.write(
         files.federation(), FederationFile.of(sites.stream().map(Notary::site).toList()));
     save(files.events(), events().map(Event.Builder::build).toList());
+    for (String shard : shards.sites()) {
+      save(files.ledger(shard), shard.equals(other) ? List.of(otherLedger.build()) : List.of());
+      save(files.heads(shard), shard.equals(other) ? List.of(otherHeads.build()) : List.of());
+    }
     var payments = ListPaymentsReply.newBuilder();
     ledger.forEach(payments::addPayments);
-    save(files.ledger(), List.of(payments.build()));
+    save(files.ledger(own), List.of(payments.build()));
     writeChain(files, sites);
   }
 
@@ -173,7 +198,8 @@ final class Story {
             Event.newBuilder().setAudit(audit),
             Event.newBuilder().setEnded(ended)),
         outages.stream().map(outage -> Event.newBuilder().setOutage(outage)),
-        Stream.of(create, move, probe, count, watch).map(call -> Event.newBuilder().setCall(call)));
+        Stream.concat(Stream.of(create, move, probe, count, watch), moreCalls.stream())
+            .map(call -> Event.newBuilder().setCall(call)));
   }
 
   private void writeChain(RecordFiles files, List<Notary> sites) {
@@ -187,7 +213,7 @@ final class Story {
     }
     spoilRecords.accept(records);
     spoilSink.accept(atSink);
-    save(files.heads(), List.of(HeadsReply.newBuilder().addJobs(atSink).build()));
+    save(files.heads(own), List.of(HeadsReply.newBuilder().addJobs(atSink).build()));
     for (Notary notary : sites) {
       String zone = notary.site().getName();
       var own = records.stream().filter(it -> it.record().getZone().equals(zone)).toList();

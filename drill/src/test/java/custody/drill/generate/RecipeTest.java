@@ -10,13 +10,15 @@ import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
 import custody.drill.scenario.ScenarioReader;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RecipeTest {
-  private static final Knobs SMALL = new Knobs(5, 5, 3000, 3000, 60, 340);
+  private static final Knobs SMALL = new Knobs(5, 5, 2, 3000, 3000, 60, 340);
 
   @ParameterizedTest
   @EnumSource
@@ -39,6 +41,24 @@ class RecipeTest {
     Map<String, Long> movesByJob =
         peak.ops(Op.Move.class).collect(groupingBy(Op.Move::job, counting()));
     assertThat(Collections.max(movesByJob.values())).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CUTS", "CHAOS"})
+  void cutsSingleOutEachShard(Recipe recipe) {
+    Scenario scenario = ScenarioReader.parse(text(recipe, new Knobs(3, 3, 3, 30, 60, 600, 0), 1));
+
+    assertThat(scenario.ops(Op.Cut.class).flatMap(cut -> Stream.of(cut.a(), cut.b())))
+        .containsAll(scenario.shards().sites().stream().map(List::of).toList());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MINORITY", "CHAOS"})
+  void harmsStrikeEachShard(Recipe recipe) {
+    Scenario scenario = ScenarioReader.parse(text(recipe, SMALL, 1));
+
+    assertThat(scenario.ops(Op.Harm.class).map(Op.Harm::sites))
+        .contains(List.of("sink-1-of-2"), List.of("sink-2-of-2"));
   }
 
   private static String text(Recipe recipe, Knobs knobs, long seed) {

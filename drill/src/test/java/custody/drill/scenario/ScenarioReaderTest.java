@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import custody.api.Shards;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -39,7 +40,7 @@ class ScenarioReaderTest {
   void readsOpsWithTheirDefaults() {
     Scenario scenario = ScenarioReader.parse(SCENARIO);
 
-    assertThat(scenario.cluster()).isEqualTo(new Op.Cluster(3, 3, 0, Map.of()));
+    assertThat(scenario.cluster()).isEqualTo(new Op.Cluster(3, 3, Shards.ONE, 0, Map.of()));
     assertThat(scenario.op(2))
         .isEqualTo(new Op.Create("z01", "eu-", 20, 256, 60_000, Map.of("residency", "eu"), 0));
     assertThat(scenario.timed())
@@ -47,7 +48,24 @@ class ScenarioReaderTest {
             new Line(3, 0, new Op.Move("eu-17", "z02", 1)),
             new Line(5, 500, new Op.Drain("z01", List.of(), Map.of(), 30_000)),
             new Line(6, 900, new Op.Cut(List.of("z01"), List.of("z03", "sink"), 8000, false)),
-            new Line(7, 900, new Op.Harm(Op.Harm.Kind.WIPE, "sink", "2", 1)));
+            new Line(7, 900, new Op.Harm(Op.Harm.Kind.WIPE, List.of("sink"), "2", 1)));
+  }
+
+  @Test
+  void theSinkStandsForEveryShardAndAShardForItself() {
+    String oneShard =
+        """
+        {"at_ms":900,"op":"cut","a":["z01"],"b":["sink-2-of-2"],"for_ms":1}
+        """;
+    Scenario scenario =
+        ScenarioReader.parse(SCENARIO.replace(":3}", ":3,\"shards\":2}") + oneShard);
+
+    assertThat(scenario.ops(Op.Cut.class).map(Op.Cut::b))
+        .containsExactly(List.of("z03", "sink-1-of-2", "sink-2-of-2"), List.of("sink-2-of-2"));
+    assertThat(scenario.ops(Op.Harm.class).map(Op.Harm::sites))
+        .containsExactly(List.of("sink-1-of-2", "sink-2-of-2"));
+    assertThat(ScenarioReader.parse(SCENARIO + oneShard, new Shards(2)).timed())
+        .isEqualTo(scenario.timed());
   }
 
   @Test
@@ -81,6 +99,8 @@ class ScenarioReaderTest {
           {"op":"move","job":"eu-01","to":"z02"}                      | no earlier line creates "eu-01"
           {"op":"move","job":"eu-1","to":"z04"}                       | no zone "z04"
           {"op":"move","job":"eu-1","to":"sink"}                      | the sink holds no jobs
+          {"op":"move","job":"eu-1","to":"sink-1-of-2"}               | the sink holds no jobs
+          {"op":"kill","zone":"sink-1-of-2","who":1,"for_ms":1}       | the cluster has one sink
           {"op":"move","job":"eu-1"}                                  | "to" is missing
           {"op":"move","job":"eu-1","to":"z02","copy":2}              | no field "copy"
           {"op":"create","zone":"z01","prefix":"eu-1","count":1}      | also creates "eu-10"
