@@ -56,6 +56,10 @@ final class Summary {
     if (report.settleAfterHealMs() > 0) {
       table.add("After a heal", format("all running in %,.0f ms", report.settleAfterHealMs()));
     }
+    if (report.longestStallMs() > 0) {
+      table.add(
+          "Longest stall", format("%,.0f ms after a fault, of 30 s", report.longestStallMs()));
+    }
     report.leaderPauses().stream()
         .mapToDouble(Report.LeaderPause::pauseMs)
         .max()

@@ -1,7 +1,5 @@
 package custody.cli.e2e;
 
-import custody.api.Caller;
-import custody.api.Federation;
 import custody.api.Site;
 import custody.drill.ClusterLayout;
 import custody.drill.ClusterPlan;
@@ -20,9 +18,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Loads a sink of three processes, with the launcher's flags, from stand-ins for the zones. Takes
- * the launcher, an empty directory, the numbers of zones and of jobs, and then rates in payments a
- * second, each of which it offers for 20 s.
+ * Loads a sink of three processes a shard, with the launcher's flags, from stand-ins for the zones.
+ * Takes the launcher, an empty directory, the numbers of shards, zones and jobs, and then rates in
+ * payments a second, each of which it offers for 20 s.
  */
 final class SinkBenchmark {
   private static final int SECONDS = 20;
@@ -31,29 +29,38 @@ final class SinkBenchmark {
   /** As a worker does, each zone pays four times a second. */
   private static final int TICKS_PER_BATCH = 25;
 
+  private final ClusterPlan plan;
   private final List<Process> replicas = new ArrayList<>();
   private final List<StandInZone> zones = new ArrayList<>();
 
+  private SinkBenchmark(ClusterPlan plan) {
+    this.plan = plan;
+  }
+
   public static void main(String[] args) throws IOException {
-    var benchmark = new SinkBenchmark();
+    var plan = ClusterPlan.ofZones(Integer.parseInt(args[3])).withShards(Integer.parseInt(args[2]));
+    var benchmark = new SinkBenchmark(plan);
     var layout = new ClusterLayout(Path.of(args[1]));
     try {
-      benchmark.start(args[0], layout, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
-      Stream.of(args).skip(4).map(Integer::parseInt).forEach(benchmark::offer);
+      benchmark.start(args[0], layout, Integer.parseInt(args[4]));
+      Stream.of(args).skip(5).map(Integer::parseInt).forEach(benchmark::offer);
     } finally {
       benchmark.zones.forEach(StandInZone::close);
       benchmark.replicas.forEach(Process::destroyForcibly);
     }
   }
 
-  private void start(String launcher, ClusterLayout layout, int zoneCount, int jobs)
-      throws IOException {
-    List<String> names = ClusterPlan.ofZones(zoneCount).zoneNames();
-    var federation = Federation.newBuilder().setFormat(1).setSink(found(layout, Caller.SINK, 0));
-    names.forEach(name -> federation.addZones(found(layout, name, 1 + federation.getZonesCount())));
-    FederationFile.write(layout.federationFile(), federation.build());
-    for (int number = 1; number <= 3; number++) {
-      Path home = layout.home(Node.replica(Caller.SINK, number));
+  private void start(String launcher, ClusterLayout layout, int jobs) throws IOException {
+    List<String> sites = plan.siteNames().reversed();
+    FederationFile.write(
+        layout.federationFile(),
+        FederationFile.of(
+            IntStream.range(0, sites.size())
+                .mapToObj(at -> found(layout, sites.get(at), at))
+                .toList()));
+    for (Node replica :
+        plan.shards().sites().stream().flatMap(it -> plan.nodes(it).stream()).toList()) {
+      Path home = layout.home(replica);
       replicas.add(
           new ProcessBuilder(
                   launcher, "sink", "--dir=" + home, "--federation=" + layout.federationFile())
@@ -61,8 +68,8 @@ final class SinkBenchmark {
               .redirectOutput(home.resolve("log").toFile())
               .start());
     }
-    for (String name : names) {
-      zones.add(new StandInZone(layout, name, jobs / zoneCount));
+    for (String name : plan.zoneNames()) {
+      zones.add(new StandInZone(layout, name, jobs / plan.zones()));
     }
     long beganNanos = System.nanoTime();
     zones.stream()
@@ -90,8 +97,9 @@ final class SinkBenchmark {
     for (int tick = 0; tick < SECONDS * TICKS_PER_SECOND; tick++) {
       LockSupport.parkNanos(
           beganNanos + tick * 1_000_000_000L / TICKS_PER_SECOND - System.nanoTime());
-      advances.add(microsOf(zones.get(tick % zones.size()).probeAdvance()));
-      firstPayments.add(microsOf(zones.get(tick % zones.size()).probeFirstPayment()));
+      int shard = tick % plan.shards().count();
+      advances.add(microsOf(zones.get(tick % zones.size()).probeAdvance(shard)));
+      firstPayments.add(microsOf(zones.get(tick % zones.size()).probeFirstPayment(shard)));
       for (int zone = tick % TICKS_PER_BATCH; zone < zones.size(); zone += TICKS_PER_BATCH) {
         int due = perSecond / zones.size() * TICKS_PER_BATCH / TICKS_PER_SECOND;
         paid += zones.get(zone).pay(due);
@@ -99,10 +107,10 @@ final class SinkBenchmark {
     }
     zones.forEach(StandInZone::awaitPayments);
     System.out.printf(
-        "Offered %,d a second, paid %,.0f, at %.1f us of CPU a replica; resident MiB %s%n",
+        "Offered %,d a second, paid %,.0f, at %.1f us of CPU a payment a replica; resident MiB %s%n",
         perSecond,
         paid / secondsSince(beganNanos),
-        (double) (cpuUs() - cpuUsBefore) / paid / replicas.size(),
+        (double) (cpuUs() - cpuUsBefore) / paid / plan.replicas(),
         replicas.stream().map(replica -> Footprint.rss(replica.toHandle()) >> 20).toList());
     System.out.println("  advance, ms: " + spread(advances));
     System.out.println("  first payment, ms: " + spread(firstPayments));

@@ -13,6 +13,7 @@ import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ReserveRequest;
+import custody.api.Shards;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.api.Written;
@@ -20,6 +21,7 @@ import custody.client.CustodyClient;
 import custody.client.worker.Step;
 import custody.drill.ClusterLayout;
 import custody.drill.Node;
+import custody.drill.Parallel;
 import custody.drill.job.SettlementJob;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
@@ -32,6 +34,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +50,7 @@ final class StandInZone implements AutoCloseable {
   private static final int CREATES_PER_CALL = 500;
   private static final int BATCH_PAYMENTS = 1000;
 
-  /** About the megabyte that a worker leaves unanswered. */
+  /** About the megabyte that a worker leaves unanswered at each shard. */
   private static final int WINDOW_PAYMENTS = 10_000;
 
   /** A prime, so that striding by it visits every job, in an order unlike that of their ids. */
@@ -58,20 +61,15 @@ final class StandInZone implements AutoCloseable {
       Set.of(Written.Result.PAID, Written.Result.REPEATED);
 
   private final String name;
-  private final int jobs;
   private final CustodyClient leader;
   private final CustodyClient worker;
   private final List<NoteSigner> quorum;
   private final String roster;
   private final byte[] openings;
-  private final Semaphore window;
-  private CompletableFuture<?> allPaid = CompletableFuture.completedFuture(true);
-  private long written;
+  private final List<Lane> lanes;
 
   StandInZone(ClusterLayout layout, String name, int jobs) throws IOException {
     this.name = name;
-    this.jobs = jobs;
-    window = new Semaphore(Math.min(jobs, WINDOW_PAYMENTS));
     Path first = layout.home(Node.replica(name, 1));
     leader = CustodyClient.open(layout.federationFile(), first);
     worker =
@@ -82,79 +80,121 @@ final class StandInZone implements AutoCloseable {
             .toList();
     roster = Files.readString(first.resolve(SiteKeys.ROSTER));
     openings = new byte[jobs * Hashes.BYTES];
+    Shards shards = leader.directory().shards();
+    lanes =
+        IntStream.range(0, shards.count())
+            .mapToObj(shard ->
+                new Lane(
+                    shards.site(shard),
+                    IntStream.range(0, jobs)
+                        .filter(index -> shards.indexOf(job(index)) == shard)
+                        .toArray()))
+            .toList();
   }
 
   void createJobs() {
-    CustodyClient.await(worker.connect(Caller.SINK));
-    for (int from = 0; from < jobs; from += CREATES_PER_CALL) {
-      int[] indexes = IntStream.range(from, Math.min(jobs, from + CREATES_PER_CALL)).toArray();
-      var reserve = ReserveRequest.newBuilder().setSerial(from + 1L);
-      IntStream.of(indexes).mapToObj(this::job).forEach(reserve::addJobs);
-      CustodyClient.await(call(leader, Request.newBuilder().setReserve(reserve)));
-      CustodyClient.await(advance(AdvanceRequest.newBuilder().addBundles(creations(indexes))));
-    }
+    Parallel.forEach(lanes, Lane::createJobs);
   }
 
-  /** Pays the next step of so many jobs, in turn, and returns how many had room in the window. */
+  /** Pays the next step of so many jobs, in turn, and returns how many had room in the windows. */
   int pay(int due) {
-    int sent = 0;
-    while (sent < due) {
-      int count = Math.min(BATCH_PAYMENTS, due - sent);
-      if (!window.tryAcquire(count)) {
-        break;
-      }
-      // Room comes back in order, so that no job has two steps on their way.
-      allPaid = CompletableFuture.allOf(allPaid, write(count)).thenRun(() -> window.release(count));
-      sent += count;
-    }
-    return sent;
+    return IntStream.range(0, lanes.size())
+        .map(at -> lanes.get(at).pay((due + at) / lanes.size()))
+        .sum();
   }
 
   /** Throws unless every payment sent so far has been made. */
   void awaitPayments() {
-    CustodyClient.await(allPaid);
+    lanes.forEach(lane -> CustodyClient.await(lane.allPaid));
   }
 
-  private CompletableFuture<?> write(int count) {
-    var request = WriteRequest.newBuilder().setWorker("0123456789abcdef");
-    for (int i = 0; i < count; i++, written++) {
-      int index = (int) (written % jobs * STRIDE % jobs);
-      long step = written / jobs + 1;
-      Step.Continue next = new SettlementJob().step(STATE, written + 1);
-      request.addWrites(
-          Write.newBuilder()
-              .setJob(job(index))
-              .setEpoch(1)
-              .setOpening(opening(index))
-              .setStep(step)
-              .addAllEffects(next.effects()));
-    }
-    return call(worker, Request.newBuilder().setWrite(request))
-        .thenAccept(reply ->
-            reply
-                .getWrite()
-                .getResultsList()
-                .forEach(it -> checkState(PAID.contains(it.getResult()), "not paid: %s", it)));
+  /** Waits for a shard's log as a move's advance does. */
+  CompletableFuture<?> probeAdvance(int shard) {
+    return lanes.get(shard).advance(AdvanceRequest.newBuilder().setFence(true));
   }
 
-  /** Waits for the log as a move's advance does. */
-  CompletableFuture<?> probeAdvance() {
-    return advance(AdvanceRequest.newBuilder().setFence(true));
-  }
-
-  /** Waits in line as the first payment of a job that has just arrived does. */
-  CompletableFuture<?> probeFirstPayment() {
+  /** Waits in a shard's line as the first payment of a job that has just arrived does. */
+  CompletableFuture<?> probeFirstPayment(int shard) {
+    Lane lane = lanes.get(shard);
     var write = WriteRequest.newBuilder().setWorker("probe").setArrivals(true);
-    return call(
-        worker, Request.newBuilder().setWrite(write.addWrites(Write.newBuilder().setJob(job(0)))));
+    write.addWrites(Write.newBuilder().setJob(job(lane.indexes[0])));
+    return lane.call(worker, Request.newBuilder().setWrite(write));
   }
 
-  private CompletableFuture<Reply> advance(AdvanceRequest.Builder advance) {
-    return call(leader, Request.newBuilder().setAdvance(advance.setZone(name).setRoster(roster)));
-  }
+  /** The zone's jobs at one shard. */
+  private final class Lane {
+    private final String shard;
+    private final int[] indexes;
+    private final int windowPayments;
+    private final Semaphore window;
+    private CompletableFuture<?> allPaid = CompletableFuture.completedFuture(true);
+    private long written;
 
-  private static CompletableFuture<Reply> call(CustodyClient client, Request.Builder request) {
-    return client.call(Caller.SINK, request.build(), PATIENCE);
+    Lane(String shard, int[] indexes) {
+      checkState(indexes.length > 0, "%s has no job at %s: use more jobs", name, shard);
+      this.shard = shard;
+      this.indexes = indexes;
+      windowPayments = Math.min(indexes.length, WINDOW_PAYMENTS);
+      window = new Semaphore(windowPayments);
+    }
+
+    void createJobs() {
+      CustodyClient.await(worker.connect(shard));
+      for (int from = 0; from < indexes.length; from += CREATES_PER_CALL) {
+        int[] some =
+            Arrays.copyOfRange(indexes, from, Math.min(indexes.length, from + CREATES_PER_CALL));
+        var reserve = ReserveRequest.newBuilder().setSerial(from + 1L);
+        IntStream.of(some).forEach(index -> reserve.addJobs(job(index)));
+        CustodyClient.await(call(leader, Request.newBuilder().setReserve(reserve)));
+        CustodyClient.await(advance(AdvanceRequest.newBuilder().addBundles(creations(some))));
+      }
+    }
+
+    int pay(int due) {
+      int sent = 0;
+      while (sent < due) {
+        int count = Math.min(Math.min(BATCH_PAYMENTS, windowPayments), due - sent);
+        if (!window.tryAcquire(count)) {
+          break;
+        }
+        // Room comes back in order, so that no job has two steps on their way.
+        allPaid =
+            CompletableFuture.allOf(allPaid, write(count)).thenRun(() -> window.release(count));
+        sent += count;
+      }
+      return sent;
+    }
+
+    private CompletableFuture<?> write(int count) {
+      var request = WriteRequest.newBuilder().setWorker("0123456789abcdef");
+      int jobs = indexes.length;
+      for (int i = 0; i < count; i++, written++) {
+        int index = indexes[(int) (written % jobs * STRIDE % jobs)];
+        long step = written / jobs + 1;
+        Step.Continue next = new SettlementJob().step(STATE, written + 1);
+        request.addWrites(
+            Write.newBuilder()
+                .setJob(job(index))
+                .setEpoch(1)
+                .setOpening(opening(index))
+                .setStep(step)
+                .addAllEffects(next.effects()));
+      }
+      return call(worker, Request.newBuilder().setWrite(request))
+          .thenAccept(reply ->
+              reply
+                  .getWrite()
+                  .getResultsList()
+                  .forEach(it -> checkState(PAID.contains(it.getResult()), "not paid: %s", it)));
+    }
+
+    CompletableFuture<Reply> advance(AdvanceRequest.Builder advance) {
+      return call(leader, Request.newBuilder().setAdvance(advance.setZone(name).setRoster(roster)));
+    }
+
+    CompletableFuture<Reply> call(CustodyClient client, Request.Builder request) {
+      return client.call(shard, request.build(), PATIENCE);
+    }
   }
 
   /** Each bundle is a whole tree of its own, since the sink does not compare certificates. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 
@@ -61,6 +62,7 @@ final class Findings {
   final LongAdder unsettled = new LongAdder();
   final LongAdder admittedBeforeHeal = new LongAdder();
   final LongAdder returnedAfterCut = new LongAdder();
+  final LongAccumulator longestStallUs = new LongAccumulator(Math::max, 0);
   final Map<String, Long> refused = new ConcurrentHashMap<>();
   final Map<String, Long> failed = new ConcurrentHashMap<>();
   final Map<String, Long> heldByZone = new ConcurrentHashMap<>();

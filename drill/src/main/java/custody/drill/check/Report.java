@@ -24,6 +24,7 @@ public record Report(
     List<Drain> drains,
     long peakUnsettled,
     double settleAfterHealMs,
+    double longestStallMs,
     Caught caughtByCuts,
     Payments payments,
     Audits audits,

@@ -30,6 +30,7 @@ record Reporter(Timeline timeline, Findings findings) {
         drains,
         timeline.peakUnsettled,
         afterHeal.max(),
+        findings.longestStallUs.get() / 1e3,
         new Report.Caught(
             afterHeal, findings.admittedBeforeHeal.sum(), findings.returnedAfterCut.sum()),
         new Report.Payments(

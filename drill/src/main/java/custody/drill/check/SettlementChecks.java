@@ -94,6 +94,7 @@ record SettlementChecks(Timeline timeline, Findings findings) {
       measureCaught(transfer, linkHealedUs, settledUs);
     }
     longestUs = healedUs == 0 ? 0 : Math.max(longestUs, settledUs - healedUs);
+    findings.longestStallUs.accumulate(longestUs);
     if (longestUs > PROMISED_US) {
       findings.violation(
           Check.SETTLES_WITHIN_30_S,

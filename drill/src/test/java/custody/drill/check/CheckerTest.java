@@ -290,8 +290,10 @@ class CheckerTest {
     var cut = new Story(THREE);
     stallInCutFrom(cut, cut.own);
 
-    assertThat(check(paused).violations()).isEmpty();
-    assertThat(check(cut).violations()).isEmpty();
+    for (Report report : List.of(check(paused), check(cut))) {
+      assertThat(report.violations()).isEmpty();
+      assertThat(report.longestStallMs()).isEqualTo(1000);
+    }
   }
 
   @ParameterizedTest
