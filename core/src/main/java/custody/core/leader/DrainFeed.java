@@ -12,7 +12,6 @@ import java.util.List;
 
 /** The moves that one drain has finished in this term, for those who watch it. */
 final class DrainFeed {
-  private static final int KEPT = 200_000;
   private static final int PAGE = 10_000;
   private static final int POSITION_BITS = 36;
   private static final int WAIT_MS = 1000;
@@ -26,16 +25,15 @@ final class DrainFeed {
 
   private final Term term;
   private final String id;
-  private final List<DrainedJob> done = new ArrayList<>();
+  private final DrainedJobs done;
   private final List<Watcher> watchers = new ArrayList<>();
-  private long first;
   private long usedMs;
 
   DrainFeed(Term term, String id) {
     this.term = term;
     this.id = id;
     // Another term's cursor then falls outside this feed.
-    this.first = term.number() << POSITION_BITS;
+    this.done = new DrainedJobs(term.number() << POSITION_BITS);
     this.usedMs = term.nowMs();
   }
 
@@ -46,10 +44,6 @@ final class DrainFeed {
   void add(DrainedJob job) {
     usedMs = term.nowMs();
     done.add(job);
-    if (done.size() == KEPT + PAGE) {
-      done.subList(0, PAGE).clear();
-      first += PAGE;
-    }
   }
 
   void watch(long cursor, Answer answer) {
@@ -68,17 +62,17 @@ final class DrainFeed {
 
   private boolean answer(Watcher watcher) {
     DrainInfo drain = term.state().drains().get(id).getInfo();
-    long offset = watcher.cursor() - first;
-    int from = offset < 0 || offset > done.size() ? 0 : (int) offset;
-    int to = Math.min(done.size(), from + PAGE);
+    long cursor = watcher.cursor();
+    long from = cursor < done.first() || cursor > done.end() ? done.first() : cursor;
+    long to = Math.min(done.end(), from + PAGE);
     if (!Drains.hasEnded(drain)
-        && to == done.size()
+        && to == done.end()
         && term.nowMs() - watcher.askedMs() < (from < to ? GATHER_MS : WAIT_MS)) {
       return false;
     }
     // The end is shown with the last page, so that a watcher who stops there has missed nothing.
     DrainInfo shown =
-        to < done.size() && Drains.hasEnded(drain)
+        to < done.end() && Drains.hasEnded(drain)
             ? drain.toBuilder().setState(DrainInfo.State.RUNNING).build()
             : drain;
     watcher
@@ -88,8 +82,8 @@ final class DrainFeed {
                 .setWatchDrain(
                     WatchDrainReply.newBuilder()
                         .setDrain(shown)
-                        .addAllDone(done.subList(from, to))
-                        .setCursor(first + to)));
+                        .addAllDone(done.between(from, to))
+                        .setCursor(to)));
     return true;
   }
 }
