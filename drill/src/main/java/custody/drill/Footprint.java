@@ -17,11 +17,21 @@ public final class Footprint {
     return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1000;
   }
 
-  /** In bytes. See proc_pid_status(5). */
+  /** In bytes. */
   public static long rss(ProcessHandle process) {
+    return status(process, "VmRSS:");
+  }
+
+  /** The most that has been resident since the process started, in bytes. */
+  public static long peakRss(ProcessHandle process) {
+    return status(process, "VmHWM:");
+  }
+
+  /** See proc_pid_status(5). */
+  private static long status(ProcessHandle process, String field) {
     try (Stream<String> lines = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
       return lines
-          .filter(line -> line.startsWith("VmRSS:"))
+          .filter(line -> line.startsWith(field))
           .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)) << 10)
           .sum();
     } catch (IOException | UncheckedIOException goneOrNotLinux) {

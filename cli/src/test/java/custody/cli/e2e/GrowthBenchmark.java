@@ -1,5 +1,8 @@
 package custody.cli.e2e;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.math.Quantiles;
 import custody.api.ReplicaInfo;
 import custody.client.CustodyClient;
 import custody.drill.Await;
@@ -16,7 +19,8 @@ import java.util.Map;
  * Drains 50,000 jobs to and fro between two zones, and reports on the cluster after each number of
  * moves that is given as an argument. The replicas of z01 and the sink have a local cluster's JVM
  * flags, and those of z02 have the launcher's. Only z02's third is ever restarted, so the memory of
- * the others is that of processes that have seen every move.
+ * the others is that of processes that have seen every move. A heap's size swings with each
+ * collection, so memory is read after every drain since the last report.
  */
 final class GrowthBenchmark {
   private static final int JOBS = 50_000;
@@ -28,6 +32,7 @@ final class GrowthBenchmark {
   private final Cluster cluster;
   private final LocalCluster local;
   private final Map<Node, Custody.Running> launched = new HashMap<>();
+  private final ListMultimap<Node, Long> residentMib = ArrayListMultimap.create();
 
   private GrowthBenchmark(Cluster cluster, LocalCluster local) {
     this.cluster = cluster;
@@ -48,12 +53,14 @@ final class GrowthBenchmark {
       launch(replica);
     }
     var shuttle = new Shuttle(client, JOBS);
+    readMemory();
     report("holding the jobs in z01");
     for (String goal : goals) {
       long movesBefore = shuttle.moves();
       long cpuUsBefore = cpuUs();
       do {
         shuttle.drain();
+        readMemory();
       } while (shuttle.moves() < Long.parseLong(goal));
       long cpuUsPerMove = (cpuUs() - cpuUsBefore) / (shuttle.moves() - movesBefore);
       report("after %,d moves, at %,d us of CPU each".formatted(shuttle.moves(), cpuUsPerMove));
@@ -65,14 +72,19 @@ final class GrowthBenchmark {
     }
   }
 
+  private void readMemory() {
+    local.nodes().forEach(node -> residentMib.put(node, Footprint.rss(process(node)) >> 20));
+  }
+
   private void report(String when) {
     System.out.println(when + ":");
     for (Node node : local.nodes()) {
       System.out.printf(
-          "  %-15s %-8s %,5d MiB resident, %,d bytes on disk%n",
+          "  %-15s %-8s %,5.0f MiB resident at the median, %,5d at its peak, %,d bytes on disk%n",
           node,
           node.isReplica() ? local.describe(node).map(it -> it.getRole().name()).orElse("") : "",
-          Footprint.rss(process(node)) >> 20,
+          Quantiles.median().compute(residentMib.removeAll(node)),
+          Footprint.peakRss(process(node)) >> 20,
           Footprint.bytesIn(local.layout().data(node).toFile()));
     }
   }
