@@ -24,21 +24,29 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** Jobs of 256 bytes that pay once a minute, and go to and fro between z01 and z02. */
+/** Jobs that pay once a minute, and go to and fro between z01 and z02. */
 final class Shuttle {
   private static final int CREATIONS_IN_FLIGHT = 8000;
+  private static final int CREATION_BYTES_IN_FLIGHT = 32 << 20;
 
   private final CustodyClient client;
+  private final int stateBytes;
   private String from = "z01";
   private String to = "z02";
   private long moves;
 
   Shuttle(CustodyClient client, int jobs) {
+    this(client, jobs, 256);
+  }
+
+  Shuttle(CustodyClient client, int jobs, int stateBytes) {
     this.client = client;
+    this.stateBytes = stateBytes;
+    int inFlight = Math.min(CREATIONS_IN_FLIGHT, CREATION_BYTES_IN_FLIGHT / stateBytes);
     IntStream.range(0, jobs)
         // Scattered, as real ids are.
         .mapToObj(number -> "job-" + Integer.toHexString(number * 0x9E3779B1))
-        .gather(Gatherers.mapConcurrent(CREATIONS_IN_FLIGHT, job -> await(create(job))))
+        .gather(Gatherers.mapConcurrent(inFlight, job -> await(create(job))))
         .forEach(_ -> {});
   }
 
@@ -80,7 +88,7 @@ final class Shuttle {
   }
 
   private CompletableFuture<?> create(String job) {
-    var state = SettlementJob.initialState(job, 256, 60_000);
+    var state = SettlementJob.initialState(job, stateBytes, 60_000);
     return client.create(from, job, SettlementJob.KIND, Map.of(), state);
   }
 

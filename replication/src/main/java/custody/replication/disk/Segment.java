@@ -1,11 +1,12 @@
 package custody.replication.disk;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import custody.replication.proto.LogRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -81,18 +82,17 @@ final class Segment {
   void appendAndSync(List<LogRecord> records) throws IOException {
     long synced = end;
     for (LogRecord record : records) {
-      int length = record.getSerializedSize();
-      byte[] bytes = new byte[HEADER_BYTES + length];
-      record.writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, length));
-      ByteBuffer.wrap(bytes).putInt(4, length).putLong(8, synced).putInt(0, checksum(bytes));
-      write(bytes, end);
+      ByteString body = Chunks.encode(record);
+      var header = ByteBuffer.allocate(HEADER_BYTES).putInt(4, body.size()).putLong(8, synced);
+      header.putInt(0, checksum(unsafeWrap(header.array()).concat(body)));
+      write(unsafeWrap(header.array()).concat(body), end);
       offsets.add(end);
-      end = end + bytes.length;
+      end = end + HEADER_BYTES + body.size();
     }
     if (end > allocated) {
       // Zeros ahead of big batches would only double the bytes written.
       int ahead = end - synced < STRIDE_BYTES / 4 ? STRIDE_BYTES : 0;
-      write(new byte[ahead], end);
+      write(unsafeWrap(new byte[ahead]), end);
       allocated = end + ahead;
     }
     channel.force(false);
@@ -146,10 +146,12 @@ final class Segment {
       return null;
     }
     ByteBuffer bytes = ByteBuffer.wrap(read(offset, HEADER_BYTES + length));
-    if (bytes.getInt(0) != checksum(bytes.array())) {
+    ByteString framed = unsafeWrap(bytes.array());
+    if (bytes.getInt(0) != checksum(framed)) {
       return null;
     }
-    var body = CodedInputStream.newInstance(bytes.array(), HEADER_BYTES, length);
+    CodedInputStream body = framed.substring(HEADER_BYTES).newCodedInput();
+    body.enableAliasing(true);
     return new Framed(LogRecord.parseFrom(body), bytes.getLong(8), offset + bytes.capacity());
   }
 
@@ -163,7 +165,8 @@ final class Segment {
   private byte[] read(long offset, int length) throws IOException {
     byte[] bytes = new byte[length];
     for (int done = 0; done < length; ) {
-      int count = channel.read(transfer(bytes, done), offset + done);
+      var next = ByteBuffer.wrap(bytes, done, Math.min(TRANSFER_BYTES, length - done));
+      int count = channel.read(next, offset + done);
       if (count < 0) {
         throw new CorruptionException(file + " has been cut short");
       }
@@ -172,19 +175,16 @@ final class Segment {
     return bytes;
   }
 
-  private void write(byte[] bytes, long offset) throws IOException {
-    for (int done = 0; done < bytes.length; ) {
-      done += channel.write(transfer(bytes, done), offset + done);
+  private void write(ByteString bytes, long offset) throws IOException {
+    for (int done = 0; done < bytes.size(); ) {
+      ByteString next = bytes.substring(done, Math.min(done + TRANSFER_BYTES, bytes.size()));
+      done += channel.write(next.asReadOnlyByteBuffer(), offset + done);
     }
   }
 
-  private static ByteBuffer transfer(byte[] bytes, int from) {
-    return ByteBuffer.wrap(bytes, from, Math.min(TRANSFER_BYTES, bytes.length - from));
-  }
-
-  private static int checksum(byte[] framed) {
+  private static int checksum(ByteString framed) {
     var crc = new CRC32C();
-    crc.update(framed, 4, framed.length - 4);
+    framed.substring(4).asReadOnlyByteBufferList().forEach(crc::update);
     return (int) crc.getValue();
   }
 }

@@ -2,6 +2,7 @@ package custody.replication.link;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import custody.replication.disk.Chunks;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
@@ -126,7 +127,7 @@ abstract class Connection implements StreamObserver<Frame> {
       stream.onNext(frame);
       return true;
     }
-    ByteString rest = frame.toByteString();
+    ByteString rest = Chunks.encode(frame);
     for (; rest.size() > PART_BYTES; rest = rest.substring(PART_BYTES)) {
       stream.onNext(Frame.newBuilder().setPart(rest.substring(0, PART_BYTES)).build());
     }
