@@ -67,7 +67,9 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private void open(boolean isStandby, BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
     reign = seat.reign();
     if (reign == null) {
-      if (!isStandby || !seat.addStandby(open)) {
+      // A caller that was turned away now might not ask again for seconds.
+      boolean waits = isStandby || seat.isTakingOffice();
+      if (!waits || !seat.addStandby(open)) {
         end(call, seat.notLeader());
       }
       return;

@@ -1,5 +1,7 @@
 package custody.server;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
@@ -31,6 +33,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
 
   private final String site;
   private final int number;
+  private final String address;
   private final Directory directory;
   private final Loop loop;
   private final Machine machine;
@@ -39,6 +42,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
   private @Nullable Reign reign;
   private volatile @Nullable Trust trust;
   private int sitesRevision;
+  private long lastTermLed;
 
   Seat(
       String site,
@@ -48,6 +52,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
       Function<Siblings, Machine> newMachine) {
     this.site = site;
     this.number = config.number();
+    this.address = requireNonNull(config.members().get(number));
     this.directory = directory;
     this.loop = loop;
     this.machine = newMachine.apply(this);
@@ -69,6 +74,12 @@ final class Seat implements StateMachine<Committed>, Siblings {
   /** Null unless this replica leads. Only on the loop. */
   @Nullable Reign reign() {
     return reign;
+  }
+
+  /** Whether it has won an election, and will lead once it has applied its log. On the loop. */
+  boolean isTakingOffice() {
+    Replica.Status status = replica.status();
+    return status.leader().equals(address) && status.term() > lastTermLed;
   }
 
   /** Runs the action when this replica next leads, unless too many are waiting. On the loop. */
@@ -141,6 +152,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
   @Override
   public void onLeading(long term) {
     LOG.info("Leading {} in term {}", site, term);
+    lastTermLed = term;
     reign = new Reign(term, replica, machine, new Membership(site, replica, machine), loop);
     loop.setChores(reign);
     standbys.forEach(Runnable::run);

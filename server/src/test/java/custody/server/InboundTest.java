@@ -1,0 +1,122 @@
+package custody.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import custody.api.Federation;
+import custody.core.sink.Shard;
+import custody.replication.Replica;
+import custody.replication.ReplicaConfig;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import custody.transport.SiteKeys;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class InboundTest {
+  private static final List<String> ADDRESSES =
+      List.of("127.0.0.1:7000", "127.0.0.1:7002", "127.0.0.1:7004");
+
+  @TempDir Path home;
+
+  @Test
+  @Timeout(120)
+  void aWinnerThatIsStillApplyingItsLogKeepsAStreamForItsTerm() throws Exception {
+    var before = new Call();
+    var meanwhile = new Call();
+    try (var loop = new Loop(meanwhile.outcome::completeExceptionally)) {
+      Seat seat = onlyMember(loop);
+      try (Replica replica = seat.replica()) {
+        before.open(seat);
+        assertThat(before.outcome.get(60, SECONDS)).isEqualTo(Status.Code.UNAVAILABLE);
+
+        var backlog = new CompletableFuture<Void>();
+        loop.execute(backlog::join);
+        meanwhile.open(seat);
+        replica.start();
+        replica.vouch();
+        while (replica.status().leader().isEmpty()) {
+          Thread.sleep(10);
+        }
+        backlog.complete(null);
+
+        assertThat(meanwhile.outcome.get(60, SECONDS)).isEqualTo(Status.Code.OK);
+      }
+    }
+  }
+
+  private Seat onlyMember(Loop loop) {
+    Federation federation =
+        FederationFile.of(
+            List.of(
+                SiteKeys.create(home.resolve("z01"), "z01", ADDRESSES),
+                SiteKeys.create(home.resolve("sink"), "sink", ADDRESSES)));
+    var config =
+        new ReplicaConfig(
+            1,
+            Map.of(1, ADDRESSES.getFirst()),
+            home.resolve("data"),
+            address -> {
+              throw new AssertionError("dialled " + address);
+            },
+            loop,
+            Duration.ofSeconds(1),
+            1 << 20,
+            /* purge= */ false,
+            Throwable::printStackTrace);
+    return new Seat(
+        "sink",
+        config,
+        new Directory(federation),
+        loop,
+        _ -> new SinkMachine(Shard.WHOLE, federation, 1 << 20));
+  }
+
+  /** Its outcome is OK once it is accepted. */
+  private static final class Call extends ServerCall<Empty, Empty> {
+    final CompletableFuture<Status.Code> outcome = new CompletableFuture<>();
+
+    void open(Seat seat) {
+      var _ =
+          new Inbound<>(
+              seat, this, /* isStandby= */ false, Empty.getDefaultInstance(), (_, _) -> _ -> {});
+    }
+
+    @Override
+    public void sendHeaders(Metadata headers) {
+      outcome.complete(Status.Code.OK);
+    }
+
+    @Override
+    public void close(Status status, Metadata trailers) {
+      outcome.complete(status.getCode());
+    }
+
+    @Override
+    public void request(int messages) {}
+
+    @Override
+    public void sendMessage(Empty message) {}
+
+    @Override
+    public boolean isCancelled() {
+      return false;
+    }
+
+    @Override
+    public MethodDescriptor<Empty, Empty> getMethodDescriptor() {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
