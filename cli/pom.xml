@@ -97,6 +97,24 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
+          <!-- Otherwise each process would inflate a copy of its own, at every start. -->
+          <execution>
+            <id>native-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>grpc-netty-shaded,AmazonCorrettoCryptoProvider</includeArtifactIds>
+              <includes>**/*x86_64.so,**/libamazon*.so</includes>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <!-- They are deleted with the files that they stand for. -->
+              <markersDirectory>${project.build.directory}/lib/native/unpacked</markersDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -1,10 +1,10 @@
 package custody.cli;
 
 import custody.api.Federation;
-import custody.lineage.Ed25519;
 import custody.transport.HeadStart;
 import custody.transport.Network;
 import custody.transport.ProtoJson;
+import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +16,7 @@ final class Preload {
       Set.of(
           "status job move drain policy transfers abort replica lineage audit payments".split(" "));
   private static final Set<String> CHECK_SIGNATURES = Set.of("lineage", "verify", "audit");
+  private static final Set<String> REPLICAS = Set.of("node", "sink");
 
   private final boolean callsSites;
   private final List<CompletableFuture<?>> needed = new ArrayList<>();
@@ -25,16 +26,22 @@ final class Preload {
     // Each of these would load much of the JDK, for nothing that Custody uses.
     System.setProperty("io.grpc.netty.shaded.io.netty.jfr.enabled", "false");
     System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
+    useUnpackedAwsLc();
     Logging.chooseManager();
     String command = args.length == 0 || List.of(args).contains("--help") ? "" : args[0];
     callsSites = CALL_SITES.contains(command);
     needed.add(start(Logging::forPeople));
-    if (CHECK_SIGNATURES.contains(command)) {
-      others.add(start(Ed25519::provider));
+    boolean isReplica = REPLICAS.contains(command);
+    if (isReplica) {
+      // It checks its own certificate at once.
+      needed.add(start(HeadStart::signatures));
+    } else if (CHECK_SIGNATURES.contains(command)) {
+      others.add(start(HeadStart::signatures));
+    } else if (callsSites) {
+      others.add(start(HeadStart::curve));
     }
-    if (callsSites) {
-      others.addAll(
-          List.of(start(HeadStart::curve), start(HeadStart::tls), start(HeadStart::channels)));
+    if (callsSites || isReplica) {
+      others.addAll(List.of(start(HeadStart::tls), start(HeadStart::channels)));
     }
     if (!others.isEmpty()) {
       needed.add(start(Preload::messages));
@@ -51,6 +58,15 @@ final class Preload {
     others.forEach(part -> part.handle((_, _) -> true).join());
     if (callsSites) {
       Network.stop();
+    }
+  }
+
+  /** Unlike Netty, it looks on the library path only if told to, and then nowhere else. */
+  private static void useUnpackedAwsLc() {
+    String name = System.mapLibraryName("amazonCorrettoCryptoProvider");
+    String first = System.getProperty("java.library.path").split(File.pathSeparator, 2)[0];
+    if (new File(first, name).isFile()) {
+      System.setProperty("com.amazon.corretto.crypto.provider.useExternalLib", "true");
     }
   }
 

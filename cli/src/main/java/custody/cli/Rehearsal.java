@@ -3,6 +3,7 @@ package custody.cli;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
+import custody.transport.HeadStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +43,7 @@ final class Rehearsal {
   public static void main(String[] args) throws IOException {
     var preload = new Preload("lineage");
     preload.await();
+    HeadStart.curve();
     runCommands(Path.of(args[0]));
     preload.beforeExit();
     System.exit(Exit.OK);

@@ -28,7 +28,7 @@ final class WarmUp {
   private WarmUp() {}
 
   public static void main(String[] args) throws Exception {
-    new Preload("lineage").await();
+    new Preload("node").await();
     Thread.startVirtualThread(() -> {
       Uninterruptibles.sleepUninterruptibly(LIMIT);
       ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);

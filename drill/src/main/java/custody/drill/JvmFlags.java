@@ -12,6 +12,7 @@ final class JvmFlags {
   private static final long HEAP_BYTES_PER_JOB = 4096;
 
   private static final int CORES_FOR_FULL_INLINING = 5;
+  private static final int ZONES_FOR_EARLY_COMPILING = 8;
 
   private JvmFlags() {}
 
@@ -33,6 +34,8 @@ final class JvmFlags {
                 "-XX:MaxTenuringThreshold=1",
                 // Room for more jobs than were planned. The collector will use it, so it is small.
                 "-Xmx" + Math.max(heapMib, LEAST_HEAP_LIMIT_MIB) + "m",
+                // The quick compiler's default is so small that its code causes full collections.
+                "-XX:ReservedCodeCacheSize=240m",
                 "-XX:ActiveProcessorCount=" + processors,
                 // Writing this file's mapped pages can stall a safepoint behind others' fsyncs.
                 "-XX:+PerfDisableSharedMem",
@@ -49,11 +52,11 @@ final class JvmFlags {
     }
     if (!node.isOfSink() && plan.zones() > Runtime.getRuntime().availableProcessors() / 2) {
       // Each of so many zones is too idle to repay profiling and optimising its code.
-      flags.addAll(
-          List.of(
-              "-XX:TieredStopAtLevel=1",
-              "-XX:CompileThresholdScaling=0.1",
-              "-Dcustody.network.threads=1"));
+      flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-Dcustody.network.threads=1"));
+      if (plan.zones() >= ZONES_FOR_EARLY_COMPILING) {
+        // Its code would take long to earn compiling. This doubles the compiler's cost at a start.
+        flags.add("-XX:CompileThresholdScaling=0.1");
+      }
     }
     if (node.isReplica()) {
       // A worker fails only the job that asked for too much.

@@ -28,6 +28,8 @@ public record Launcher(Path java, List<String> jvmFlags, String mainClass) {
       flags.add("-XX:AOTCache=" + cache);
       flags.addAll(
           List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching", "-Xlog:aot=off"));
+      // The cache holds no profiles.
+      flags.add("-XX:-AOTReplayTraining");
     }
     Path java = Path.of(System.getProperty("java.home"), "bin", "java");
     return new Launcher(java, List.copyOf(flags), "custody.cli.Main");

@@ -1,5 +1,6 @@
 package custody.transport;
 
+import custody.lineage.Ed25519;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
 import java.security.GeneralSecurityException;
@@ -10,7 +11,7 @@ import java.security.spec.ECGenParameterSpec;
 public final class HeadStart {
   private HeadStart() {}
 
-  /** Unpacks and loads BoringSSL. */
+  /** Loads BoringSSL. */
   public static void tls() {
     var _ = OpenSsl.isAvailable();
   }
@@ -24,6 +25,11 @@ public final class HeadStart {
     } catch (GeneralSecurityException e) {
       throw new AssertionError("every JDK has P-256", e);
     }
+  }
+
+  /** Loads AWS-LC, which then checks certificates too, so that {@link #curve} is not needed. */
+  public static void signatures() {
+    Trust.checkSignaturesWith(Ed25519.provider());
   }
 
   /** Loads the network threads and gRPC. A channel dials nobody until it has a call. */

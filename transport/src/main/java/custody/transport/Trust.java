@@ -9,6 +9,8 @@ import custody.api.Caller;
 import custody.api.Site;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
+import java.security.Provider;
+import java.security.Security;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Trust {
   private record Issued(ByteString certificate, String authorities) {}
 
+  /** Null for the JDK's choice. */
+  private static volatile @Nullable String signatureProvider;
+
   private final Function<String, @Nullable Site> sites;
   // A P-256 check in Java costs more than the rest of a handshake.
   private final Cache<Issued, Boolean> verified =
@@ -37,6 +42,12 @@ public final class Trust {
 
   Trust(Function<String, @Nullable Site> sites) {
     this.sites = sites;
+  }
+
+  /** Has the provider check certificates' signatures. It is the last choice for all else. */
+  static void checkSignaturesWith(Provider provider) {
+    Security.addProvider(provider);
+    signatureProvider = provider.getName();
   }
 
   /** Who is at the far end of the session, if they are still trusted now. */
@@ -95,6 +106,7 @@ public final class Trust {
       var anchors = Pem.certificates(authorities).stream().map(ca -> new TrustAnchor(ca, null));
       var parameters = new PKIXParameters(anchors.collect(toSet()));
       parameters.setRevocationEnabled(false);
+      parameters.setSigProvider(signatureProvider);
       var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate));
       CertPathValidator.getInstance("PKIX").validate(path, parameters);
     } catch (GeneralSecurityException e) {

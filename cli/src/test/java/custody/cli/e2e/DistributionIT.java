@@ -44,6 +44,14 @@ class DistributionIT {
     try (Custody.Running demo = custody.start("demo")) {
       eventually(() -> assertThat(demo.out()).contains("2. Create"));
       assertThat(processes()).hasSizeGreaterThan(15);
+      assertThat(processes())
+          .as("replicas share the installed native libraries")
+          .filteredOn(process -> process.info().commandLine().orElse("").contains("Main node"))
+          .isNotEmpty()
+          .allSatisfy(replica ->
+              assertThat(Path.of("/proc/" + replica.pid() + "/maps"))
+                  .content()
+                  .contains("lib/native/libamazon", "lib/native/libio_grpc"));
       demo.terminate();
       eventually(() -> assertThat(processes()).isEmpty());
     }
