@@ -119,7 +119,9 @@ public record SiteStatus(
             error == null ? Replica.answered(member, info) : Replica.failed(member, error));
   }
 
-  /** Adds a problem for each site that one of these shards knows better than this one does. */
+  /**
+   * Adds a problem for each other site that one of these shards knows better than this one does.
+   */
   SiteStatus comparedWith(List<SinkInfo> shards) {
     if (sink == null) {
       return this;
@@ -128,7 +130,9 @@ public record SiteStatus(
     var all = new ArrayList<>(problems);
     for (Site newest : Shards.sitesIn(Sites.newestIn(shards).federation())) {
       Site known = own.site(newest.getName());
-      if (known == null || known.getVersion() < newest.getVersion()) {
+      // Its own description changes by `replica apply`, and no announcement would mend it.
+      if (!newest.getName().equals(site)
+          && (known == null || known.getVersion() < newest.getVersion())) {
         all.add(
             (newest.getWrittenOff()
                     ? "it has not taken the write-off of %1$s. Run `custody federation write-off %1$s` again"
