@@ -2,6 +2,7 @@ package custody.cli.job;
 
 import static java.util.stream.Collectors.joining;
 
+import custody.api.Shards;
 import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -12,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
@@ -61,26 +64,34 @@ final class Bulk {
   private final long total;
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<Problem> problems = new ArrayList<>();
-  private volatile int exitCode = Exit.OK;
+  private int exitCode = Exit.OK;
 
   private Bulk(long total) {
     this.total = total;
   }
 
-  /** Starts no more calls once one goes unanswered, since each window would wait as long again. */
+  /**
+   * Once a call goes unanswered it starts no more for that shard's jobs, since each window would
+   * wait as long again. A silent zone soon has that effect on every shard.
+   */
   static <T extends Item> Bulk run(
-      String label, List<T> items, Function<T, CompletableFuture<Outcome>> call) {
+      String label, Shards shards, List<T> items, Function<T, CompletableFuture<Outcome>> call) {
     var bulk = new Bulk(items.size());
     var window = new Semaphore(WINDOW);
+    Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
     try (var progress = new Progress(label, items.size())) {
       for (T item : items) {
         window.acquireUninterruptibly(item.weight());
+        int shard = shards.indexOf(item.job());
         CompletableFuture<Outcome> outcome =
-            bulk.exitCode >= Exit.NO_ANSWER
+            givenUp.contains(shard)
                 ? CompletableFuture.completedFuture(Outcome.good("not tried"))
                 : call.apply(item).exceptionally(Outcome::of);
         var _ =
             outcome.thenAccept(ended -> {
+              if (ended.exitCode() >= Exit.NO_ANSWER) {
+                givenUp.add(shard);
+              }
               bulk.count(item, ended);
               progress.advance();
               window.release(item.weight());

@@ -66,7 +66,8 @@ final class ImportCommand implements Callable<Integer> {
       if (dryRun) {
         return Bulk.checked(jobs, "job", output);
       }
-      return Bulk.run("Importing", jobs, job -> create(client, job)).report(output);
+      return Bulk.run("Importing", client.directory().shards(), jobs, job -> create(client, job))
+          .report(output);
     }
   }
 

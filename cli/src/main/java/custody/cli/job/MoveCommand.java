@@ -68,7 +68,11 @@ public final class MoveCommand implements Callable<Integer> {
       } else if (jobs.size() == 1) {
         return report(moves.getFirst(), await(send(client, moves.getFirst())));
       }
-      return Bulk.run("Moving", moves, move -> send(client, move).thenApply(MoveCommand::outcome))
+      return Bulk.run(
+              "Moving",
+              client.directory().shards(),
+              moves,
+              move -> send(client, move).thenApply(MoveCommand::outcome))
           .report(output);
     }
   }
