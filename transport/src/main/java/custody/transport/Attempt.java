@@ -14,6 +14,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,13 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
       call.request(2 * CREDIT_MESSAGES);
     } finally {
       Context.ROOT.detach(previous);
+    }
+  }
+
+  /** Sends a heartbeat, which a leader returns, in case its acceptance was lost on the way. */
+  void prod() {
+    if (call != null && call.isReady()) {
+      write(method.parseRequest(InputStream.nullInputStream()));
     }
   }
 

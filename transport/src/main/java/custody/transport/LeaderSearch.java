@@ -80,13 +80,10 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
     likelyLeader = leader;
   }
 
-  /** Tries an address that is said to be the leader's, unless it is being tried. */
+  /** Tries an address that is said to be the leader's, unless a dial is getting through. */
   void follow(String leader, long now) {
     likelyLeader = leader;
-    if (attempts.stream()
-        .noneMatch(attempt -> attempt.address.equals(leader) && fresh(attempt, now))) {
-      dialIfDue(leader, now);
-    }
+    dialIfDue(leader, now);
   }
 
   /** Does what is due, and returns the nanoseconds until more is. */
@@ -96,6 +93,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
       return attempts.isEmpty() ? Long.MAX_VALUE : LIFE_NANOS;
     }
     if (now - nextRoundNanos >= 0) {
+      attempts.forEach(Attempt::prod);
       dialNext(now);
       nextRoundNanos = now + ThreadLocalRandom.current().nextLong(ROUND_MIN_NANOS, ROUND_MAX_NANOS);
     }
@@ -165,10 +163,6 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
     return attempts.stream()
         .anyMatch(it ->
             it.address.equals(address) && it.unhindered() && it.waitedNanos(now) < BUSY_NANOS);
-  }
-
-  private boolean fresh(Attempt<O, I> attempt, long now) {
-    return attempt.waitedNanos(now) < FIRST_DIAL_GRACE_NANOS;
   }
 
   private long life(Attempt<O, I> attempt) {

@@ -45,6 +45,7 @@ final class Fixture implements AutoCloseable {
   final Semaphore standbysHeld = new Semaphore(0);
   final Semaphore standbysDropped = new Semaphore(0);
   volatile String leader;
+  volatile boolean losesAcceptances;
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
   Fixture(Path home) throws IOException {
@@ -147,7 +148,9 @@ final class Fixture implements AutoCloseable {
       boolean leads = address.equals(leader);
       if (leads) {
         accepted.incrementAndGet();
-        out.onNext(Replies.getDefaultInstance());
+        if (!losesAcceptances) {
+          out.onNext(Replies.getDefaultInstance());
+        }
       } else {
         out.onError(Listener.notLeader(leader));
       }

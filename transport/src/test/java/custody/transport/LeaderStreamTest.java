@@ -132,6 +132,12 @@ class LeaderStreamTest {
   }
 
   @Test
+  void findsALeaderWhoseAcceptanceWasLost() throws Exception {
+    zone.losesAcceptances = true;
+    assertThat(connect(Route.DIRECT, IDLE).address()).isEqualTo(zone.leader);
+  }
+
+  @Test
   void aHandshakeSlowerThanTheRedialsStillFinishes() throws Exception {
     var link = zone.keep(new BlackHole());
     link.delayHandshakes(4500);
