@@ -1,11 +1,14 @@
 package custody.simulator;
 
 import static custody.api.MoveReply.Outcome.DONE;
+import static custody.api.MoveReply.Outcome.RETURNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.PeerCall;
+import custody.core.Setting;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +64,34 @@ class BusyPeersTest extends Script {
     assertThat(envelopes.packets()).hasSize(2);
   }
 
+  @Test
+  void noReclaimIsSentBehindAnEnvelopeThatMayStillArrive() {
+    Network.Tap envelopes = network.record(Packet::isEnvelope);
+    network.cut("z1", "z2");
+    Call move = z1.operator.move(JOB, "z2");
+
+    world.time.runFor(Setting.RECLAIM_AFTER_MS.in(Map.of()) + 5000);
+    assertThat(envelopes.packets()).hasSize(1);
+
+    network.heal();
+    assertThat(move.outcome()).isEqualTo(RETURNED);
+  }
+
+  /** A new leader resumes each transfer, and finds at once that it is overdue. */
+  @Test
+  void aBacklogThatIsReclaimedWhileItWaitsIsSentOnce() {
+    List<String> jobs = createJobs(z1, "eu", 1200, 600_000);
+    network.cut("z1", "z2");
+    jobs.forEach(job -> z1.operator.move(job, "z2"));
+    world.time.runFor(Setting.RECLAIM_AFTER_MS.in(Map.of()) + 5000);
+    Network.Tap envelopes = network.record(Packet::isEnvelope);
+
+    z1.replaceLeader();
+
+    seconds(5);
+    assertThat(parcels(envelopes)).isEqualTo(jobs.size());
+  }
+
   /** The moves are spread out, so that each has an envelope of its own. */
   private void assertEachIsSentOnceToASlowReceiver(int count, int stateBytes) {
     List<String> jobs = IntStream.range(0, count).mapToObj(i -> "queued-" + i).toList();
@@ -76,9 +107,13 @@ class BusyPeersTest extends Script {
     }
 
     assertThat(moves).extracting(Call::outcome).containsOnly(DONE);
-    assertThat(envelopes.packets())
-        .flatExtracting(packet -> ((PeerCall) packet.body()).getEnvelopes().getParcelsList())
-        .hasSize(count);
+    assertThat(parcels(envelopes)).isEqualTo(count);
     z2.setQuorumDelay(2);
+  }
+
+  private static int parcels(Network.Tap envelopes) {
+    return envelopes.packets().stream()
+        .mapToInt(packet -> ((PeerCall) packet.body()).getEnvelopes().getParcelsCount())
+        .sum();
   }
 }

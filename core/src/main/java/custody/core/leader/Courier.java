@@ -34,8 +34,12 @@ final class Courier {
     this.lane = lane;
   }
 
+  /** A cut gives several reasons to send an envelope again, but one copy serves them all. */
   void add(Outgoing outgoing) {
-    queue.add(outgoing);
+    if (outgoing.queuedOn != lane) {
+      outgoing.queuedOn = lane;
+      queue.add(outgoing);
+    }
   }
 
   Unanswered<Outgoing> unanswered() {
@@ -70,10 +74,15 @@ final class Courier {
               PeerCall.newBuilder().setEnvelopes(pack(certificate, batch, earlier)).build())) {
         batch.values().forEach(outgoing -> unanswered.add(outgoing, bytes(outgoing), nowMs));
       } else {
-        batch.sequencedValues().reversed().forEach(queue::addFirst);
+        batch.sequencedValues().reversed().forEach(this::putBack);
         pausedUntilMs = nowMs + PAUSE_WHEN_FULL_MS;
       }
     }
+  }
+
+  private void putBack(Outgoing outgoing) {
+    outgoing.queuedOn = lane;
+    queue.addFirst(outgoing);
   }
 
   /** By leaf, which is the order that a bundle needs. */
@@ -85,6 +94,10 @@ final class Courier {
         && !queue.isEmpty()
         && queue.element().transfer.getLeaf() < certificate.getSize()) {
       Outgoing next = queue.remove();
+      if (next.queuedOn != lane) {
+        continue;
+      }
+      next.queuedOn = null;
       if (next.verdict == null && !next.settled) {
         batch.put(next.transfer.getLeaf(), next);
         bytes += bytes(next);

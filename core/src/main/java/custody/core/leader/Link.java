@@ -11,10 +11,8 @@ import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +30,11 @@ final class Link {
   private final Neighbour neighbour;
   private final Courier express;
   private final Courier bulk;
-  private final SequencedMap<Long, Outgoing> byLeaf = new LinkedHashMap<>();
-  private final SequencedSet<Outgoing> notYetReclaimed = new LinkedHashSet<>();
+
+  /** The unsettled transfers by leaf, oldest first: those still in time, and those overdue. */
+  private final SequencedMap<Long, Outgoing> inTime = new LinkedHashMap<>();
+
+  private final SequencedMap<Long, Outgoing> overdue = new LinkedHashMap<>();
   private long pingedMs = Long.MIN_VALUE / 2;
 
   Link(Term term, String zone) {
@@ -58,22 +59,23 @@ final class Link {
   }
 
   boolean isIdle() {
-    return byLeaf.isEmpty() && !express.hasQueued() && !bulk.hasQueued();
+    return inTime.isEmpty() && overdue.isEmpty() && !express.hasQueued() && !bulk.hasQueued();
   }
 
   @Nullable Outgoing find(Transfer transfer) {
-    return byLeaf.get(transfer.getLeaf());
+    Outgoing outgoing = inTime.get(transfer.getLeaf());
+    return outgoing != null ? outgoing : overdue.get(transfer.getLeaf());
   }
 
   long oldestAgeMs() {
-    return byLeaf.isEmpty() ? 0 : term.nowMs() - byLeaf.firstEntry().getValue().sealedMs;
+    SequencedMap<Long, Outgoing> older = overdue.isEmpty() ? inTime : overdue;
+    return older.isEmpty() ? 0 : term.nowMs() - older.firstEntry().getValue().sealedMs;
   }
 
   void send(Transfer transfer, Lane lane) {
     long ageMs = Math.max(0, term.host().wallMs() - transfer.getSealedMs());
     var outgoing = new Outgoing(transfer, term.nowMs() - ageMs);
-    byLeaf.put(transfer.getLeaf(), outgoing);
-    notYetReclaimed.add(outgoing);
+    inTime.put(transfer.getLeaf(), outgoing);
     courier(lane).add(outgoing);
   }
 
@@ -84,9 +86,11 @@ final class Link {
   }
 
   void onSettled(Transfer transfer) {
-    Outgoing outgoing = byLeaf.remove(transfer.getLeaf());
+    Outgoing outgoing = inTime.remove(transfer.getLeaf());
+    if (outgoing == null) {
+      outgoing = overdue.remove(transfer.getLeaf());
+    }
     if (outgoing != null) {
-      notYetReclaimed.remove(outgoing);
       outgoing.settled = true;
     }
   }
@@ -155,8 +159,8 @@ final class Link {
     long nowMs = term.nowMs();
     neighbour.tick();
     long reclaimBeforeMs = nowMs - term.setting(Setting.RECLAIM_AFTER_MS);
-    while (!notYetReclaimed.isEmpty() && notYetReclaimed.getFirst().sealedMs < reclaimBeforeMs) {
-      reclaim(notYetReclaimed.removeFirst());
+    while (!inTime.isEmpty() && inTime.firstEntry().getValue().sealedMs < reclaimBeforeMs) {
+      onOverdue(inTime.pollFirstEntry().getValue());
     }
     for (Lane lane : Lane.values()) {
       courier(lane)
@@ -167,6 +171,15 @@ final class Link {
               () -> term.host().toPeer(zone, lane, neighbour.ping(true)));
     }
     ping(IDLE_PING_MS);
+  }
+
+  /** Behind its envelope a reclaim would be only a copy, so it waits for that to be lost. */
+  private void onOverdue(Outgoing outgoing) {
+    overdue.put(outgoing.transfer.getLeaf(), outgoing);
+    outgoing.reclaiming = true;
+    if (!courier(laneToResend(outgoing.transfer, true)).unanswered().contains(outgoing)) {
+      resend(outgoing);
+    }
   }
 
   private void ping(int unlessWithinMs) {

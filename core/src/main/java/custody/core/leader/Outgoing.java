@@ -11,6 +11,9 @@ final class Outgoing {
   boolean reclaiming;
   boolean settled;
 
+  /** The lane in whose queue it waits, if any. */
+  @Nullable Lane queuedOn;
+
   /** A certified verdict that the log may not have yet. */
   @Nullable RecordType verdict;
 
