@@ -41,6 +41,7 @@ final class DrainRun {
   private static final int CATCH_UP_MS = 1000;
 
   private final Term term;
+  private final Links links;
   private final Sealer sealer;
   private final SinkLinks sink;
   private final Outcomes outcomes;
@@ -65,6 +66,7 @@ final class DrainRun {
   DrainRun(Term term, Links links, Sealer sealer, SinkLinks sink, DrainFeed feed, DrainRow drain) {
     DrainPlan plan = drain.getInfo().getPlan();
     this.term = term;
+    this.links = links;
     this.sealer = sealer;
     this.sink = sink;
     this.outcomes = new Outcomes(term, links);
@@ -73,7 +75,9 @@ final class DrainRun {
     this.horizon = drain.getHorizon();
     List<String> destinations = term.state().routing().destinations(plan);
     this.outlets =
-        destinations.stream().map(to -> new Outlet(links.to(to), destinations.size())).toList();
+        destinations.stream()
+            .map(to -> new Outlet(to, destinations.size(), () -> roundTripMs(to)))
+            .toList();
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
     this.progressMs = term.nowMs();
@@ -99,10 +103,7 @@ final class DrainRun {
     }
     while (!todo.isEmpty()
         && term.nowMs() < nowMs + Places.TURN_MS
-        && (!takes(term.state().jobs().get(todo.element()))
-            || (slotMs <= nowMs
-                && sealer.hasRoomForDrain()
-                && consider(todo.element(), drain, gapMs)))) {
+        && dealWith(todo.element(), drain, nowMs, gapMs)) {
       todo.remove();
     }
     if (slotMs > nowMs && !todo.isEmpty()) {
@@ -119,9 +120,15 @@ final class DrainRun {
     return row.hasStay() && row.getStay().getArrival() < horizon && selector.test(row.getHead());
   }
 
-  /** Deals with the job, or returns false if it should stay at the head of the line. */
-  private boolean consider(String job, DrainInfo drain, double gapMs) {
+  /** Returns false if the job should stay at the head of the line. */
+  private boolean dealWith(String job, DrainInfo drain, long nowMs, double gapMs) {
     JobRow row = term.state().jobs().get(job);
+    if (!takes(row)) {
+      return true;
+    }
+    if (slotMs > nowMs || !sealer.hasRoomForDrain()) {
+      return false;
+    }
     Head head = row.getHead();
 
     switch (row.getStanding()) {
@@ -154,17 +161,16 @@ final class DrainRun {
       if (objection(job, row, outlet) != null) {
         continue;
       }
-      if (outlet.hasRoom() && sealer.isOpen(outlet.link.zone())) {
+      if (outlet.hasRoom() && sealer.isOpen(outlet.zone)) {
         nextOutlet = (nextOutlet + tried + 1) % outlets.size();
         send(job, row, drain, outlet);
         slotMs += gapMs;
         return true;
       }
-      silent |= outlet.link.neighbour().isSilent();
-      busy |= !outlet.link.neighbour().isSilent();
+      silent |= isSilent(outlet);
+      busy |= !isSilent(outlet);
     }
-    if (busy
-        || (silent && outlets.stream().allMatch(outlet -> outlet.link.neighbour().isSilent()))) {
+    if (busy || (silent && outlets.stream().allMatch(this::isSilent))) {
       return false;
     }
     if (silent) {
@@ -178,15 +184,24 @@ final class DrainRun {
     return true;
   }
 
+  /** A handoff waits for the destination and the sink at once. */
+  private int roundTripMs(String to) {
+    return Math.max(links.to(to).neighbour().roundTripMs(), sink.roundTripMs());
+  }
+
+  private boolean isSilent(Outlet outlet) {
+    return links.to(outlet.zone).neighbour().isSilent();
+  }
+
   private @Nullable String objection(String job, JobRow row, Outlet outlet) {
-    Obstacle obstacle = term.state().routing().obstacle(row.getHead(), outlet.link.zone());
+    Obstacle obstacle = term.state().routing().obstacle(row.getHead(), outlet.zone);
     return obstacle != null
         ? obstacle.detail()
-        : refusals.getOrDefault(job, Map.of()).get(outlet.link.zone());
+        : refusals.getOrDefault(job, Map.of()).get(outlet.zone);
   }
 
   private void send(String job, JobRow row, DrainInfo drain, Outlet outlet) {
-    String to = outlet.link.zone();
+    String to = outlet.zone;
     long epoch = row.getHead().getEpoch();
     long startMs = term.nowMs();
     long slotWallMs = term.host().wallMs() - (startMs - (long) slotMs);
@@ -209,7 +224,7 @@ final class DrainRun {
             startMs + term.setting(Setting.SILENT_AFTER_MS),
             sealed -> {
               if (!sealed) {
-                outlet.onEnded(weight, Long.MAX_VALUE);
+                outlet.onUnsealed(weight);
                 open.remove(job);
                 later.add(job);
                 return;
@@ -219,9 +234,7 @@ final class DrainRun {
                   epoch,
                   to,
                   outcome -> {
-                    int floorMs =
-                        Math.max(outlet.link.neighbour().roundTripMs(), sink.roundTripMs());
-                    outlet.onEnded(weight, term.nowMs() - startMs - floorMs);
+                    outlet.onEnded(weight, term.nowMs() - startMs);
                     if (outcome.getOutcome() == Outcome.DONE) {
                       feed.add(
                           DrainedJob.newBuilder()
@@ -260,12 +273,14 @@ final class DrainRun {
     lookedAgain = true;
     refreshing = outlets.size();
     outlets.forEach(outlet ->
-        outlet.link.afterRefresh(() -> {
-          if (--refreshing == 0) {
-            todo.addAll(blocked.keySet());
-            blocked.clear();
-          }
-        }));
+        links
+            .to(outlet.zone)
+            .afterRefresh(() -> {
+              if (--refreshing == 0) {
+                todo.addAll(blocked.keySet());
+                blocked.clear();
+              }
+            }));
   }
 
   private void giveUp() {
