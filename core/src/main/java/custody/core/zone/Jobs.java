@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -32,7 +33,7 @@ public final class Jobs {
   private final Map<String, JobRow> busy = new HashMap<>();
 
   /** The rest, encoded: a parsed row is twenty objects for the collector to copy. */
-  private final Map<String, byte[]> running = new LinkedHashMap<>();
+  private final SequencedMap<String, byte[]> running = new LinkedHashMap<>();
 
   private final int[] counts = new int[Standing.values().length];
   private int unconfirmed;
@@ -45,19 +46,18 @@ public final class Jobs {
   Jobs(Store store, long cacheBytes) {
     this.store = store;
     this.past = new CachedRows(store, cacheBytes);
-    var arrivals = new TreeMap<Long, Map.Entry<String, byte[]>>();
+    var byArrival = new TreeMap<Long, String>();
     store.forEach(
         Key.of(Keys.ACTIVE_JOBS),
         JobRow.parser(),
         (key, row) -> {
-          count(row, 1);
-          if (Confirmations.mayRun(row)) {
-            arrivals.put(row.getStay().getArrival(), Map.entry(Key.name(key), row.toByteArray()));
-          } else {
-            busy.put(Key.name(key), row);
-          }
+          String job = Key.name(key);
+          remember(job, row, row.toByteArray());
+          byArrival.put(row.getStay().getArrival(), job);
         });
-    arrivals.values().forEach(job -> running.put(job.getKey(), job.getValue()));
+    byArrival.values().stream()
+        .filter(running::containsKey)
+        .forEach(job -> running.putLast(job, running.get(job)));
   }
 
   /** The job's row, which is an empty one, of a stranger, if the zone has never heard of it. */
