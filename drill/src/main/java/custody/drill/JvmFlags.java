@@ -11,7 +11,8 @@ final class JvmFlags {
   private static final long LEAST_HEAP_LIMIT_MIB = 640;
   private static final long HEAP_BYTES_PER_JOB = 4096;
 
-  private static final int CORES_FOR_FULL_INLINING = 5;
+  private static final int CORES_FOR_SOME_INLINING = 5;
+  private static final int CORES_FOR_FULL_INLINING = 7;
   private static final int ZONES_FOR_EARLY_COMPILING = 8;
 
   private JvmFlags() {}
@@ -41,7 +42,7 @@ final class JvmFlags {
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-    if (processors < CORES_FOR_FULL_INLINING) {
+    if (processors < CORES_FOR_SOME_INLINING) {
       // Shallow inlining makes compiling 6 times cheaper, and the code about a tenth slower.
       flags.addAll(
           List.of(
@@ -49,6 +50,10 @@ final class JvmFlags {
               "-XX:MaxInlineLevel=4",
               "-XX:InlineSmallCode=400",
               "-XX:LoopOptsCount=5"));
+    } else if (processors < CORES_FOR_FULL_INLINING) {
+      // A burst of a few seconds is over before fully inlined code has been compiled.
+      flags.addAll(
+          List.of("-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=7", "-XX:InlineSmallCode=1000"));
     }
     if (!node.isOfSink() && plan.zones() > Runtime.getRuntime().availableProcessors() / 2) {
       // Each of so many zones is too idle to repay profiling and optimising its code.
