@@ -1,7 +1,6 @@
 package custody.core;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.Map;
@@ -23,7 +22,7 @@ public final class MemoryStore implements Store {
   @Override
   public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
     ByteString row = rows.get(key);
-    return row == null ? null : parse(row, parser);
+    return row == null ? null : Store.parse(row, parser);
   }
 
   @Override
@@ -41,17 +40,9 @@ public final class MemoryStore implements Store {
       ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
     for (Map.Entry<ByteString, ByteString> row : rows.tailMap(from).entrySet()) {
       if (!row.getKey().startsWith(prefix)
-          || !visitor.test(row.getKey(), parse(row.getValue(), parser))) {
+          || !visitor.test(row.getKey(), Store.parse(row.getValue(), parser))) {
         return;
       }
-    }
-  }
-
-  private static <V> V parse(ByteString row, Parser<V> parser) {
-    try {
-      return parser.parseFrom(row);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a row was read as another type than it was written", e);
     }
   }
 }

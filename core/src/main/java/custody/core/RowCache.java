@@ -1,7 +1,6 @@
 package custody.core;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -50,12 +49,8 @@ final class RowCache {
     }
     ByteBuffer page = page(offset(slot));
     int row = within(offset(slot));
-    try {
-      return parser.parseFrom(
-          page.slice(row + HEADER_BYTES + key.size(), page.getChar(row + VALUE_BYTES)));
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a cached row cannot be read", e);
-    }
+    ByteBuffer value = page.slice(row + HEADER_BYTES + key.size(), page.getChar(row + VALUE_BYTES));
+    return Store.parse(UnsafeByteOperations.unsafeWrap(value), parser);
   }
 
   void put(ByteString key, byte[] bytes) {

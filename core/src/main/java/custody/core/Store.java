@@ -1,6 +1,7 @@
 package custody.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
@@ -10,6 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorted rows. Only applying an entry writes them, and applying an entry never scans them. */
 public interface Store {
+  /** Decodes a row that this program encoded. The result shares no bytes with it. */
+  static <V extends MessageLite> V parse(ByteString row, Parser<V> parser) {
+    try {
+      return parser.parseFrom(row);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a row is damaged, or was written as another type", e);
+    }
+  }
+
   <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);
 
   void put(ByteString key, byte[] encoded);

@@ -25,9 +25,9 @@ import custody.drill.Parallel;
 import custody.drill.job.SettlementJob;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
+import custody.lineage.MemoryTiles;
 import custody.lineage.MerkleTree;
 import custody.lineage.NoteSigner;
-import custody.lineage.TileStore;
 import custody.transport.SigningKeys;
 import custody.transport.SiteKeys;
 import java.io.IOException;
@@ -35,9 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -199,7 +197,7 @@ final class StandInZone implements AutoCloseable {
 
   /** Each bundle is a whole tree of its own, since the sink does not compare certificates. */
   private Bundle.Builder creations(int[] indexes) {
-    var tree = new MerkleTree(new Tiles(new HashMap<>()), 0);
+    var tree = new MerkleTree(new MemoryTiles(), 0);
     var bundle = Bundle.newBuilder();
     for (int index : indexes) {
       var record =
@@ -239,17 +237,5 @@ final class StandInZone implements AutoCloseable {
   public void close() {
     leader.close();
     worker.close();
-  }
-
-  private record Tiles(Map<List<Long>, ByteString> tiles) implements TileStore {
-    @Override
-    public ByteString read(int level, long index) {
-      return tiles.getOrDefault(List.of((long) level, index), ByteString.EMPTY);
-    }
-
-    @Override
-    public void write(int level, long index, ByteString hashes) {
-      tiles.put(List.of((long) level, index), hashes);
-    }
   }
 }

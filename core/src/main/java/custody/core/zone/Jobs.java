@@ -3,7 +3,7 @@ package custody.core.zone;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import custody.core.CachedRows;
 import custody.core.Key;
 import custody.core.Store;
@@ -192,11 +192,7 @@ public final class Jobs {
   }
 
   private static JobRow parse(byte[] row) {
-    try {
-      return JobRow.parseFrom(row);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a job's row cannot be read", e);
-    }
+    return Store.parse(UnsafeByteOperations.unsafeWrap(row), JobRow.parser());
   }
 
   private void count(JobRow row, int change) {

@@ -1,15 +1,14 @@
 package custody.drill.check;
 
-import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.Cosignature;
 import custody.api.RecordsReply;
 import custody.api.Site;
 import custody.lineage.HashedRecord;
+import custody.lineage.MemoryTiles;
 import custody.lineage.MerkleTree;
 import custody.lineage.NoteSigner;
-import custody.lineage.TileStore;
 import custody.transport.SigningKeys;
 import custody.transport.SiteKeys;
 import java.io.IOException;
@@ -21,19 +20,6 @@ import java.util.stream.LongStream;
 
 /** A site's real keys, which certify whatever they are given. */
 record Notary(Site site, String roster, List<NoteSigner> signers) {
-  private static final TileStore NEVER_FLUSHED =
-      new TileStore() {
-        @Override
-        public ByteString read(int level, long index) {
-          throw new AssertionError();
-        }
-
-        @Override
-        public void write(int level, long index, ByteString hashes) {
-          throw new AssertionError();
-        }
-      };
-
   static Notary create(Path directory, String name, int firstPort) throws IOException {
     Path keys = directory.resolve(name);
     List<String> addresses =
@@ -54,7 +40,7 @@ record Notary(Site site, String roster, List<NoteSigner> signers) {
     if (records.isEmpty()) {
       return RecordsReply.getDefaultInstance();
     }
-    var tree = new MerkleTree(NEVER_FLUSHED, 0);
+    var tree = new MerkleTree(new MemoryTiles(), 0);
     var bundle = Bundle.newBuilder();
     records.forEach(it -> bundle.addIndexes(tree.append(it.hash())).addRecords(it.bytes()));
     long size = tree.size();

@@ -5,8 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-final class MemoryTiles implements TileStore {
-  final Map<List<Long>, ByteString> tiles = new HashMap<>();
+/** Tiles in memory, for a tree that need not outlive its process. */
+public final class MemoryTiles implements TileStore {
+  private final Map<List<Long>, ByteString> tiles = new HashMap<>();
 
   @Override
   public ByteString read(int level, long index) {
