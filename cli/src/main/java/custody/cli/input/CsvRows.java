@@ -103,7 +103,7 @@ final class CsvRows {
       linesBefore++;
     }
     throw new IllegalArgumentException(
-        "found no header with a column \"%s\". Start the file with one, such as: %s. JSON must have one object on each line, and nothing else"
+        "found no header with a column \"%s\". Start the file with one, such as: %s"
             .formatted(columns.key(), String.join(",", columns.known().subList(0, 2))));
   }
 

@@ -7,29 +7,52 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** JSON Lines: one object a line, whose members are the columns. */
 final class JsonRows {
+  private static final Pattern ARRAY = Pattern.compile("\\s*\\[\\s*\\{");
+  private static final Pattern NOTE = Pattern.compile("\\s*(#|//|```)");
+
   private JsonRows() {}
 
+  /** True also of text that {@link #read} refuses, so that the advice is about JSON and not CSV. */
+  static boolean isMeant(String text) {
+    return ARRAY.matcher(text).lookingAt()
+        || text.lines()
+            .dropWhile(line -> line.isBlank() || NOTE.matcher(line).lookingAt())
+            .limit(1)
+            .anyMatch(line -> line.stripLeading().startsWith("{"));
+  }
+
   static void read(String text, Columns columns, RowSink sink) {
+    if (ARRAY.matcher(text).lookingAt()) {
+      throw new IllegalArgumentException(
+          "it is a JSON array. Write one object on each line, as `jq -c '.[]'` does");
+    }
     long number = 0;
     for (String line : (Iterable<String>) text.lines()::iterator) {
       number++;
+      var json = new JsonReader(new StringReader(line));
       try {
-        if (!line.isBlank()) {
-          sink.row(new Row(number, cells(line, columns)));
+        if (NOTE.matcher(line).lookingAt()) {
+          sink.problem(number, "JSON Lines has no comments. Remove it");
+        } else if (!line.isBlank()) {
+          sink.row(new Row(number, cells(json, columns)));
         }
       } catch (IOException | IllegalStateException e) {
-        sink.problem(number, "not a JSON object. Write one whole object on each line");
+        String member = json.getPath().replaceAll("^\\$\\.?|\\.$", "");
+        sink.problem(
+            number,
+            "not a JSON object%s. Write one whole object on each line"
+                .formatted(member.isEmpty() ? "" : ": it goes wrong after \"" + member + "\""));
       } catch (IllegalArgumentException e) {
         sink.problem(number, String.valueOf(e.getMessage()));
       }
     }
   }
 
-  private static Map<String, String> cells(String line, Columns columns) throws IOException {
-    var json = new JsonReader(new StringReader(line));
+  private static Map<String, String> cells(JsonReader json, Columns columns) throws IOException {
     json.setStrictness(Strictness.STRICT);
     Map<String, String> cells = new HashMap<>();
     json.beginObject();

@@ -51,7 +51,10 @@ public final class RowFile {
     var found = new Found<>(known.key(), parser);
     String text = decode(file);
     try {
-      if (text.stripLeading().startsWith("{")) {
+      if (text.isBlank()) {
+        throw Failure.badInput(
+            "%s is empty. List one %s on each line, under a header", file, known.key());
+      } else if (JsonRows.isMeant(text)) {
         JsonRows.read(text, known, found);
       } else {
         CsvRows.read(text, known, found);

@@ -1,13 +1,15 @@
 package custody.drill.scenario;
 
 import com.google.common.base.Ascii;
-import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import java.io.IOException;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +18,6 @@ import java.util.function.Predicate;
 
 /** The fields of one line, read by type and range. */
 final class Fields {
-  private static final Gson JSON = new GsonBuilder().setStrictness(Strictness.STRICT).create();
-
   private final JsonObject object;
   private final List<String> known = new ArrayList<>();
 
@@ -26,15 +26,27 @@ final class Fields {
   }
 
   static Fields parse(String line) {
+    var json = new JsonReader(new StringReader(line));
+    json.setStrictness(Strictness.STRICT);
     try {
-      if (JSON.fromJson(line, JsonElement.class) instanceof JsonObject object) {
-        return new Fields(object);
+      var object = new JsonObject();
+      json.beginObject();
+      while (json.hasNext()) {
+        String name = json.nextName();
+        if (object.asMap().put(name, JsonParser.parseReader(json)) != null) {
+          throw new BadLine(quote(name) + " is given twice. Remove one.");
+        }
       }
-    } catch (JsonParseException _) {
+      json.endObject();
+      var _ = json.peek(); // A strict reader throws here if anything follows.
+      return new Fields(object);
+    } catch (IOException | IllegalStateException | JsonParseException _) {
       // Gson's message is advice for programmers.
+      String field = json.getPath().replaceAll("^\\$\\.?|\\.$", "");
+      throw new BadLine(
+          "it is not a JSON object%s. Write one a line, with no comments and no array around them."
+              .formatted(field.isEmpty() ? "" : ": it goes wrong after " + quote(field)));
     }
-    throw new BadLine(
-        "it is not a JSON object. Write one a line, such as {\"op\":\"cluster\",\"zones\":3}.");
   }
 
   /** Users' text, made safe to print. */

@@ -94,6 +94,9 @@ class ScenarioReaderTest {
       textBlock =
           """
           move eu-1 z02                                               | not a JSON object
+          {"op":"link","a":["z01"],"b":["z02"],"loss":NaN}            | goes wrong after "loss"
+          {"op":"move","job":"eu-1","to":"z02","to":"z03"}            | "to" is given twice
+          {"op":"audit","job":"eu-1"},                                | no array around them
           {"op":"fly"}                                                | no op "fly"
           {"op":"move","job":"eu-20","to":"z02"}                      | no earlier line creates "eu-20"
           {"op":"move","job":"eu-01","to":"z02"}                      | no earlier line creates "eu-01"
