@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 
 /** Checks promises 1 to 4 against a drill's raw record, and nothing else. */
 public final class Checker {
-  /** Of the record, as compressed. A part takes some fifty times as much of the heap. */
-  private static final long BYTES_PER_PART = 1 << 20;
+  /** Of the record, as compressed. A part takes some ten times as much of the heap. */
+  private static final long BYTES_PER_PART = 4 << 20;
 
   private static final int MAX_PARTS = 900;
   private static final long HEAP_BYTES_PER_THREAD = 256 << 20;

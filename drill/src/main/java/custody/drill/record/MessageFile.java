@@ -2,12 +2,15 @@ package custody.drill.record;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import custody.drill.DrillException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -48,9 +51,16 @@ public final class MessageFile<M extends MessageLite> implements AutoCloseable {
     };
   }
 
-  public synchronized void append(M message) {
+  /** Thread-safe. */
+  public void append(M message) {
+    // Encoding into an array is the faster way, and needs no lock.
+    int size = message.getSerializedSize();
+    byte[] bytes = new byte[CodedOutputStream.computeUInt32SizeNoTag(size) + size];
     try {
-      message.writeDelimitedTo(out);
+      CodedOutputStream.newInstance(bytes).writeMessageNoTag(message);
+      synchronized (this) {
+        out.write(bytes);
+      }
     } catch (IOException e) {
       throw cannotWrite(path, e);
     }
@@ -91,8 +101,17 @@ public final class MessageFile<M extends MessageLite> implements AutoCloseable {
     @Override
     protected @Nullable M computeNext() {
       try {
-        M message = parser.parseDelimitedFrom(in);
-        return message == null ? endOfData() : message;
+        int first = in.read();
+        if (first < 0) {
+          return endOfData();
+        }
+        // parseDelimitedFrom would allocate a buffer of 4 KiB for each message.
+        int size = CodedInputStream.readRawVarint32(first, in);
+        byte[] bytes = in.readNBytes(Math.max(0, size));
+        if (bytes.length != size) {
+          throw new EOFException("it ends within a message");
+        }
+        return parser.parseFrom(bytes);
       } catch (IOException e) {
         throw cannotRead(path, e);
       }

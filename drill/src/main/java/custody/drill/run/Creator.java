@@ -18,6 +18,12 @@ import java.util.stream.IntStream;
 /** Carries out {@code create} lines. Its methods block, and several lines may run at once. */
 final class Creator {
   private static final int BYTES_PER_PERMIT = 4096;
+  private static final int LEAST_PERMITS = 16_384;
+  private static final int PERMITS_PER_ZONE = 512;
+
+  /** Taken one at a time, many zones' permits would give each zone one job a message. */
+  private static final int PERMITS_PER_BURST = 256;
+
   private static final int JOBS_HOPPING_AT_ONCE = 1000;
 
   private final Calls calls;
@@ -25,18 +31,26 @@ final class Creator {
   private final List<String> zones;
 
   /** Bounds the number and the size of all lines' unanswered requests. */
-  private final Semaphore window = new Semaphore(16_384, /* fair= */ true);
+  private final Semaphore window;
 
   Creator(Calls calls, Moves moves, List<String> zones) {
     this.calls = calls;
     this.moves = moves;
     this.zones = zones;
+    window =
+        new Semaphore(Math.max(LEAST_PERMITS, PERMITS_PER_ZONE * zones.size()), /* fair= */ true);
   }
 
   void create(Cue cue, Op.Create create) {
     Queue<CompletableFuture<Call>> unchecked = new ArrayDeque<>();
+    int permits = 1 + create.stateBytes() / BYTES_PER_PERMIT;
+    int burst = Math.max(1, PERMITS_PER_BURST / permits);
     for (int index = 0; index < create.count(); index++) {
-      unchecked.add(send(cue, create, create.job(index)));
+      if (index % burst == 0) {
+        window.acquireUninterruptibly(permits * Math.min(burst, create.count() - index));
+      }
+      unchecked.add(
+          send(cue, create, create.job(index)).whenComplete((_, _) -> window.release(permits)));
       while (!unchecked.isEmpty() && unchecked.element().isDone()) {
         check(unchecked.remove().join());
       }
@@ -51,8 +65,6 @@ final class Creator {
   }
 
   private CompletableFuture<Call> send(Cue cue, Op.Create create, String job) {
-    int permits = 1 + create.stateBytes() / BYTES_PER_PERMIT;
-    window.acquireUninterruptibly(permits);
     var request =
         CreateJobRequest.newBuilder()
             .setJob(job)
@@ -60,9 +72,7 @@ final class Creator {
             .putAllLabels(create.labels())
             .setState(SettlementJob.initialState(job, create.stateBytes(), create.stepMs()))
             .setRequestId(calls.requestId(cue));
-    return calls
-        .insist(cue, create.zone(), Request.newBuilder().setCreateJob(request).build())
-        .whenComplete((_, _) -> window.release(permits));
+    return calls.insist(cue, create.zone(), Request.newBuilder().setCreateJob(request).build());
   }
 
   private static void check(Call call) {

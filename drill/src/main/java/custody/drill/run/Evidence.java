@@ -4,13 +4,11 @@ import static custody.client.CustodyClient.await;
 
 import com.google.protobuf.MessageLite;
 import custody.api.HeadsReply;
-import custody.api.ListHeadsRequest;
 import custody.api.ListPaymentsReply;
 import custody.api.ListRecordsRequest;
 import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.api.SinkJob;
 import custody.api.Site;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
@@ -24,7 +22,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /**
@@ -56,7 +56,9 @@ final class Evidence {
   }
 
   private void copyShard(String shard) {
-    long openEpochs = this.<HeadsReply>copy(files.heads(shard), file -> copyHeads(shard, file));
+    long openEpochs =
+        this.<HeadsReply>copy(
+            files.heads(shard), file -> new HeadsCopy(callerOf(shard), jobs, file::append).copy());
     this.<ListPaymentsReply>copy(files.ledger(shard), file -> copyLedger(shard, file, openEpochs));
   }
 
@@ -69,24 +71,9 @@ final class Evidence {
     }
   }
 
-  /** Returns the sum of the scenario's jobs' epochs. */
-  private long copyHeads(String shard, MessageFile<HeadsReply> file) {
-    var list = ListHeadsRequest.newBuilder();
-    long epochs = 0;
-    do {
-      HeadsReply page = ask(shard, Request.newBuilder().setListHeads(list)).getListHeads();
-      file.append(page);
-      for (SinkJob job : page.getJobsList()) {
-        epochs += jobs.creator(job.getJob()) == null ? 0 : job.getHead().getEpoch();
-      }
-      list.setAfter(page.getNext());
-    } while (!list.getAfter().isEmpty());
-    return epochs;
-  }
-
   /** Returns the sum of the last epochs in which the scenario's jobs paid. */
   private long copyLedger(String shard, MessageFile<ListPaymentsReply> file, long openEpochs) {
-    var ledger = new LedgerCopy(request -> client.call(shard, request), jobs, file::append);
+    var ledger = new LedgerCopy(callerOf(shard), jobs, file::append);
     // The two sums meet once every job has paid in its newest epoch, which may take a moment.
     return Await.poll(PATIENCE, POLL_INTERVAL, ledger::catchUp, paid -> paid >= openEpochs);
   }
@@ -109,6 +96,10 @@ final class Evidence {
       list.setFromIndex(page.getNextIndex());
     }
     return size;
+  }
+
+  private Function<Request, CompletableFuture<Reply>> callerOf(String shard) {
+    return request -> client.call(shard, request);
   }
 
   private Reply ask(String site, Request.Builder request) {
