@@ -11,6 +11,11 @@ final class JvmFlags {
   private static final long LEAST_HEAP_LIMIT_MIB = 640;
   private static final long HEAP_BYTES_PER_JOB = 4096;
 
+  /** Garbage fills any heap in time. With about 270 MiB beside it, this one stays under 1 GiB. */
+  private static final long FLOOR_HEAP_MIB = 736;
+
+  private static final long MOST_JOBS_IN_FLOOR_HEAP = 200_000;
+
   private static final int CORES_FOR_SOME_INLINING = 5;
   private static final int CORES_FOR_FULL_INLINING = 7;
   private static final int ZONES_FOR_EARLY_COMPILING = 8;
@@ -18,9 +23,10 @@ final class JvmFlags {
   private JvmFlags() {}
 
   static List<String> of(Node node, ClusterPlan plan) {
-    long heapMib = heapMib(node, plan);
+    long roomyMib = roomyHeapMib(node, plan);
+    long heapMib = isHeldToFloor(node, plan) ? Math.min(roomyMib, FLOOR_HEAP_MIB) : roomyMib;
     int processors = processors(node, plan);
-    long youngMib = Math.clamp(heapMib / 4, 48, 512);
+    long youngMib = Math.clamp(Math.min(roomyMib / 4, heapMib / 3), 48, 512);
     var flags =
         new ArrayList<>(
             List.of(
@@ -73,7 +79,11 @@ final class JvmFlags {
     return flags;
   }
 
-  private static long heapMib(Node node, ClusterPlan plan) {
+  private static boolean isHeldToFloor(Node node, ClusterPlan plan) {
+    return node.isReplica() && !node.isOfSink() && plan.jobsPerZone() <= MOST_JOBS_IN_FLOOR_HEAP;
+  }
+
+  private static long roomyHeapMib(Node node, ClusterPlan plan) {
     long forJobs = (plan.jobsPerZone() * HEAP_BYTES_PER_JOB) >> 20;
     if (node.isOfSink()) {
       // The sink keeps only a head for each job, but it does so for every zone's.
