@@ -62,7 +62,17 @@ final class ZoneWiring implements ZoneHost {
 
   @Override
   public boolean toPeer(String zone, Lane lane, PeerCall call) {
-    return streams.lane(zone, lane, null).send(call);
+    var stream = streams.lane(zone, lane, null);
+    boolean sent = stream.send(call);
+    if (!sent && call.hasEnvelopes()) {
+      stream.hurry();
+    }
+    return sent;
+  }
+
+  @Override
+  public void hurry(String zone) {
+    streams.lane(zone, Lane.EXPRESS, null).hurry();
   }
 
   @Override

@@ -9,10 +9,15 @@ import custody.core.leader.Lane;
 import custody.core.leader.ZoneHost;
 import custody.core.leader.ZoneLeader;
 import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A zone's real leader, and its links to its replicas, peers, workers and the sink. */
 final class ZoneTerm extends Term implements ZoneHost {
+  /** The zones that the leader has asked to have dialled first. */
+  final Set<String> hurried = new HashSet<>();
+
   private final SimulatedZone zone;
   private final ZoneLeader leader;
 
@@ -92,6 +97,11 @@ final class ZoneTerm extends Term implements ZoneHost {
         call,
         () -> world.zone(name).deliver(peer -> peer.answer(this, lane, call)));
     return true;
+  }
+
+  @Override
+  public void hurry(String name) {
+    hurried.add(name);
   }
 
   private void answer(ZoneTerm caller, Lane lane, PeerCall call) {

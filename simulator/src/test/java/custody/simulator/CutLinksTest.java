@@ -32,6 +32,20 @@ class CutLinksTest extends Script {
   }
 
   @Test
+  void onlyTheZoneThatAMoveWaitsForIsDialledFirst() {
+    network.cut("z1", "z2");
+    network.cut("z1", "z3");
+    seconds(5);
+    var _ = z1.operator.move(JOB, "z3");
+    seconds(1);
+
+    var hurried = new ArrayList<String>();
+    z1.deliver(term -> hurried.addAll(term.hurried));
+    seconds(1);
+    assertThat(hurried).containsExactly("z3");
+  }
+
+  @Test
   void aMoveGivesUpUnsealedWhenItsPatienceEnds() {
     network.cut("z1", "z2");
     seconds(5);

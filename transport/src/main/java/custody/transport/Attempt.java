@@ -64,14 +64,27 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   /** Dials and asks, when its turn comes. */
   void start() {
-    Pacer.of(thread)
-        .add(() -> {
-          if (!closed) {
-            channel = dial.apply(() -> reached = true);
-            ask();
-          }
-          return !closed;
-        });
+    Pacer.of(thread).add(this::takeTurn);
+  }
+
+  /** Puts its turn, if that is still to come, before those of other streams. */
+  void hurry() {
+    if (awaitsTurn()) {
+      Pacer.of(thread).hurry(this::takeTurn);
+    }
+  }
+
+  boolean awaitsTurn() {
+    return channel == null && !closed;
+  }
+
+  private boolean takeTurn() {
+    if (!awaitsTurn()) {
+      return false;
+    }
+    channel = dial.apply(() -> reached = true);
+    ask();
+    return true;
   }
 
   /** As {@link #start}, but a replica that does not lead holds the call until it does. */

@@ -86,6 +86,16 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
     dialIfDue(leader, now);
   }
 
+  /** The leader has shown itself, so the dials that have yet to be made to others are spared. */
+  void narrowTo(String leader, long now) {
+    closeIf(attempt -> attempt.awaitsTurn() && !attempt.address.equals(leader));
+    follow(leader, now);
+  }
+
+  void hurry() {
+    attempts.forEach(Attempt::hurry);
+  }
+
   /** Does what is due, and returns the nanoseconds until more is. */
   long tick(long now) {
     closeIf(attempt -> attempt.waitedNanos(now) > life(attempt));

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private final O heartbeat;
   private final EventLoop loop = Network.LOOPS.next();
   private final Events events = new Events();
+  private final AtomicBoolean hurried = new AtomicBoolean();
   private final Pulse pulse;
   private final Standbys<O, I> standbys;
   private final LeaderSearch<O, I> search;
@@ -81,6 +83,16 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       started = true;
       tick();
     });
+  }
+
+  /**
+   * Work waits for this stream, so its dials go before others'. Only the first call counts, or the
+   * dials to sites that are down could keep the rest waiting for ever.
+   */
+  public void hurry() {
+    if (!hurried.getAndSet(true)) {
+      loop.execute(search::hurry);
+    }
   }
 
   /** Whether to spend a connection on each follower, so as to learn of a new leader at once. */
@@ -122,7 +134,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
         return;
       }
       if (started) {
-        search.follow(address, System.nanoTime());
+        search.narrowTo(address, System.nanoTime());
         tick();
       } else {
         search.expect(address);

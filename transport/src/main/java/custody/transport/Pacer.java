@@ -23,6 +23,7 @@ final class Pacer {
   private static final Map<EventLoop, Pacer> PACERS = new ConcurrentHashMap<>();
 
   private final EventLoop loop;
+  private final Queue<BooleanSupplier> hurried = new ArrayDeque<>();
   private final Queue<BooleanSupplier> waiting = new ArrayDeque<>();
   private boolean resting;
 
@@ -42,13 +43,18 @@ final class Pacer {
     }
   }
 
+  /** Gives a dial that is waiting an earlier turn too, so it must return false at its later one. */
+  void hurry(BooleanSupplier dial) {
+    hurried.add(dial);
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // It ends by itself once nothing waits.
   private void next(long lagNanos) {
     resting = true;
     boolean dialled = false;
     try {
       while (!dialled && !waiting.isEmpty()) {
-        dialled = waiting.remove().getAsBoolean();
+        dialled = (hurried.isEmpty() ? waiting : hurried).remove().getAsBoolean();
       }
     } finally {
       resting = dialled || !waiting.isEmpty();

@@ -107,6 +107,9 @@ final class Sealer {
     if (isHopeless(move, row)) {
       end(move, false);
     } else if (stopped >= MAX_STOPPED || !isOpen(to)) {
+      if (!awaitingLink.containsKey(to)) {
+        term.host().hurry(to);
+      }
       awaitingLink.computeIfAbsent(to, _ -> new ArrayDeque<>()).add(move);
     } else if (!Confirmations.hasRoom(row)
         && !Confirmations.hasRoom(term.jobs().get(move.seal.getJob()))) {

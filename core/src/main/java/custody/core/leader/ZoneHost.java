@@ -12,6 +12,9 @@ public interface ZoneHost extends Host {
   /** Returns false if the message was dropped at once. */
   boolean toPeer(String zone, Lane lane, PeerCall call);
 
+  /** Moves wait for this zone to be heard, so it should be dialled before idle ones. */
+  void hurry(String zone);
+
   /** Returns false if the request was dropped at once. */
   boolean toSink(int shard, Request request);
 }
