@@ -21,6 +21,7 @@ final class Elections {
   private int candidateTicks;
   private int holdOffTicks;
   private boolean skipsNextTrial;
+  private boolean awaitsGrants;
 
   Elections(Node node, RaftNodeImpl library, Patience patience) {
     this.node = node;
@@ -60,7 +61,11 @@ final class Elections {
       skipsNextTrial = false;
       holdOffTicks = Math.max(holdOffTicks, TRIAL_TICKS);
     }
-    return !message.getCanvass().getTrial() || holdOffTicks == 0;
+    if (!message.getCanvass().getTrial()) {
+      return true;
+    }
+    awaitsGrants |= holdOffTicks == 0;
+    return holdOffTicks == 0;
   }
 
   /** Whether the library should have the message. */
@@ -78,8 +83,8 @@ final class Elections {
         // The library learns no term from a trial, so the best log could be refused for ever.
         standDown(message.getTerm());
       }
-      // It would also count an answer to the trial of an earlier term.
-      return message.getTerm() == node.term() + 1;
+      // It would also count an answer to a trial that was given up, or of an earlier term.
+      return awaitsGrants && message.getTerm() == node.term() + 1;
     }
     return true;
   }
@@ -107,6 +112,7 @@ final class Elections {
   }
 
   private void standDown(long term) {
+    awaitsGrants = false;
     library.toFollower(Math.toIntExact(term));
   }
 }

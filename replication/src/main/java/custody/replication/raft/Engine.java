@@ -43,6 +43,7 @@ final class Engine {
   private final Node node;
   private final BooleanSupplier mayCampaign;
   private final Patience patience;
+  private final long firstTerm;
   private final Timers timers;
   private final RaftNodeImpl library;
   private final Elections elections;
@@ -57,6 +58,7 @@ final class Engine {
     this.node = node;
     this.mayCampaign = mayCampaign;
     this.patience = patience;
+    firstTerm = node.term();
     int electionTicks = patience.leastTicks;
     timers = new Timers(random);
     var persistence = new Persistence(node, this::guard);
@@ -147,8 +149,10 @@ final class Engine {
   }
 
   void receive(Member from, Message message) {
-    if (message.hasAppend() || message.hasAppended()) {
-      patience.onHeartbeat();
+    if (message.hasAppend() && message.getTerm() == firstTerm) {
+      patience.onHeartbeatOfOlderLeader(firstTerm);
+    } else if (message.hasAppend() || message.hasAppended()) {
+      patience.onHeartbeat(message.getTerm());
     }
     if (message.hasAppend() && message.getTerm() >= node.term()) {
       answering = message.getAppend().toBuilder().clearRecords().build();

@@ -127,10 +127,7 @@ class RaftTest {
   void aStarvedGroupStopsElectingAndRegainsItsSpeedInCalm() {
     long termAfterFirstStalls = 0;
     for (int stall = 0; stall < 20; stall++) {
-      // Every replica runs, but for three timeouts nothing gets through.
-      for (int i = 0; i < 3 * ELECTION_TICKS; i++) {
-        world.runs().forEach(run -> run.raft.tick());
-      }
+      starve(3 * ELECTION_TICKS);
       world.pass(5 * ELECTION_TICKS);
       termAfterFirstStalls = stall == 2 ? world.awaitLeader().raft.term() : termAfterFirstStalls;
     }
@@ -138,6 +135,30 @@ class RaftTest {
     assertThat(leader.raft.term()).isEqualTo(termAfterFirstStalls);
 
     IntStream.range(0, 4).forEach(_ -> world.calm());
+    world.crash(leader.number);
+    world.pass(ELECTION_TICKS + 4);
+    assertThat(world.hasLeader()).isTrue();
+  }
+
+  @Test
+  void oneSilentLeaderDoesNotSlowTheReplacementOfTheNextButTwoDo() {
+    assertThat(replacesASilentLeaderPromptly()).isTrue();
+    assertThat(replacesASilentLeaderPromptly()).isTrue();
+    assertThat(replacesASilentLeaderPromptly()).isFalse();
+  }
+
+  @Test
+  void aReplicaThatIsSlowAfterItsStartDoesNotHoldUpALaterElection() {
+    Run leader = world.awaitLeader();
+    int cold = world.followers().getFirst().number;
+    world.crash(cold);
+    world.start(cold);
+    world.pass(ELECTION_TICKS);
+    world.isolate(cold);
+    world.pass(ELECTION_TICKS);
+    world.heal();
+    world.pass(20 * ELECTION_TICKS);
+
     world.crash(leader.number);
     world.pass(ELECTION_TICKS + 4);
     assertThat(world.hasLeader()).isTrue();
@@ -205,6 +226,21 @@ class RaftTest {
       assertThat(group.hasLeader()).as("seed %s", seed).isTrue();
       assertThat(group.awaitLeader().raft.term()).isEqualTo(leader.raft.term() + 1);
     }
+  }
+
+  @Test
+  void aTrialThatWasGivenUpIsNotWonByALateGrant() {
+    Run leader = world.awaitLeader();
+    world.crash(leader.number);
+    world.runs().forEach(run -> run.raft.onHungUp(leader.self));
+    var trials = List.copyOf(world.packets);
+    world.packets.clear();
+    trials.forEach(world::deliver);
+    // The one that gave way has no leader, so the library begins another trial.
+    starve(2);
+    world.settle();
+    assertThat(world.hasLeader()).isTrue();
+    assertThat(world.awaitLeader().raft.term()).isEqualTo(leader.raft.term() + 1);
   }
 
   @ParameterizedTest(name = "follower {0}, handover: {1}")
@@ -608,5 +644,24 @@ class RaftTest {
     Run newcomer = world.start(5);
     world.pass(10 * ELECTION_TICKS);
     assertThat(newcomer.knowsItIsRemoved).isFalse();
+  }
+
+  /** Then lets five seconds pass. */
+  private boolean replacesASilentLeaderPromptly() {
+    Run leader = world.awaitLeader();
+    world.isolate(leader.number);
+    world.pass(ELECTION_TICKS + 3);
+    boolean replaced = world.runs().stream().anyMatch(run -> run.leads() && !run.equals(leader));
+    world.pass(2 * ELECTION_TICKS);
+    world.heal();
+    world.pass(10 * ELECTION_TICKS);
+    return replaced;
+  }
+
+  /** Every replica runs, but for a while nothing gets through. */
+  private void starve(int ticks) {
+    for (int i = 0; i < ticks; i++) {
+      world.runs().forEach(run -> run.raft.tick());
+    }
   }
 }
