@@ -3,11 +3,13 @@ package custody.simulator;
 import static custody.api.MoveReply.Outcome.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import custody.api.Caller;
 import custody.api.MoveRequest;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,41 @@ class OverloadTest extends Script {
         .allMatch(move -> move.await().getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED);
     assertThat(z1.state().jobs().countHeld()).isEqualTo(refused.size() + 1);
     assertThat(refused.stream().map(Call::again).toList()).allMatch(move -> move.outcome() == DONE);
+  }
+
+  @Test
+  void aFloodIsRefusedOnceItIsLateThoughEveryQueueHasRoom() {
+    List<String> jobs = createJobs(z1, "us", 21_000, 600_000);
+    z2.setQuorumDelay(1400);
+    List<Call> moves = moveToZ2WithinASecond(jobs);
+
+    assertThat(z1.operator.move(JOB, "z2").await().getRefusal().getCode())
+        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
+    z2.setQuorumDelay(2);
+    moveAndWait(z1, z3);
+    assertThat(moves).allMatch(move -> move.outcome() == DONE);
+  }
+
+  @Test
+  void asManyMovesWaitingForACutLinkAreNoFlood() {
+    List<String> jobs = createJobs(z1, "us", 21_000, 600_000);
+    network.cut("z1", "z2");
+    seconds(3);
+    List<Call> moves = moveToZ2WithinASecond(jobs);
+    Call last = z1.operator.move(JOB, "z2");
+
+    network.heal();
+    assertThat(last.outcome()).isEqualTo(DONE);
+    assertThat(moves).allMatch(move -> move.outcome() == DONE);
+  }
+
+  private List<Call> moveToZ2WithinASecond(List<String> jobs) {
+    var moves = new ArrayList<Call>();
+    for (List<String> some : Lists.partition(jobs, jobs.size() / 2)) {
+      some.forEach(job -> moves.add(z1.operator.move(job, "z2")));
+      world.time.runFor(400);
+    }
+    return moves;
   }
 
   @Test

@@ -47,14 +47,18 @@ final class MoveDesk {
   private final Links links;
   private final Sealer sealer;
   private final Outcomes outcomes;
+  private final Admission admission;
   private final Latencies latencies;
   private final Map<Identity, Call> open = new HashMap<>();
 
-  MoveDesk(Term term, Links links, Sealer sealer, Latencies latencies) {
+  MoveDesk(Term term, Links links, SinkLinks sink, Sealer sealer, Latencies latencies) {
     this.term = term;
     this.links = links;
     this.sealer = sealer;
     this.outcomes = new Outcomes(term, links);
+    this.admission =
+        new Admission(
+            term::nowMs, to -> !links.to(to).neighbour().isJustHeard() || !sink.isReachable());
     this.latencies = latencies;
   }
 
@@ -78,6 +82,10 @@ final class MoveDesk {
     }
   }
 
+  void tick() {
+    admission.tick();
+  }
+
   private void accept(Caller caller, MoveRequest request, Answer answer) {
     var identity =
         new Identity(request.getJob(), request.getEpoch(), request.getTo(), request.getRequestId());
@@ -91,7 +99,7 @@ final class MoveDesk {
       return;
     }
     // A move that may be sealed already is never told that it changed nothing.
-    if (isOverloaded() && !hasEnded(identity)) {
+    if (isOverloaded(identity.to()) && !hasEnded(identity)) {
       throw Refused.overloaded("moves are waiting");
     }
     long patienceMs =
@@ -111,8 +119,11 @@ final class MoveDesk {
     decide(call, Checked.NOTHING);
   }
 
-  private boolean isOverloaded() {
-    return sealer.isFull() || open.size() >= MAX_OPEN || term.proposals().isBacklogged();
+  private boolean isOverloaded(String to) {
+    return admission.refuses(to)
+        || sealer.isFull()
+        || open.size() >= MAX_OPEN
+        || term.proposals().isBacklogged();
   }
 
   /** Looks in memory first, since a refusal must cost far less than a move. */
@@ -133,7 +144,7 @@ final class MoveDesk {
         && end.getType() == RecordType.SEAL
         && end.getRequestId().equals(move.requestId())
         && end.getPeer().equals(move.to())) {
-      awaitOutcome(call);
+      awaitOutcome(call, () -> {});
     } else if (row.getStanding() == JobRow.Standing.RETIRED) {
       awaitRetirement(call);
     } else {
@@ -171,14 +182,16 @@ final class MoveDesk {
               .setRequestedBy(call.caller().toString())
               .setReason(call.reason())
               .setRequestId(move.requestId());
+      Admission.Ticket ticket = admission.take(move.to());
       sealer.begin(
           new Sealer.Move(
               seal,
               call.deadlineMs(),
               sealed -> {
                 if (sealed) {
-                  awaitOutcome(call);
+                  awaitOutcome(call, ticket::end);
                 } else {
+                  ticket.end();
                   afterBarrier(call, Checked.LEADERSHIP);
                 }
               }));
@@ -224,13 +237,14 @@ final class MoveDesk {
         .build();
   }
 
-  private void awaitOutcome(Call call) {
+  private void awaitOutcome(Call call, Runnable onEnd) {
     Identity move = call.identity();
     outcomes.await(
         move.job(),
         move.epoch(),
         move.to(),
         outcome -> {
+          onEnd.run();
           if (outcome.getOutcome() == Outcome.DONE) {
             latencies.add(term.nowMs() - call.askedMs());
           }

@@ -43,7 +43,11 @@ final class Neighbour {
 
   /** Whether it has just been heard, and said that it reaches this shard of the sink. */
   boolean canRelay(int shard) {
-    return (shardsReached & (1L << shard)) != 0 && term.nowMs() - heardMs < 2L * Link.IDLE_PING_MS;
+    return (shardsReached & (1L << shard)) != 0 && isJustHeard();
+  }
+
+  boolean isJustHeard() {
+    return term.nowMs() - heardMs < 2L * Link.IDLE_PING_MS;
   }
 
   int roundTripMs() {

@@ -73,7 +73,7 @@ public final class ZoneLeader implements Leader {
     evidence = new Evidence(term);
     reception = new Reception(term, sink, evidence);
     catalogue = new Catalogue(term, links, sink, crew, latencies);
-    moves = new MoveDesk(term, links, sealer, latencies);
+    moves = new MoveDesk(term, links, sink, sealer, latencies);
     jobs = new JobDesk(term, sink, catalogue);
     drains = new DrainDesk(term, links, sealer, sink);
     governance = new GovernanceDesk(term, links, drains);
@@ -257,6 +257,7 @@ public final class ZoneLeader implements Leader {
       advancers.forEach(Advancer::tick);
       crew.roll().tick();
       sealer.tick();
+      moves.tick();
       drains.tick();
     }
   }

@@ -1,0 +1,130 @@
+package custody.core.leader;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Tells a flood of moves from a burst, and in a flood keeps the line to each destination short.
+ *
+ * <p>A flood begins when more than a burst is under way and some of it is late, and lasts while
+ * moves are refused or a long line is late. Each destination then has only as many under way as it
+ * has been finishing in {@link #WAIT_MS}, so by Little's law that is how long they take.
+ */
+final class Admission {
+  static final int BURST = 20_480;
+  static final int WAIT_MS = 500;
+
+  /** Always allowed, so that a destination which has been idle can show its pace. */
+  static final int LEAST_UNDER_WAY = 256;
+
+  /** Longer than a client backs off. */
+  static final int CALM_AFTER_MS = 2000;
+
+  /** In a flood, a site that falls silent may only be busy. It is given this much longer. */
+  static final int DOUBT_MS = 5000;
+
+  private static final double PACE_MEMORY_MS = 1000;
+
+  private final LongSupplier clockMs;
+  private final Predicate<String> isCutOff;
+  private final Map<String, Line> lines = new HashMap<>();
+  private long floodedUntilMs = Long.MIN_VALUE;
+
+  /** {@code isCutOff} says whether a fault holds up the moves to a zone. */
+  Admission(LongSupplier clockMs, Predicate<String> isCutOff) {
+    this.clockMs = clockMs;
+    this.isCutOff = isCutOff;
+  }
+
+  /** Whether to refuse a new move. Saying yes prolongs the flood. */
+  boolean refuses(String to) {
+    Line line = isFlooded() ? lines.get(to) : null;
+    if (line == null || !line.isLong()) {
+      return false;
+    }
+    floodedUntilMs = clockMs.getAsLong() + CALM_AFTER_MS;
+    return true;
+  }
+
+  Ticket take(String to) {
+    var ticket = new Ticket(lines.computeIfAbsent(to, _ -> new Line()));
+    if (!ticket.line.isExcused) {
+      ticket.line.underWay.add(ticket);
+    }
+    return ticket;
+  }
+
+  void tick() {
+    int underWay = 0;
+    boolean isLate = false;
+    boolean isBehind = false;
+    for (var entry : lines.entrySet()) {
+      Line line = entry.getValue();
+      line.review(isCutOff.test(entry.getKey()));
+      underWay += line.underWay.size();
+      isLate |= line.isLate();
+      isBehind |= line.isLate() && line.isLong();
+    }
+    if (isFlooded() ? isBehind : underWay > BURST && isLate) {
+      floodedUntilMs = clockMs.getAsLong() + CALM_AFTER_MS;
+    }
+  }
+
+  private boolean isFlooded() {
+    return clockMs.getAsLong() < floodedUntilMs;
+  }
+
+  /** One move's place in its line. */
+  final class Ticket {
+    private final Line line;
+    private final long takenMs = clockMs.getAsLong();
+
+    private Ticket(Line line) {
+      this.line = line;
+    }
+
+    void end() {
+      line.underWay.remove(this);
+      line.age();
+      line.endsPerMs += 1 / PACE_MEMORY_MS;
+    }
+  }
+
+  private final class Line {
+    SequencedSet<Ticket> underWay = new LinkedHashSet<>();
+    double endsPerMs;
+    boolean isExcused;
+    private long agedMs = clockMs.getAsLong();
+    private long reachedMs = clockMs.getAsLong();
+
+    /** What waits out a fault is no sign of overload, either then or once the fault has healed. */
+    void review(boolean isCutOff) {
+      if (!isCutOff) {
+        reachedMs = clockMs.getAsLong();
+        isExcused = false;
+      } else if (!isExcused && (!isFlooded() || clockMs.getAsLong() - reachedMs > DOUBT_MS)) {
+        isExcused = true;
+        underWay = new LinkedHashSet<>();
+      }
+    }
+
+    boolean isLong() {
+      age();
+      return underWay.size() >= Math.max(LEAST_UNDER_WAY, endsPerMs * WAIT_MS);
+    }
+
+    boolean isLate() {
+      return !underWay.isEmpty() && clockMs.getAsLong() - underWay.getFirst().takenMs > WAIT_MS;
+    }
+
+    void age() {
+      long nowMs = clockMs.getAsLong();
+      endsPerMs *= StrictMath.exp((agedMs - nowMs) / PACE_MEMORY_MS);
+      agedMs = nowMs;
+    }
+  }
+}
