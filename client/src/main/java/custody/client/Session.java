@@ -150,8 +150,9 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   @Override
   public void onMessage(Replies replies) {
+    long now = System.nanoTime();
     for (Reply reply : replies.getRepliesList()) {
-      backlog.onReply(reply);
+      backlog.onReply(reply, now);
       Call call = pending.get(reply.getId());
       if (call != null && !backOff(call, reply)) {
         pending.remove(reply.getId());
