@@ -1,7 +1,6 @@
 package custody.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.joining;
 
 import custody.api.Limits;
 import custody.api.Refusal;
@@ -21,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -75,6 +73,10 @@ final class Session implements LeaderStream.Handler<Replies> {
       this.waitOutOverload = waitOutOverload;
     }
 
+    boolean mayTakeEffect() {
+      return place == Place.ON_STREAM || hasStrayCopy;
+    }
+
     int bytes() {
       return request.getSerializedSize() + CALL_OVERHEAD_BYTES;
     }
@@ -91,7 +93,7 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   private final Map<Long, Call> pending = new LinkedHashMap<>();
   private final Deque<Call> unsent = new ArrayDeque<>();
-  private final Map<String, Status> failures = new TreeMap<>();
+  private final FailedDials failedDials = new FailedDials();
   private Backlog backlog = new Backlog();
   private boolean sweeping;
   private volatile boolean closed;
@@ -108,7 +110,11 @@ final class Session implements LeaderStream.Handler<Replies> {
     return firstConnected.copy();
   }
 
-  /** Completes with any reply, refusals included. */
+  /**
+   * Completes with any reply, refusals included.
+   *
+   * @param waitOutOverload whether to send the call again after a refusal for overload
+   */
   CompletableFuture<Reply> submit(Request request, Duration timeout, boolean waitOutOverload) {
     var numbered = request.toBuilder().setId(lastId.incrementAndGet()).build();
     var call = new Call(numbered, timeout, waitOutOverload);
@@ -138,7 +144,7 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   @Override
   public void onConnected() {
-    failures.clear();
+    failedDials.clear();
     backlog = new Backlog();
     for (Call call : pending.values()) {
       call.hasStrayCopy |= call.place == Place.ON_STREAM;
@@ -167,7 +173,7 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   @Override
   public void onAttemptFailed(String address, Status status) {
-    failures.put(address, Failures.explain(status));
+    failedDials.add(address, status);
   }
 
   /** A caller with many calls open is after throughput, so its calls wait to share a message. */
@@ -180,6 +186,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     }
   }
 
+  /** Brings what other threads have submitted onto the stream's thread. */
   private void admit() {
     admitting.set(false);
     boolean isOverloaded = stream.address() != null && backlog.isLong(System.nanoTime());
@@ -237,6 +244,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     return batch;
   }
 
+  /** Returns whether the reply only puts the call off, so that it will go again. */
   private boolean backOff(Call call, Reply reply) {
     // While another copy may yet take effect, "this changed nothing" would be a lie.
     if (reply.getRefusal().getCode() != Refusal.Code.RESOURCE_EXHAUSTED
@@ -264,10 +272,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   /** Ends the calls that are out of time, and queues those that are due to go again. */
   private void sweep() {
     sweeping = false;
-    if (everyReplicaRejectsUs()) {
-      var reason = failures.values().iterator().next();
-      failAll(reason.getCode(), "cannot use " + site + ": " + reason.getDescription());
-    }
+    failAllIfRejected();
     long now = System.nanoTime();
     for (var calls = pending.values().iterator(); calls.hasNext(); ) {
       Call call = calls.next();
@@ -283,42 +288,37 @@ final class Session implements LeaderStream.Handler<Replies> {
     scheduleSweep();
   }
 
-  private boolean everyReplicaRejectsUs() {
+  private void failAllIfRejected() {
     var known = dialer.directory().site(site);
-    return known != null
-        && stream.address() == null
-        && known.getReplicasList().stream()
-            .allMatch(
-                it -> Failures.isPermanent(failures.getOrDefault(it.getAddress(), Status.OK)));
+    Status reason =
+        known == null || stream.address() != null ? null : failedDials.rejectionByAll(known);
+    if (reason != null) {
+      failAll(reason.getCode(), "cannot use " + site + ": " + reason.getDescription());
+    }
   }
 
   private void expire(Call call) {
     String within = " within %.1f s".formatted(call.timeout.toMillis() / 1000.0);
     if (stream.address() == null) {
-      String why =
-          failures.entrySet().stream()
-              .map(it -> it.getKey() + ": " + it.getValue().getDescription())
-              .collect(joining("; "));
       fail(
           call,
           Status.Code.UNAVAILABLE,
           "cannot reach a leader of %s%s (%s): check that its replicas are running"
-              .formatted(site, within, why.isEmpty() ? "no replica answered" : why));
-    } else if (call.overloads > 0 || call.place == Place.QUEUED) {
+              .formatted(site, within, failedDials.describe()));
+    } else if (call.mayTakeEffect()) {
+      String earlier = call.whyRefused.isEmpty() ? "" : " (it had said: " + call.whyRefused + ")";
+      fail(
+          call,
+          Status.Code.DEADLINE_EXCEEDED,
+          "%s did not answer%s%s: the call may still take effect, and is safe to repeat"
+              .formatted(site, within, earlier));
+    } else {
       fail(
           call,
           Status.Code.RESOURCE_EXHAUSTED,
           call.whyRefused.isEmpty()
               ? site + " is overloaded, and found no room" + within + ": send less"
               : site + " did not take the call" + within + ": " + call.whyRefused);
-    } else {
-      fail(
-          call,
-          Status.Code.DEADLINE_EXCEEDED,
-          site
-              + " did not answer"
-              + within
-              + ": the call may still take effect, and is safe to repeat");
     }
   }
 
@@ -347,7 +347,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   private void fail(Call call, Status.Code code, String message) {
     pendingBytes.addAndGet(-call.bytes());
     call.result.completeExceptionally(
-        call.place == Place.ON_STREAM || call.hasStrayCopy
+        call.mayTakeEffect()
             ? CustodyException.unanswered(code, message)
             : CustodyException.refused(code, message));
   }

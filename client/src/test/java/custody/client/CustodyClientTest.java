@@ -134,6 +134,18 @@ class CustodyClientTest {
   }
 
   @Test
+  void aCallThatIsPutOffAndThenTakenIsNotSaidToHaveBeenRefused() {
+    var seen = new AtomicInteger();
+    sites.serve(
+        "z01", _ -> seen.incrementAndGet() == 1 ? refusal(Refusal.Code.RESOURCE_EXHAUSTED) : null);
+    await(client.connect("z01"));
+
+    var late = failure(client.call("z01", INFO, Duration.ofSeconds(4)));
+    assertThat(late.code()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+    assertThat(late).hasMessageContaining("may still take effect");
+  }
+
+  @Test
   void aRefusalForOverloadIsNoAnswerWhileAnotherCopyMayTakeEffect() {
     var answer = exchangeLeftUnanswered(LONG);
     var seen = new AtomicInteger();
