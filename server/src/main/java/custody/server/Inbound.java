@@ -89,6 +89,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
         Objects.requireNonNullElseGet(Status.trailersFromThrowable(failure), Metadata::new));
   }
 
+  /** Sends a message, unless the stream has ended. A caller that stops reading loses the stream. */
   @Override
   public void accept(O message) {
     if (handler == null) {
@@ -133,7 +134,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
         });
   }
 
-  /** From any thread. */
+  /** From any thread. Asks for several at a time, since each request is a task for gRPC. */
   private void askForAnother() {
     if (credits.incrementAndGet() % (MESSAGES_AHEAD / 2) == 0) {
       call.request(MESSAGES_AHEAD / 2);

@@ -36,7 +36,7 @@ final class Membership {
     this.machine = machine;
   }
 
-  static Map<Integer, String> of(Site site) {
+  static Map<Integer, String> addresses(Site site) {
     return site.getReplicasList().stream()
         .collect(Collectors.toMap(Member::getNumber, Member::getAddress));
   }
@@ -44,25 +44,30 @@ final class Membership {
   /** The site's own description is acknowledged only once its replicas are the ones listed. */
   void setSite(Leader leader, Caller caller, Request request, Consumer<Reply> reply) {
     Site described = request.getSetSite().getSite();
-    new Answer(request.getId(), reply)
-        .attempt(() -> {
-          Access.check(site, caller, request.getCallCase());
-          try {
-            FederationFile.check(described);
-          } catch (IllegalArgumentException e) {
-            throw Refused.invalid(String.valueOf(e.getMessage()));
-          }
-          leader.onRequest(
-              caller,
-              request,
-              result -> {
-                if (result.hasRefusal() || !described.getName().equals(site)) {
-                  reply.accept(result);
-                } else {
-                  waiting.add(described.getVersion(), new Answer(request.getId(), reply));
-                }
-              });
-        });
+    var answer = new Answer(request.getId(), reply);
+    answer.attempt(() -> {
+      // The leader checks this too, but a stranger should hear it before any word on the input.
+      Access.check(site, caller, request.getCallCase());
+      check(described);
+      leader.onRequest(
+          caller,
+          request,
+          result -> {
+            if (result.hasRefusal() || !described.getName().equals(site)) {
+              reply.accept(result);
+            } else {
+              waiting.add(described.getVersion(), answer);
+            }
+          });
+    });
+  }
+
+  private static void check(Site described) {
+    try {
+      FederationFile.check(described);
+    } catch (IllegalArgumentException e) {
+      throw Refused.invalid(String.valueOf(e.getMessage()));
+    }
   }
 
   void tick() {
@@ -70,12 +75,12 @@ final class Membership {
     if (++ticks % TICKS_BETWEEN_CHECKS != 0 || own == null || !change.isDone()) {
       return;
     }
-    if (of(own).equals(replica.members())) {
+    if (addresses(own).equals(replica.members())) {
       waiting.acknowledgeAll();
     } else {
       change =
           replica
-              .changeMembers(of(own))
+              .changeMembers(addresses(own))
               .whenComplete((_, failure) -> {
                 if (failure != null) {
                   LOG.warn("The replicas cannot be changed yet: {}", failure.getMessage());

@@ -68,6 +68,7 @@ final class Reign implements Host, Loop.Chores {
     calls.remove(fail);
   }
 
+  /** Runs the action once, at the end of this turn of the loop. */
   void afterFlush(Runnable action) {
     afterFlush.add(action);
   }

@@ -92,7 +92,7 @@ public final class Server implements AutoCloseable {
     var replication =
         new ReplicaConfig(
             member.getNumber(),
-            Membership.of(requireNonNull(directory.site(site))),
+            Membership.addresses(requireNonNull(directory.site(site))),
             config.directory().resolve("data"),
             address -> dialer.dial(site, address),
             loop,

@@ -52,7 +52,7 @@ final class RevivedSite<S> implements AutoCloseable {
 
   /** Returns once they have elected a leader, and all have applied its whole log. */
   void start(Path home, Site site) throws IOException {
-    Map<Integer, String> members = Membership.of(site);
+    Map<Integer, String> members = Membership.addresses(site);
     for (var member : members.entrySet()) {
       var follower = new Follower();
       var config =
