@@ -18,6 +18,11 @@ final class Admission {
   static final int BURST = 20_480;
   static final int WAIT_MS = 500;
 
+  /** A slow zone is flooded by fewer, if their line still grows after a cut would have shown. */
+  static final int STALE_BURST = 4096;
+
+  static final int STALE_MS = 3000;
+
   /** Always allowed, so that a destination which has been idle can show its pace. */
   static final int LEAST_UNDER_WAY = 256;
 
@@ -51,9 +56,12 @@ final class Admission {
   }
 
   Ticket take(String to) {
-    var ticket = new Ticket(lines.computeIfAbsent(to, _ -> new Line()));
-    if (!ticket.line.isExcused) {
-      ticket.line.underWay.add(ticket);
+    Line line = lines.computeIfAbsent(to, _ -> new Line());
+    line.age();
+    line.takesPerMs += 1 / PACE_MEMORY_MS;
+    var ticket = new Ticket(line);
+    if (!line.isExcused) {
+      line.underWay.add(ticket);
     }
     return ticket;
   }
@@ -61,15 +69,17 @@ final class Admission {
   void tick() {
     int underWay = 0;
     boolean isLate = false;
-    boolean isBehind = false;
+    boolean isStale = false;
     for (var entry : lines.entrySet()) {
       Line line = entry.getValue();
       line.review(isCutOff.test(entry.getKey()));
       underWay += line.underWay.size();
-      isLate |= line.isLate();
-      isBehind |= line.isLate() && line.isLong();
+      if (line.isLong()) {
+        isLate |= line.waitedMs() > WAIT_MS;
+        isStale |= line.waitedMs() > STALE_MS && line.takesPerMs > line.endsPerMs;
+      }
     }
-    if (isFlooded() ? isBehind : underWay > BURST && isLate) {
+    if ((isLate && (underWay > BURST || isFlooded())) || (isStale && underWay > STALE_BURST)) {
       floodedUntilMs = clockMs.getAsLong() + CALM_AFTER_MS;
     }
   }
@@ -96,6 +106,7 @@ final class Admission {
 
   private final class Line {
     SequencedSet<Ticket> underWay = new LinkedHashSet<>();
+    double takesPerMs;
     double endsPerMs;
     boolean isExcused;
     private long agedMs = clockMs.getAsLong();
@@ -117,13 +128,15 @@ final class Admission {
       return underWay.size() >= Math.max(LEAST_UNDER_WAY, endsPerMs * WAIT_MS);
     }
 
-    boolean isLate() {
-      return !underWay.isEmpty() && clockMs.getAsLong() - underWay.getFirst().takenMs > WAIT_MS;
+    long waitedMs() {
+      return clockMs.getAsLong() - underWay.getFirst().takenMs;
     }
 
     void age() {
       long nowMs = clockMs.getAsLong();
-      endsPerMs *= StrictMath.exp((agedMs - nowMs) / PACE_MEMORY_MS);
+      double kept = StrictMath.exp((agedMs - nowMs) / PACE_MEMORY_MS);
+      takesPerMs *= kept;
+      endsPerMs *= kept;
       agedMs = nowMs;
     }
   }

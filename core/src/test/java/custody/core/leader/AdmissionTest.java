@@ -47,10 +47,19 @@ class AdmissionTest {
     one.offered = 0;
     run(WAIT_MS + CALM_AFTER_MS);
 
-    one.offered = BURST / 4;
+    one.offered = BURST / 2;
     one.capacity = 100;
-    run(4000);
+    run(2000);
     assertThat(one.refused).isZero();
+  }
+
+  @Test
+  void aSlowZoneDoesNotWaitForAWholeBurstToGather() {
+    one.capacity = 1000;
+    one.offered = 2000;
+    run(30_000);
+    // When the oldest has waited so long, the newest has twice as much ahead of it.
+    assertThat(one.longestWaitMs).isLessThan(2 * Admission.STALE_MS + WAIT_MS);
   }
 
   @Test
