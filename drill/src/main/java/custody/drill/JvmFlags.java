@@ -11,8 +11,8 @@ final class JvmFlags {
   private static final long LEAST_HEAP_LIMIT_MIB = 640;
   private static final long HEAP_BYTES_PER_JOB = 4096;
 
-  /** Garbage fills any heap in time. With about 270 MiB beside it, this one stays under 1 GiB. */
-  private static final long FLOOR_HEAP_MIB = 736;
+  /** Garbage fills any heap in time. With about 300 MiB beside it, this one stays under 1 GiB. */
+  private static final long FLOOR_HEAP_MIB = 704;
 
   private static final long MOST_JOBS_IN_FLOOR_HEAP = 200_000;
 
@@ -72,6 +72,8 @@ final class JvmFlags {
     if (node.isReplica()) {
       // A worker fails only the job that asked for too much.
       flags.add("-XX:+ExitOnOutOfMemoryError");
+      // Otherwise glibc keeps what RocksDB frees.
+      flags.add("-XX:TrimNativeHeapInterval=5000");
     }
     // Last, so that they win.
     String extra = Objects.requireNonNullElse(System.getenv("CUSTODY_JAVA_OPTS"), "");

@@ -20,7 +20,7 @@ class JvmFlagsTest {
   @ParameterizedTest
   @CsvSource({"50000, 16", "150000, 37", "40, 160", "50000, 4000"})
   void aReplicasFullHeapLeavesRoomUnderOneGibibyte(long jobs, long stateMib) {
-    assertThat(heapLimitMib(REPLICA, jobs, stateMib)).isLessThanOrEqualTo(1024 - 280);
+    assertThat(heapLimitMib(REPLICA, jobs, stateMib)).isLessThanOrEqualTo(1024 - 300);
   }
 
   @Test
