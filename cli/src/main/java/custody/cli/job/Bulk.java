@@ -1,5 +1,7 @@
 package custody.cli.job;
 
+import static java.util.concurrent.CompletableFuture.runAsync;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import custody.api.Shards;
@@ -9,7 +11,9 @@ import custody.cli.Failure;
 import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.cli.output.Progress;
+import custody.client.CustodyClient;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +26,13 @@ import java.util.function.Function;
 
 /** Makes one call for each of many jobs, a window at a time, and accounts for every one. */
 final class Bulk {
+  // Each zone has its own window, so a file that is sorted by zone keeps them all busy.
   private static final int WINDOW = 4000;
+  private static final int ALL_WINDOWS = 32_000;
+
+  /** Room for the heaviest item. */
+  private static final int LEAST_WINDOW = 500;
+
   private static final int PROBLEMS_SHOWN = 100;
 
   /** A job, and the line that named it, or 0 if it came from no file. */
@@ -30,6 +40,11 @@ final class Bulk {
     String job();
 
     long line();
+
+    /** The zone that its call goes to, or "" if that is not known. */
+    default String zone() {
+      return "";
+    }
 
     /** How much of the window its call takes. */
     default int weight() {
@@ -62,44 +77,57 @@ final class Bulk {
   private record Summary(long total, Map<String, Long> outcomes, List<Problem> problems) {}
 
   private final long total;
+  private final Shards shards;
+  private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<Problem> problems = new ArrayList<>();
   private int exitCode = Exit.OK;
 
-  private Bulk(long total) {
+  private Bulk(long total, Shards shards) {
     this.total = total;
+    this.shards = shards;
+  }
+
+  static <T extends Item> Bulk run(
+      String label, Shards shards, List<T> items, Function<T, CompletableFuture<Outcome>> call) {
+    var bulk = new Bulk(items.size(), shards);
+    Collection<List<T>> byZone = items.stream().collect(groupingBy(Item::zone)).values();
+    int window = Math.clamp(ALL_WINDOWS / Math.max(1, byZone.size()), LEAST_WINDOW, WINDOW);
+    try (var progress = new Progress(label, items.size())) {
+      byZone.stream()
+          .map(some ->
+              runAsync(() -> bulk.feed(some, window, call, progress), Thread::startVirtualThread))
+          .toList()
+          .forEach(CustodyClient::await);
+    }
+    return bulk;
   }
 
   /**
    * Once a call goes unanswered it starts no more for that shard's jobs, since each window would
    * wait as long again. A silent zone soon has that effect on every shard.
    */
-  static <T extends Item> Bulk run(
-      String label, Shards shards, List<T> items, Function<T, CompletableFuture<Outcome>> call) {
-    var bulk = new Bulk(items.size());
-    var window = new Semaphore(WINDOW);
-    Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
-    try (var progress = new Progress(label, items.size())) {
-      for (T item : items) {
-        window.acquireUninterruptibly(item.weight());
-        int shard = shards.indexOf(item.job());
-        CompletableFuture<Outcome> outcome =
-            givenUp.contains(shard)
-                ? CompletableFuture.completedFuture(Outcome.good("not tried"))
-                : call.apply(item).exceptionally(Outcome::of);
-        var _ =
-            outcome.thenAccept(ended -> {
-              if (ended.exitCode() >= Exit.NO_ANSWER) {
-                givenUp.add(shard);
-              }
-              bulk.count(item, ended);
-              progress.advance();
-              window.release(item.weight());
-            });
-      }
-      window.acquireUninterruptibly(WINDOW);
+  private <T extends Item> void feed(
+      List<T> items, int size, Function<T, CompletableFuture<Outcome>> call, Progress progress) {
+    var window = new Semaphore(size);
+    for (T item : items) {
+      window.acquireUninterruptibly(item.weight());
+      int shard = shards.indexOf(item.job());
+      CompletableFuture<Outcome> outcome =
+          givenUp.contains(shard)
+              ? CompletableFuture.completedFuture(Outcome.good("not tried"))
+              : call.apply(item).exceptionally(Outcome::of);
+      var _ =
+          outcome.thenAccept(ended -> {
+            if (ended.exitCode() >= Exit.NO_ANSWER) {
+              givenUp.add(shard);
+            }
+            count(item, ended);
+            progress.advance();
+            window.release(item.weight());
+          });
     }
-    return bulk;
+    window.acquireUninterruptibly(size);
   }
 
   /** Reports a dry run. */

@@ -1,5 +1,6 @@
 package custody.cli.job;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Shards;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +20,8 @@ class BulkTest {
       return SHARDS.indexOf(job) == 0;
     }
   }
+
+  private record Job(long line, String job, String zone) implements Bulk.Item {}
 
   @Test
   void aSilentShardStopsOnlyItsOwnRows() {
@@ -36,5 +40,32 @@ class BulkTest {
             });
     assertThat(tried).filteredOn(Row::isOfDeadShard).hasSize(1);
     assertThat(tried).containsAll(rows.stream().filter(row -> !row.isOfDeadShard()).toList());
+  }
+
+  @Test
+  void aSlowZoneHoldsUpNoOtherInAFileThatIsSortedByZone() {
+    int each = 10_000;
+    List<Job> jobs =
+        IntStream.range(0, 2 * each)
+            .mapToObj(i -> new Job(i + 1, "job-" + i, i < each ? "slow" : "quick"))
+            .toList();
+    var quickCalls = new AtomicInteger();
+    var afterTheQuick = new CompletableFuture<Bulk.Outcome>().orTimeout(1, MINUTES);
+
+    var _ =
+        Bulk.run(
+            "Importing",
+            Shards.ONE,
+            jobs,
+            job -> {
+              if (job.zone().equals("slow")) {
+                return afterTheQuick;
+              } else if (quickCalls.incrementAndGet() == each) {
+                afterTheQuick.complete(Bulk.Outcome.good("late"));
+              }
+              return CompletableFuture.completedFuture(Bulk.Outcome.good("early"));
+            });
+
+    assertThat(afterTheQuick).isCompleted();
   }
 }
