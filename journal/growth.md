@@ -2,7 +2,7 @@
 
 **Problem.** A zone keeps every record for ever, and a job's chain grows with each hop. Neither may slow a move,
 a restart or an admission, or take memory. The design says that they cannot: history is on disk, and an
-admission checks one record. This page is the check of that claim.
+admission checks one record. This page is the check of that claim, and [whole-chain.md](whole-chain.md) has long chains.
 
 All runs were on a shared 32-core machine. Memory, disk and CPU time hold up under that. Wall times are upper bounds.
 
@@ -77,31 +77,6 @@ the heap grows: one log goes from 65 to 575 MiB between two collections. That is
 
 Large regions are the cure, but every zone would pay for them, and the garbage is bounded by the heap's limit. So they are
 in `docs/deploying.md` and not the default. Fewer copies of each state would help both cases, and was not tried.
-
-## Long chains
-
-`custody scenario chain-growth` first makes 600,000 real hops between two zones. Then jobs of each age tour five zones
-that have never seen them, side by side, so the load (140) falls on all alike.
-
-| Hops | Moves | Handoff p50 (ms) | p99 (ms) |
-| --- | --- | --- | --- |
-| 0 | 500 | 337.6 | 560.6 |
-| 1,000 | 500 | 336.7 | 562.7 |
-| 5,000 | 500 | 338.3 | 564.3 |
-
-The alternative is to send the whole chain and check it on admission. It was not built into the zones.
-`WholeChainBenchmark HOME JOB...` fetches real lineages from a running cluster, and times that check: the median
-CPU time of 201 warm rounds. It is the kindest case, with shared proofs and with signatures already checked.
-
-| Hops | Records | Bytes | CPU (ms) |
-| --- | --- | --- | --- |
-| 0 | 1 | 862 | 0.01 |
-| 1,000 | 2,001 | 383,559 | 4.1 |
-| 5,000 | 10,001 | 1,655,937 | 19.0 |
-
-That is on each of the receiver's replicas, beside 0.7 ms for a whole drained move on all machines together. One
-thread could admit about 50 of the oldest jobs a second. The bytes are worse: 500 such moves a second would need
-6.6 Gbit/s, and each would outgrow a long link's TCP window.
 
 ## Two million jobs
 

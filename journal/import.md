@@ -1,0 +1,24 @@
+# Importing jobs
+
+**Problem.** `job import` of 2 million rows took 179 and 248 s, where a drill created as many through the Java client in 89
+and 100 s. Those were different clusters on different numbers of cores, so the command may not have been at fault.
+
+We ran both on one cluster, alternately: 60,000 jobs of 256 B for two zones, with everything on 3 cores of a busy machine. The file
+was sorted by zone. The client program alternated between the zones, with 16,384 calls in flight, as a drill has. No worker
+ran the jobs. Times include a start without the ahead-of-time cache, and two runs that warmed the cluster (72 and 53 s) are left out.
+
+| Seconds | No link delay | 680 ms from each zone to the sink |
+| --- | --- | --- |
+| The client | 18.7, 18.2 | 27.4 |
+| `job import`, one window of 4,000 | 18.2 | 33.2, 31.7 |
+| **`job import`, a window for each zone** | 17.2 | 23.9, 24.8, and one stopped at 60 |
+
+With no delay there is no gap. The command and the client program each used 12 to 14 s of CPU, and the cluster 33 to 38.
+
+With delay the command was at fault. A create waits for the operator's round trip to the zone and the zone's to the sink, which
+680 ms stands for. One window then allows 5,900 a second however many zones there are, or 340 s for 2 million. Each zone now has
+its own window, whatever the order of the file. The gain here is small because the three cores are the next limit.
+It was not measured at 2 million.
+
+In the run that we stopped, both zones changed leader. We did not find out why, nor whether it would have ended. A later import
+of 100,000 ended with every job made, through four changes of leader, two of which we caused with a pause of 4 s.
