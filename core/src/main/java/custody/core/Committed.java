@@ -3,13 +3,17 @@ package custody.core;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Bundle;
+import custody.api.Envelopes;
+import custody.api.Parcel;
 import custody.core.log.Command;
 import custody.core.log.Entry;
+import custody.lineage.HashedRecord;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,7 @@ public final class Committed {
   private final Entry entry;
   private final IdentityHashMap<Bundle, OpenBundle> opened = new IdentityHashMap<>();
 
+  private final Map<Parcel, WholeChain> chains = new IdentityHashMap<>();
   private final List<OpenBundle> toCertify = new ArrayList<>();
 
   public Committed(Entry entry) {
@@ -32,6 +37,7 @@ public final class Committed {
       if (command.hasReceive()) {
         openToCertify(command.getReceive().getSeals());
         command.getReceive().getUnconfirmedList().forEach(this::open);
+        openChains(command.getReceive());
       } else if (command.hasSettle()) {
         openToCertify(command.getSettle());
       } else if (command.hasSinkCall()) {
@@ -83,6 +89,28 @@ public final class Committed {
   /** The bundles whose certificates applying the entry will check. */
   public List<OpenBundle> toCertify() {
     return toCertify;
+  }
+
+  /** The chain in one of this entry's parcels, if it must be checked. */
+  public @Nullable WholeChain chain(Parcel parcel) {
+    return chains.get(parcel);
+  }
+
+  private void openChains(Envelopes envelopes) {
+    OpenBundle seals = opened(envelopes.getSeals());
+    if (seals == null || seals.records().size() != envelopes.getParcelsCount()) {
+      return;
+    }
+    for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
+      Parcel parcel = envelopes.getParcels(offset);
+      HashedRecord seal = seals.records().get(offset);
+      if (parcel.hasState() && WholeChain.isDue(seal.record())) {
+        List<OpenBundle> bundles =
+            parcel.getChainList().stream().flatMap(it -> Stream.ofNullable(tryOpen(it))).toList();
+        toCertify.addAll(bundles);
+        chains.put(parcel, WholeChain.of(bundles, seal));
+      }
+    }
   }
 
   private void openToCertify(Bundle bundle) {

@@ -8,6 +8,7 @@ import custody.core.rows.Place;
 import custody.core.rows.Transfer;
 import custody.core.rows.Unconfirmed;
 import custody.core.zone.Archive;
+import custody.core.zone.Chains;
 import custody.core.zone.ZoneState;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -114,7 +115,12 @@ final class Courier {
       envelopes.addParcels(
           outgoing.reclaiming
               ? Parcel.getDefaultInstance()
-              : Parcel.newBuilder().setState(state.jobs().state(transfer.getStay())).build());
+              : Parcel.newBuilder()
+                  .setState(state.jobs().state(transfer.getStay()))
+                  .addAllChain(
+                      new Chains(state)
+                          .before(state.archive().record(transfer.getLeaf()), certificate))
+                  .build());
     }
     long[] leaves = batch.keySet().stream().mapToLong(Long::longValue).toArray();
     return envelopes
@@ -126,6 +132,6 @@ final class Courier {
     Transfer transfer = outgoing.transfer;
     return BYTES_BESIDE_STATE
         + transfer.getSeal().getLabels().length()
-        + (outgoing.reclaiming ? 0 : transfer.getStay().getStateBytes());
+        + (outgoing.reclaiming ? 0 : Lane.parcelBytes(transfer));
   }
 }

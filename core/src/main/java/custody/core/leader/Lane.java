@@ -11,8 +11,18 @@ public enum Lane {
   /** With its seal, this fits TCP's first window, so what follows it loses no round trip. */
   private static final int EXPRESS_STATE_BYTES = 8 << 10;
 
+  private static final int BYTES_PER_CHAINED_RECORD = 170;
+
   static Lane of(Transfer transfer) {
-    return transfer.getDrain().isEmpty() && !isBig(transfer.getStay()) ? EXPRESS : BULK;
+    return transfer.getDrain().isEmpty() && parcelBytes(transfer) <= EXPRESS_STATE_BYTES
+        ? EXPRESS
+        : BULK;
+  }
+
+  /** An estimate, so that a long chain is batched and kept out of others' way as a big state is. */
+  static int parcelBytes(Transfer transfer) {
+    return transfer.getStay().getStateBytes()
+        + Math.toIntExact(transfer.getSeal().getPosition() * BYTES_PER_CHAINED_RECORD);
   }
 
   static boolean isBig(Stay stay) {

@@ -35,6 +35,9 @@ final class Keys {
   /** By job: Episode. */
   static final char EPISODES = 'h';
 
+  /** By job: KeptChain. */
+  static final char CHAINS = 'w';
+
   /** By drain: DrainRow. By drain and job: LeftJob. */
   static final char DRAINS = 'd';
 

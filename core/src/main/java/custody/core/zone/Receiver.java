@@ -6,8 +6,10 @@ import custody.api.Head;
 import custody.api.Limits;
 import custody.api.Parcel;
 import custody.api.RecordType;
+import custody.core.Committed;
 import custody.core.Inputs;
 import custody.core.Refused;
+import custody.core.WholeChain;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
@@ -37,10 +39,12 @@ final class Receiver {
 
   private final ZoneState zone;
   private final Scribe scribe;
+  private final Committed entry;
   private final Map<ByteString, Foreign> carriedByHash = new HashMap<>();
 
   /** The carried records need no signature check here: the seals' hashes vouch for them (R10). */
-  Receiver(ZoneState zone, Scribe scribe, List<OpenBundle> carried) {
+  Receiver(ZoneState zone, Scribe scribe, Committed entry, List<OpenBundle> carried) {
+    this.entry = entry;
     this.zone = zone;
     this.scribe = scribe;
     for (OpenBundle bundle : carried) {
@@ -112,6 +116,7 @@ final class Receiver {
                   parcel.getState(),
                   sealed.getStateHash(),
                   sealed.getStep());
+      new Chains(zone).keep(sealed, parcel);
       scribe.open(next, verdict.head(), stay);
     } else if (follows) {
       scribe.save(sealed.getJob(), next);
@@ -141,7 +146,9 @@ final class Receiver {
         || !Hashes.sha256(parcel.getState()).equals(seal.getStateHash())) {
       return "the state does not match its seal";
     }
-    return zone.routing().objectionToArrival(head, seal.getZone());
+    WholeChain chain = entry.chain(parcel);
+    String flaw = chain == null ? null : chain.objection(zone.trust());
+    return flaw != null ? flaw : zone.routing().objectionToArrival(head, seal.getZone());
   }
 
   /**

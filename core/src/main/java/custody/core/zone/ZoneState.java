@@ -100,7 +100,8 @@ public final class ZoneState {
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
                 .toList();
         return new Applied(
-            null, new Receiver(this, scribe, carried).receive(seals, envelopes.getParcelsList()));
+            null,
+            new Receiver(this, scribe, entry, carried).receive(seals, envelopes.getParcelsList()));
       }
       case CREATE -> {
         return new Applied(null, holder.create(command.getCreate()));

@@ -78,7 +78,10 @@ final class Creator {
     String next = zones.get((zones.indexOf(create.zone()) + 1) % zones.size());
     for (int hop = 0; hop < create.hops(); hop++) {
       String to = hop % 2 == 0 ? next : create.zone();
-      String requestId = calls.requestId(cue) + "-" + hop;
+      // As WholeChain reads them: only the last hop has its chain checked.
+      int left = create.hops() - hop;
+      String requestId =
+          calls.requestId(cue) + "-" + hop + (left > 2 ? "-bare" : left == 2 ? "-priming" : "");
       Call call = moves.move(Cue.now(cue.line()), requestId, job, to, 1).join();
       MoveReply reply = Calls.replyOf(call).getMove();
       if (reply.getOutcome() != MoveReply.Outcome.DONE) {
