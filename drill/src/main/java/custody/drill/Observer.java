@@ -10,6 +10,7 @@ import custody.api.ReplicaInfo;
 import custody.api.Site;
 import custody.api.ZoneGrpc;
 import custody.api.ZoneInfo;
+import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
@@ -17,6 +18,8 @@ import custody.transport.Route;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.net.Socket;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,7 +28,7 @@ import java.util.function.Function;
 
 /** Asks single replicas about themselves, past any proxy. */
 final class Observer implements AutoCloseable {
-  private static final long DEADLINE_MS = 3000;
+  private static final int DEADLINE_MS = 3000;
 
   private final Directory directory;
   private final Dialer dialer;
@@ -57,6 +60,9 @@ final class Observer implements AutoCloseable {
   }
 
   private <T> Optional<T> ask(Node replica, Function<ManagedChannel, T> call) {
+    if (!channels.containsKey(replica) && !listens(replica)) {
+      return Optional.empty();
+    }
     ManagedChannel channel = channels.computeIfAbsent(replica, this::dial);
     try {
       return Optional.of(call.apply(channel));
@@ -70,9 +76,23 @@ final class Observer implements AutoCloseable {
     }
   }
 
+  /** A refused channel costs so much more that polling would slow the replicas' start. */
+  private boolean listens(Node replica) {
+    try (var socket = new Socket()) {
+      socket.connect(Addresses.resolve(address(replica)), DEADLINE_MS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private ManagedChannel dial(Node replica) {
+    return dialer.dial(replica.site(), address(replica));
+  }
+
+  private String address(Node replica) {
     Site site = Objects.requireNonNull(directory.site(replica.site()));
-    return dialer.dial(site.getName(), site.getReplicas(replica.number() - 1).getAddress());
+    return site.getReplicas(replica.number() - 1).getAddress();
   }
 
   @Override
