@@ -91,11 +91,35 @@ little for standbys to save. We could not explain the 607. Three shorter, traced
 more zones to a core than the full size has. Before and after, each of the 15 sites elected one leader and kept it. p99 was
 507 and 505 ms, CPU 29.2 and 29.6 ms a move, and the largest replica 295 and 332 MiB.
 
+## The silent leader's tail
+
+We logged each change of each replica's timeout in `minority --zones 3 --jobs 1500 --per-minute 900 --seconds 96`, on three
+cores. A voter refuses trials until its own timeout has passed, so the more patient of two sets the pace. Two things raised
+it that say nothing of the machine, and a rise wore off by only 25 ms a second:
+
+- A restarted replica was slow to read its heartbeats, and doubled its allowance for a start: from 1.1 to 2.2 s, while its
+  sibling stayed at 0.65 s.
+- Each real silence doubled it again, up to the limit of 4 s.
+
+| Option | Verdict |
+| --- | --- |
+| Forget every rise quickly | A machine that stalls every ten seconds would elect every time |
+| Learn only when the old leader proves to be alive | Only the winner is sure to hear from it |
+| Forget quickly the first silence in a minute that outlasts the timeout | Built. With 7 zones on three cores it had 3 needless elections, against none before, and one voter had just forgotten a silence of a leader that was alive. |
+| **The same, only if the leader was replaced; and ignore lateness for 15 s after joining a sitting leader** | Chosen. A site pays at most one more election a minute. That run was not repeated. |
+
+At the `isolate`, the voters' timeouts in two sites had been 0.4 and 2.6 s, and 0.65 and 3.6 s. With the third option they were
+0.4 and 0.4 s, and 0.4 and 0.95 s. The four sites' pauses went from 1.5 to 4.9 s, to 0.6 to 1.9 s. The other faults' pauses
+were worse in that run, up to 9.8 s against 4.2: the host's load had risen from 85 to 140, and a restart took 12 s.
+
+**One more split vote.** When two trials crossed, one replica gave way. If a tick came next, the library began a new trial,
+which was held back but counted the old one's grant. With ticks among the deliveries, 3 and 12 of 300 simulated deaths
+needed a second term, at two speeds of the network. Now 0 and 1 do.
+
 ## What is left
 
-- **A silent leader still misses the target** in 5 of 12 cases. Most elections came 0.45 s after the fault, but z03's and
-  z04's took 0.8 to 1.4 s. Most likely late heartbeats had raised their timeouts, and a real silence doubles it too. It
-  could be doubled only if the old leader turns out to be alive, but that is the rule that ended the storm of elections
-  at 40 zones, and we had no such run to try it on.
+- **The target is not shown to be met.** The last changes were measured only on three starved cores, where the restarts
+  themselves pause every site for seconds. They have not run at 40 zones.
+- For 8 s after a restart, and while heartbeats really are late, a silent leader is still replaced slowly. That is meant.
 - A worker's inventory of 50,000 jobs holds the new leader's loop for about 110 ms.
 - A voter syncs its state file twice, for the term and then for the vote.

@@ -93,6 +93,53 @@ At a load of 20, `EvidenceBenchmark 5 1000` gave 525 to 599 ms for `verify` and 
 | Huge pages | The same median. It warns on a kernel that has none |
 | A small heap; compiling four times later | 654 and 699 ms, against 551 |
 
+## The third round: replicas
+
+`everything-killed` restarts 11 JVMs at once, and on two loaded cores it broke promise 4. We guessed that 3.5 s was a
+fixed wait before the first election. There is none: a trial begins with the floor, and that time was cold handshakes.
+Both cores were busy throughout, so only CPU counts. This is a profile of all 11:
+
+| Cause | Share | Cure |
+| --- | --- | --- |
+| The quick compiler, which local clusters told to compile ten times sooner | 36% | Only from 8 zones up. It is now 24%. |
+| Loading, linking and resolving classes, and generating lambdas | 21% | The servers' cache is linked too |
+| Inflating AWS-LC, BoringSSL and epoll into temporary files, and hashing the first | 5% | The build unpacks them into `lib/native` |
+| The JDK's P-256 | 4% | A process that loads AWS-LC anyway checks certificates with it |
+| Full collections, in 12 places, as the quick compiler's small code cache grew | 1 to 5% | Reserve the usual size |
+| The drill, making a channel for each poll of each starting replica | About 10% of the cores | It first tries a bare socket |
+
+There was one real wait. A winner that was still applying its log said "I do not lead", slowly, and so workers backed
+off for up to 3 s. It now holds their streams.
+
+Three replicas started together on two cores, until one leads. Medians of three, at a load of about 60:
+
+| | Wall time | CPU for each | Resident |
+| --- | --- | --- | --- |
+| Before | 4.0 s | 2.9 s | 178 MiB |
+| Before, with the usual compiler thresholds | 3.2 s | 2.3 s | 172 MiB |
+| After | 2.4 s | 1.6 s | 175 MiB |
+
+The scenario's longest blackout, of which 2 to 5 s is the outage itself. It ran on two cores of its own, but a busy
+host slowed those: the same start took 2.1 s of CPU at one time and 4.5 s at another.
+
+| Load on the other cores | Before | After, or with most of the cures |
+| --- | --- | --- |
+| 25 to 130 | 26.5 and 26.6 s | 18.8, 19.4 and 20.1 s; 23.7 s with a profiler |
+| 160 to 200 | 44.1 s | 31.5, 32.5 and 35.8 s, which are stalls of 27.1, 28.4 and **31.1 s** |
+
+So the margin is wider by a quarter, and cores at half speed can still break the promise.
+
+The commands gained little. At a load of 155, in ms of CPU: `job show` 2,052 to 1,987, `status` 2,775 to 2,514, and
+`lineage show` 2,658 to 2,088. They now reflect without generating code. Two lost the unlinked cache and got worse:
+`--version`, which now uses none, 627 to 741, and `--help` 1,381 to 1,623.
+
+| Not kept | Result |
+| --- | --- |
+| AWS-LC for every command's certificates | `job show` took 660 ms either way: its classes are signed, so the cache refuses them |
+| The same, with that jar's signature removed | 580 ms. But a JDK that demands signed providers would probably fail its self-tests. |
+| No huge pages; compiling three times later; reflection without generated code in servers | No change that we could see |
+| Less inlining in the quick compiler | About 15% less CPU at a start, which is the noise, and it would slow all later work |
+
 ## The design
 
 - The launcher makes the caches on first use, since they fit only one JDK build and one set of jars. It is done in
@@ -102,6 +149,7 @@ At a load of 20, `EvidenceBenchmark 5 1000` gave 525 to 599 ms for `verify` and 
 - The launcher compares the caches' time with each jar's, and never uses a stale one. If training fails,
   it runs without a cache and does not try again until the jars change.
 - A server never makes the caches: its service user cannot write to the installation.
+- The launcher puts `lib/native` on the library path. Without it, each library unpacks a copy of its own.
 - picocli is given only the command that was named, since it reflects on all that it is given.
 - The launcher finds the JDK with shell built-ins alone.
 
