@@ -21,6 +21,11 @@ public interface Leader {
   /** Sends and proposes whatever is waiting. Call it after each batch of the other calls. */
   void flush();
 
+  /** Whether work waits that is in full batches already, so that a later flush only delays it. */
+  default boolean isRushing() {
+    return false;
+  }
+
   /** Called once it is deposed, for a leader that holds more than memory. */
   default void close() {}
 }

@@ -21,6 +21,11 @@ final class Loop implements Executor, AutoCloseable {
     void tick();
 
     void flush();
+
+    /** Whether turns should follow each other at once, however busy the loop is. */
+    default boolean isRushing() {
+      return false;
+    }
   }
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -60,7 +65,7 @@ final class Loop implements Executor, AutoCloseable {
     try {
       for (long tickAt = System.nanoTime(); !closed; ) {
         long began = System.nanoTime();
-        long strideNanos = stride.nanos();
+        long strideNanos = chores != null && chores.isRushing() ? 0 : stride.nanos();
         runBatch(began + Math.max(BATCH_NANOS, strideNanos));
         if (chores != null) {
           if (System.nanoTime() - tickAt >= 0) {

@@ -93,6 +93,11 @@ final class Reign implements Host, Loop.Chores {
   }
 
   @Override
+  public boolean isRushing() {
+    return leader.isRushing();
+  }
+
+  @Override
   public long monotonicMs() {
     return Math.floorDiv(System.nanoTime(), 1_000_000);
   }

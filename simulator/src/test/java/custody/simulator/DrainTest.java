@@ -1,12 +1,15 @@
 package custody.simulator;
 
 import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.LeftJob;
+import custody.api.PeerCall;
 import custody.api.Policy;
+import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +17,10 @@ import org.junit.jupiter.api.Test;
 class DrainTest extends Script {
   private static DrainPlan.Builder plan(String id) {
     return DrainPlan.newBuilder().setId(id);
+  }
+
+  private static boolean isRushing(SimulatedZone zone) {
+    return requireNonNull(zone.leader()).leader().isRushing();
   }
 
   private static int held(SimulatedZone zone) {
@@ -38,6 +45,24 @@ class DrainTest extends Script {
     z1.operator.reopen().await();
     seconds(2);
     moveAndWait(holder, z1);
+  }
+
+  @Test
+  void aBigDrainIsRushedAndItsSealsShareTheirProofs() {
+    int jobs = createJobs(z1, "us", 4000, 600_000).size();
+    Network.Tap envelopes = network.record(Packet::isEnvelope);
+    z1.operator.drain(plan("night"));
+
+    until(() -> isRushing(z1));
+    awaitEnd(z1, "night");
+
+    assertThat(isRushing(z1)).isFalse();
+    assertThat(held(z2) - held(z3)).isBetween(-100, 100);
+    int proofBytes =
+        envelopes.packets().stream()
+            .mapToInt(it -> ((PeerCall) it.body()).getEnvelopes().getSeals().getProof().size())
+            .sum();
+    assertThat(proofBytes / Hashes.BYTES).isLessThan(jobs / 2);
   }
 
   @Test

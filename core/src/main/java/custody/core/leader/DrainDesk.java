@@ -174,6 +174,10 @@ final class DrainDesk {
     feeds.values().forEach(DrainFeed::flush);
   }
 
+  boolean isRushing() {
+    return !runs.isEmpty() && runs.values().stream().anyMatch(DrainRun::isRushing);
+  }
+
   private DrainFeed feed(String id) {
     return feeds.computeIfAbsent(id, _ -> new DrainFeed(term, id));
   }

@@ -40,6 +40,11 @@ final class DrainRun {
   /** A paced drain that has fallen behind makes up no more than this. */
   private static final int CATCH_UP_MS = 1000;
 
+  /** Below this many jobs, a drain gains nothing by handling them in bulk. */
+  private static final int MANY = 1024;
+
+  private static final int RUN = 64;
+
   private final Term term;
   private final Links links;
   private final Sealer sealer;
@@ -56,6 +61,7 @@ final class DrainRun {
   private final Map<String, String> blocked = new LinkedHashMap<>();
   private final Map<String, Map<String, String>> refusals = new HashMap<>();
   private int nextOutlet;
+  private long taken;
   private double slotMs;
   private long retriedMs;
   private long progressMs;
@@ -116,6 +122,11 @@ final class DrainRun {
     }
   }
 
+  /** Whether jobs are leaving by the thousand. */
+  boolean isRushing() {
+    return open.size() > MANY && term.nowMs() - progressMs < RETRY_MS;
+  }
+
   private boolean takes(JobRow row) {
     return row.hasStay() && row.getStay().getArrival() < horizon && selector.test(row.getHead());
   }
@@ -162,7 +173,7 @@ final class DrainRun {
         continue;
       }
       if (outlet.hasRoom() && sealer.isOpen(outlet.zone)) {
-        nextOutlet = (nextOutlet + tried + 1) % outlets.size();
+        nextOutlet = (nextOutlet + tried + (endsRun() ? 1 : 0)) % outlets.size();
         send(job, row, drain, outlet);
         slotMs += gapMs;
         return true;
@@ -182,6 +193,14 @@ final class DrainRun {
               outlets.stream().map(outlet -> requireNonNull(objection(job, row, outlet)))));
     }
     return true;
+  }
+
+  /**
+   * Neighbouring Seals share their proof and their page, so jobs go to each destination in runs.
+   * The first jobs go singly, which keeps a small drain even.
+   */
+  private boolean endsRun() {
+    return ++taken < MANY || taken % RUN == 0;
   }
 
   /** A handoff waits for the destination and the sink at once. */

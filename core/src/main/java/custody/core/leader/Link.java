@@ -149,7 +149,7 @@ final class Link {
 
   /** The log refuses a verdict whose roster was replaced on the way. */
   private void askAgainIfUnsettled(Outgoing outgoing) {
-    if (find(outgoing.transfer) != null) {
+    if (!outgoing.settled) {
       outgoing.verdict = null;
       bulk.unanswered().add(outgoing, 1, term.nowMs());
     }

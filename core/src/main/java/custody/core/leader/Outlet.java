@@ -8,10 +8,13 @@ import java.util.function.IntSupplier;
  * and beside it what the link holds. So a drain fills a long link, but no queue grows for that.
  */
 final class Outlet {
-  private static final int LEAST_QUEUED = 1024;
+  private static final int LEAST_WINDOW = 1024;
 
-  /** With fewer in the queues in all, the sender would idle whenever a disk or a peer paused. */
-  private static final int QUEUED_TOGETHER = 6144;
+  /** With fewer on their way in all, the sender would idle whenever a disk or a peer paused. */
+  private static final int LEAST_WINDOWS_TOGETHER = 6144;
+
+  /** Beside a link's worth of jobs, more than this in the queues only lengthens blackouts. */
+  private static final double QUEUED_SHARE = 0.75;
 
   /** Until it is measured, a job's time in the queues is taken to be long. */
   private static final int FIRST_QUEUED_MS = 300;
@@ -22,7 +25,7 @@ final class Outlet {
   private static final int BYTES_PER_UNIT = 16 << 10;
 
   final String zone;
-  private final int mayQueue;
+  private final int leastWindow;
   private final IntSupplier roundTripMs;
   private int leastRoundTripMs = Integer.MAX_VALUE;
   private double queuedMs = FIRST_QUEUED_MS;
@@ -31,7 +34,7 @@ final class Outlet {
   /** A handoff needs {@code roundTripMs} for the network, by the latest pings. */
   Outlet(String zone, int outlets, IntSupplier roundTripMs) {
     this.zone = zone;
-    this.mayQueue = Math.max(LEAST_QUEUED, QUEUED_TOGETHER / outlets);
+    this.leastWindow = Math.max(LEAST_WINDOW, LEAST_WINDOWS_TOGETHER / outlets);
     this.roundTripMs = roundTripMs;
   }
 
@@ -41,7 +44,8 @@ final class Outlet {
 
   /** By Little's law, the link and the queues hold jobs in proportion to the time spent in each. */
   boolean hasRoom() {
-    return open < mayQueue * (1 + floorMs() / Math.max(LEAST_QUEUED_MS, queuedMs));
+    double linkPerQueued = floorMs() / Math.max(LEAST_QUEUED_MS, queuedMs);
+    return open < leastWindow * Math.max(1, QUEUED_SHARE * (1 + linkPerQueued));
   }
 
   void onTaken(int weight) {
@@ -55,7 +59,7 @@ final class Outlet {
   /** Averages the time in the queues over about one window of jobs. */
   void onEnded(int weight, long tookMs) {
     leastRoundTripMs = floorMs();
-    queuedMs += (tookMs - leastRoundTripMs - queuedMs) * weight / Math.max(open, mayQueue);
+    queuedMs += (tookMs - leastRoundTripMs - queuedMs) * weight / Math.max(open, leastWindow);
     open -= weight;
   }
 

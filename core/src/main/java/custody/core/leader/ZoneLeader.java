@@ -278,4 +278,9 @@ public final class ZoneLeader implements Leader {
     term.proposals().flush();
     term.barriers().flush();
   }
+
+  @Override
+  public boolean isRushing() {
+    return drains.isRushing();
+  }
 }

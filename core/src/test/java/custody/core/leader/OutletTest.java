@@ -7,7 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutletTest {
-  private static final int QUEUED = 6144;
+  private static final int LEAST_WINDOW = 6144;
+  private static final int QUEUED = 4608;
 
   private final Outlet outlet = new Outlet("z2", 1, () -> this.pingMs);
   private int pingMs;
@@ -15,12 +16,13 @@ class OutletTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 80, 340})
-  void asManyQueueBehindALongLinkAsBehindNone(int roundTripMs) {
+  void theWindowGrowsByWhatTheLinkHolds(int roundTripMs) {
     pingMs = roundTripMs;
 
     deliver(30, roundTripMs);
 
-    assertThat(open - 30 * roundTripMs).isCloseTo(QUEUED, withinPercentage(2));
+    assertThat(open)
+        .isCloseTo(Math.max(LEAST_WINDOW, QUEUED + 30 * roundTripMs), withinPercentage(2));
   }
 
   @ParameterizedTest
@@ -32,7 +34,7 @@ class OutletTest {
     pingMs += 2000;
     deliver(2, roundTripMs);
 
-    assertThat(open - 2 * roundTripMs).isCloseTo(QUEUED, withinPercentage(2));
+    assertThat(open).isCloseTo(LEAST_WINDOW, withinPercentage(2));
   }
 
   /** Keeps the outlet full towards a peer that takes so many jobs a millisecond. */
