@@ -8,8 +8,9 @@ import type {
   Reply,
   SinkJob,
 } from './api.js';
+import type { Skews } from './cluster/clocks.js';
 
-/** One request and its answer. All times are this machine's clock, which every process shares. */
+/** One request and its answer. All times are this machine's clock. */
 export interface Call<K extends CallName = CallName> {
   name: K;
   site: string;
@@ -24,6 +25,8 @@ export interface Call<K extends CallName = CallName> {
   answeredAt?: number;
   /** What the manual says must come of it, for a call that is wrong on purpose. */
   expect?: string;
+  /** The job of another shard that it names on purpose. */
+  stray?: string;
 }
 
 export interface Fault {
@@ -44,6 +47,8 @@ export type Tried =
   | 'WORKER_IS_REPLACED'
   | 'LOST_REPLICA_IS_REPLACED'
   | 'WRITTEN_OFF_JOB_NEVER_PAYS'
+  | 'DEAD_SHARD_STOPS_ONLY_ITS_OWN'
+  | 'SHARDS_ARE_ONE_PARTY'
   | 'FAILING_JOB_IS_CONTAINED'
   | 'STATE_GOES_NOWHERE_ELSE'
   | 'STRANGER_GETS_NOTHING'
@@ -58,6 +63,9 @@ export interface Trial {
   detail?: string;
 }
 
+/** Something that a shard listed, and which shard that was. */
+export type Listed<T> = T & { shard: string };
+
 /** What the sites hold once everything has settled. */
 export interface Evidence {
   at: number;
@@ -65,9 +73,12 @@ export interface Evidence {
   pages: Answer<'listRecords'>[];
   zones: Answer<'getZone'>[];
   forksRefused: number;
-  heads: SinkJob[];
+  shards: string[];
+  /** Each shard's own total, from before its ledger was read. */
+  paymentsCounted: Record<string, number>;
+  heads: Listed<SinkJob>[];
   held: JobInfo[];
-  ledger: Payment[];
+  ledger: Listed<Payment>[];
   exported: string;
   /** The lines of `custody lineage departures` for one zone, and of `where` for one time. */
   departures: { zone: string; lines: string };
@@ -79,6 +90,7 @@ export interface History extends Evidence {
   calls: Call[];
   faults: Fault[];
   trials: Trial[];
+  skewsMs: Skews;
   /** What each process wrote, line by line. */
   logLines: string[];
   /** Processes that ended by themselves, and waits that never ended. */

@@ -99,7 +99,7 @@ export const durable: Check[] = [
         }
         for (const move of view.moves('DONE', 'RETURNED')) {
           const sealedAt = view.sealOf(move.asked)?.timeMs ?? 0;
-          const isNeeded = [move.site, move.asked.to, 'sink'].includes(split);
+          const isNeeded = [move.site, move.asked.to, view.homeOf(move.asked.job)].includes(split);
           if (isNeeded && from < sealedAt && move.answeredAt < to)
             yield `while ${split} was split: ${quote(move)}`;
         }

@@ -176,10 +176,11 @@ export const lineage: Check[] = [
       const places = jsonLines<Record<string, string>>(whereabouts.lines);
       for (const job of whereabouts.jobs) {
         const place = places.find((line) => line.job === job);
-        const last = view
-          .chain(job)
-          .filter(({ timeMs }) => timeMs <= whereabouts.at)
-          .at(-1);
+        const chain = view.chain(job);
+        const later = chain.findIndex(
+          ({ timeMs, zone, skewsMs }) => timeMs + (skewsMs[zone] ?? 0) > whereabouts.at,
+        );
+        const last = (later < 0 ? chain : chain.slice(0, later)).at(-1);
         const state = last ? (STATE_AFTER[last.type] ?? 'HELD') : 'NOT_CREATED';
         const zone = last?.type === 'ABORT' ? last.peer : (last?.zone ?? '');
         if (place?.state !== state || place.zone !== zone)

@@ -21,7 +21,6 @@ export const oneRunner: Check[] = [
   {
     name: 'STEPS_RUN_1_2_3',
     *run(view) {
-      yield* view.history.ledger.filter((p, index) => p.sequence !== index + 1).map(quote);
       for (const paid of view.payments.values()) {
         for (const [index, payment] of paid.entries()) {
           const { epoch = 0, sequence = 0 } = paid[index - 1] ?? {};
@@ -63,8 +62,11 @@ export const oneRunner: Check[] = [
   {
     name: 'LEDGER_ONLY_GROWS',
     *run(view) {
-      for (const seen of view.answered('listPayments').flatMap(({ answer }) => answer.payments)) {
-        if (quote(seen) !== quote(view.history.ledger[seen.sequence - 1] ?? {})) yield quote(seen);
+      for (const { site, answer } of view.answered('listPayments')) {
+        yield* answer.payments
+          .map((seen) => ({ ...seen, shard: site }))
+          .filter((seen) => quote(seen) !== quote(view.ledgerOf(site)[seen.sequence - 1] ?? {}))
+          .map(quote);
       }
     },
     doctor(view) {

@@ -6,6 +6,7 @@ import { lineage } from './lineage.js';
 import { oneRunner } from './one-runner.js';
 import { operating } from './operating.js';
 import { p99, settleTimes, settling, speed } from './settling.js';
+import { ofEachShard, ofSeveralShards } from './shards.js';
 import { type Check, View } from './view.js';
 
 /** Prints each check's result, and says whether all passed. */
@@ -18,6 +19,7 @@ export function report(history: History): boolean {
     3: lineage,
     4: settling,
     5: history.peakHandoffsMs ? speed : [],
+    sink: history.shards.length > 1 ? [...ofEachShard, ...ofSeveralShards] : ofEachShard,
     manual: [...draining, ...operating],
   };
   const broken: string[] = [];

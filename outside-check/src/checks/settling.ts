@@ -5,7 +5,7 @@ import { type Check, erase, type Link, quote, show, type View } from './view.js'
 
 /**
  * For each transfer, the time until it had ended and its client knew. It counts from the last heal
- * of a link among its two zones and the sink, and stops while one of their replicas is harmed.
+ * of a link among its two zones and its shard, and stops while one of their replicas is harmed.
  */
 export function settleTimes(view: View): Map<Link, number> {
   const heard = new Map<Link | undefined, number>();
@@ -16,7 +16,7 @@ export function settleTimes(view: View): Map<Link, number> {
   const byStart = [...view.history.faults].sort((a, b) => a.from - b.from);
   const timeOf = (seal: Link) => {
     const end = Math.max(view.endOf(seal)?.timeMs ?? Infinity, heard.get(seal) ?? 0);
-    const involved = [seal.zone, seal.peer, 'sink'];
+    const involved = [seal.zone, seal.peer, view.homeOf(seal.job)];
     const faults = byStart.filter(
       ({ sites, from }) => from < end && sites.every((site) => involved.includes(site)),
     );

@@ -6,13 +6,15 @@ import {
   type CustodyRecord,
   type Payment,
 } from '../api.js';
+import type { Skews } from '../cluster/clocks.js';
 import type { Call, History } from '../history.js';
 import { OPENINGS } from '../load/jobs.js';
+import { homeOf } from '../shards.js';
 import { bytes, groupBy, must, once } from '../util.js';
 import { encodeRecord, leafHash } from './formats.js';
 
-/** A record, its hash, and where in the history it came from. */
-export type Link = CustodyRecord & { hash: string; bundle: Bundle; slot: number };
+/** A record, its hash, and where in the history it came from. Its time is on the machine's clock. */
+export type Link = CustodyRecord & { hash: string; bundle: Bundle; slot: number; skewsMs: Skews };
 
 export type Answered<K extends CallName> = Call<K> & { answer: Answer<K>; answeredAt: number };
 
@@ -26,10 +28,11 @@ export interface Check {
 
 /** A history, indexed as each part is first needed. It judges nothing. */
 export class View {
-  private readonly linksOnce = once(() => linksOf(this.history.pages));
+  private readonly linksOnce = once(() => linksOf(this.history));
   private readonly byJob = once(() => groupBy(this.links, (link) => link.job));
   private readonly byType = once(() => groupBy(this.links, (link) => link.type));
   private readonly byPayer = once(() => groupBy(this.history.ledger, (payment) => payment.job));
+  private readonly byShard = once(() => groupBy(this.history.ledger, (payment) => payment.shard));
   private readonly byName = once(() =>
     groupBy(this.history.calls, (call) => (call.answer ? call.name : '')),
   );
@@ -46,6 +49,14 @@ export class View {
 
   get payments(): Map<string, Payment[]> {
     return this.byPayer();
+  }
+
+  ledgerOf(shard: string): Payment[] {
+    return this.byShard().get(shard) ?? [];
+  }
+
+  homeOf(job = ''): string {
+    return homeOf(job, this.history.shards);
   }
 
   answered<K extends CallName>(name: K): Answered<K>[] {
@@ -87,7 +98,7 @@ export class View {
   }
 }
 
-function linksOf(pages: History['pages']): Link[] {
+function linksOf({ pages, skewsMs }: History): Link[] {
   return pages
     .flatMap((page) => page.bundles)
     .flatMap((bundle) =>
@@ -96,15 +107,24 @@ function linksOf(pages: History['pages']): Link[] {
         hash: leafHash(raw).toString('base64'),
         bundle,
         slot,
+        skewsMs,
       })),
     )
+    .map((link) => ({ ...link, timeMs: link.timeMs - (skewsMs[link.zone] ?? 0) }))
     .sort((a, b) => a.position - b.position);
 }
 
 /** For doctors: replaces a record in the history. */
 export function rewrite(link: Link | undefined, change: Partial<CustodyRecord>): void {
-  const { hash: _, bundle, slot, ...record } = must(link, 'a record to alter');
-  bundle.records[slot] = encodeRecord({ ...record, ...change }).toString('base64');
+  const {
+    hash: _,
+    bundle,
+    slot,
+    skewsMs,
+    ...record
+  } = { ...must(link, 'a record to alter'), ...change };
+  const timeMs = record.timeMs + (skewsMs[record.zone] ?? 0);
+  bundle.records[slot] = encodeRecord({ ...record, timeMs }).toString('base64');
 }
 
 /** For doctors: takes a record out of the history. */

@@ -1,4 +1,4 @@
-import type { Answer, Asked, CallName } from '../api.js';
+import type { Answer, Asked, CallName, SinkJob } from '../api.js';
 import type { Call, Trial, Tried } from '../history.js';
 import { must } from '../util.js';
 import type { Cluster } from './cluster.js';
@@ -19,15 +19,16 @@ export class Client {
     site: string,
     name: K,
     asked: Asked<K>,
-    { as = `${site}/operator`, expect }: { as?: string; expect?: string } = {},
+    { as = `${site}/operator`, ...intent }: Partial<Pick<Call, 'as' | 'expect' | 'stray'>> = {},
   ): Promise<Answer<K> | undefined> {
     if (this.halted) return new Promise(() => {});
-    const call: Call<K> = { name, site, as, asked, expect, sentAt: Date.now(), resentAt: 0 };
+    const call: Call<K> = { name, site, as, asked, ...intent, sentAt: Date.now(), resentAt: 0 };
     this.calls.push(call);
     const reply = await this.session(site, as).exchange({ [name]: asked }, () => {
       call.resentAt = Date.now();
     });
     call.answeredAt = Date.now();
+    this.cluster.clocks.correct(site, reply.getDrain?.drain);
     call.answer = reply[name] as Answer<K>;
     call.refusal = reply.refusal;
     return call.answer;
@@ -45,6 +46,10 @@ export class Client {
       () => {},
     );
     return must(reply[name] as Answer<K>, `${name} from ${site}: ${reply.refusal?.message}`);
+  }
+
+  async head(job: string): Promise<SinkJob> {
+    return (await this.read(this.cluster.homeOf(job), 'getHeads', { jobs: [job] })).jobs[0];
   }
 
   /** Asks one replica, leader or not, over HTTP/JSON. Recorded only if that replica answers. */

@@ -6,31 +6,41 @@ import { createServer } from 'node:net';
 import { text } from 'node:stream/consumers';
 import type { PeerCertificate } from 'node:tls';
 import { checkout, type Federation, type Site } from '../api.js';
+import { homeOf, shardNames } from '../shards.js';
 import { must, range, until } from '../util.js';
+import type { Clocks } from './clocks.js';
 import { Network } from './network.js';
 import { custody, Process } from './process.js';
 
 export const ZONES = ['z01', 'z02', 'z03'];
-export const SITES = [...ZONES, 'sink'];
 
 /** The sites lie on a line, at these round trips from its start. */
 const PLACE_MS: Record<string, number> = { z01: 0, sink: 10, z02: 60, z03: 340 };
+const placeMs = (site: string) => PLACE_MS[site] ?? PLACE_MS.sink;
 
 /** Reclaims come as short cuts heal, and so race the envelopes that the cuts held up. */
 const NODE = ['node', '--set=reclaim_after_ms=4000'];
 
 /** Three zones and a sink on loopback, set up as docs/deploying.md says. */
 export class Cluster {
-  readonly network = new Network((a, b) => Math.abs(PLACE_MS[a] - PLACE_MS[b]));
+  readonly network = new Network((a, b) => Math.abs(placeMs(a) - placeMs(b)));
   replicas: Process[] = [];
   readonly workers: Process[] = [];
   readonly home: string;
+  readonly shards: string[];
+  readonly sites: string[];
   /** Every process that was ever started. */
   readonly everyProcess: Process[] = [];
   private readonly keyPairs = new Map<string, { key: Buffer; cert: Buffer }>();
   private spareAddresses: string[] = [];
 
-  constructor(readonly dir: string) {
+  constructor(
+    readonly dir: string,
+    shards: number,
+    readonly clocks: Clocks,
+  ) {
+    this.shards = shardNames(shards);
+    this.sites = [...ZONES, ...this.shards];
     this.home = `${dir}/home`;
     mkdirSync(`${dir}/logs`);
   }
@@ -40,14 +50,15 @@ export class Cluster {
   }
 
   async start(): Promise<void> {
-    this.spareAddresses = await freeAddresses(SITES.length * 3 + 3);
-    for (const site of SITES) await this.succeed('init', site, ...this.spareAddresses.splice(0, 3));
+    this.spareAddresses = await freeAddresses(this.sites.length * 3 + 3);
+    for (const site of this.sites)
+      await this.succeed('init', site, ...this.spareAddresses.splice(0, 3));
     await this.succeed(
       'federation',
       'add',
-      ...SITES.map((site) => `${this.home}/${site}/site.json`),
+      ...this.sites.map((site) => `${this.home}/${site}/site.json`),
     );
-    for (const site of SITES) await this.startReplicas(site);
+    for (const site of this.sites) await this.startReplicas(site);
     for (const [index, zone] of [...ZONES, ZONES[0]].entries()) {
       const jar = `--jobs=${checkout}outside-check/build/job.jar`;
       this.workers.push(await this.process(zone, `worker-${index + 1}`, 'worker', ['worker', jar]));
@@ -69,6 +80,10 @@ export class Cluster {
 
   federation(): Federation {
     return JSON.parse(readFileSync(`${this.home}/federation.json`, 'utf8'));
+  }
+
+  homeOf(job: string): string {
+    return homeOf(job, this.shards);
   }
 
   addresses(site: string): string[] {
@@ -168,7 +183,7 @@ export class Cluster {
         name,
         dir,
         dir,
-        name === 'sink' ? ['sink'] : NODE,
+        this.shards.includes(name) ? ['sink'] : NODE,
         address,
       );
       this.replicas.push(replica);
@@ -195,6 +210,7 @@ export class Cluster {
       args,
       `${this.home}/federation.json`,
       log,
+      this.clocks.environment(site),
       address,
     );
     this.everyProcess.push(process);

@@ -18,6 +18,7 @@ export class Process {
     private readonly args: string[],
     public federation: string,
     private readonly log: string,
+    private readonly env: NodeJS.ProcessEnv,
     readonly address = '',
   ) {}
 
@@ -25,6 +26,7 @@ export class Process {
     const log = openSync(this.log, 'a');
     const child = spawn(custody, [...this.args, `--federation=${this.federation}`], {
       stdio: ['ignore', log, log],
+      env: this.env,
     });
     closeSync(log);
     this.child = child;

@@ -1,8 +1,8 @@
 import type { Answer, JobInfo, Payment, SinkJob } from '../api.js';
 import type { Client } from '../cluster/client.js';
-import { ZONES } from '../cluster/cluster.js';
+import { type Cluster, ZONES } from '../cluster/cluster.js';
 import { LAST_STEP } from '../hash-chain.js';
-import type { Evidence } from '../history.js';
+import type { Evidence, Listed } from '../history.js';
 import { sleep, until, within } from '../util.js';
 import { audit, revokeSigningKeys } from './audit.js';
 import type { Stage } from './stage.js';
@@ -27,6 +27,7 @@ export async function settle(client: Client): Promise<boolean> {
  */
 export async function collect(stage: Stage): Promise<Evidence> {
   const { cluster, client, stalls } = stage;
+  const { shards } = cluster;
   const at = Date.now();
   const get = <T>(what: string, work: Promise<T>, otherwise: T) =>
     within(120, what, work).catch((error: Error) => {
@@ -37,32 +38,40 @@ export async function collect(stage: Stage): Promise<Evidence> {
     (await Promise.all(ZONES.map((zone) => get(zone, read(client, zone), [])))).flat();
   const sizes = (zones: Answer<'getZone'>[]) => zones.map(({ treeSize }) => treeSize).join();
   for (let attempt = 1; ; attempt++) {
-    const quiet = awaitPayments(client).then(() => settle(client));
+    const quiet = awaitPayments(stage).then(() => settle(client));
     const settled = await get('the zones to settle', stage.unlessDisputed(quiet), false);
     const zones = await inEachZone(infoOf);
-    const [pages, held, sinkHeads, sink, audited] = await Promise.all([
+    const [pages, held, sinkHeads, totals, audited] = await Promise.all([
       inEachZone(recordsOf),
       inEachZone(jobsOf),
-      get("the sink's heads", heads(client), []),
-      get('the sink', client.read('sink', 'getSink', {}), undefined),
+      get("the sink's heads", heads(stage), []),
+      get('the sink', Promise.all(shards.map((shard) => client.read(shard, 'getSink', {}))), []),
       audit(stage),
     ]);
-    const payments = await get('the ledger', ledger(client), []);
+    const payments = await get('the ledger', ledger(stage), []);
     if (settled && attempt < 5 && sizes(zones) !== sizes(await inEachZone(infoOf))) continue;
     const federation = cluster.federation();
     if (settled) await get('keys to be revoked', revokeSigningKeys(stage), undefined);
-    const ofSink = { heads: sinkHeads, ledger: payments, forksRefused: sink?.forksRefused ?? 0 };
+    const ofSink = {
+      shards,
+      heads: sinkHeads,
+      ledger: payments,
+      paymentsCounted: Object.fromEntries(
+        shards.map((shard, n) => [shard, totals[n]?.payments ?? 0]),
+      ),
+      forksRefused: totals.reduce((sum, { forksRefused }) => sum + forksRefused, 0),
+    };
     return { at, federation, zones, pages, held, ...ofSink, ...audited };
   }
 }
 
 /** Gives each job 30 s to finish, or to outlive the short-lived and pay twice more. */
-async function awaitPayments(client: Client): Promise<void> {
-  const before = new Map((await heads(client)).map(({ job, lastStep }) => [job, lastStep]));
+async function awaitPayments(stage: Stage): Promise<void> {
+  const before = new Map((await heads(stage)).map(({ job, lastStep }) => [job, lastStep]));
   const owes = ({ job, head, lastStep }: SinkJob) =>
     head && head.type !== 'RETIRE' && lastStep <= Math.max(LAST_STEP, (before.get(job) ?? 0) + 1);
   const deadline = Date.now() + 30_000;
-  while (Date.now() < deadline && (await heads(client)).some(owes)) await sleep(500);
+  while (Date.now() < deadline && (await heads(stage)).some(owes)) await sleep(500);
 }
 
 async function infoOf(client: Client, zone: string): Promise<Answer<'getZone'>[]> {
@@ -98,12 +107,22 @@ export const jobsOf = (client: Client, zone: string) =>
     client.read(zone, 'listJobs', { after }).then((page) => [page.jobs, page.next]),
   );
 
-export const heads = (client: Client) =>
-  paged<string, SinkJob>('', (after) =>
-    client.read('sink', 'listHeads', { after }).then((page) => [page.jobs, page.next]),
+async function atEachShard<Cursor, Item>(
+  { shards }: Cluster,
+  first: Cursor,
+  fetch: (shard: string, after: Cursor) => Promise<[Item[], Cursor]>,
+): Promise<Listed<Item>[]> {
+  const list = async (shard: string) =>
+    (await paged(first, (after) => fetch(shard, after))).map((item) => ({ ...item, shard }));
+  return (await Promise.all(shards.map(list))).flat();
+}
+
+export const heads = ({ client, cluster }: Stage) =>
+  atEachShard<string, SinkJob>(cluster, '', (shard, after) =>
+    client.read(shard, 'listHeads', { after }).then((page) => [page.jobs, page.next]),
   );
 
-const ledger = (client: Client) =>
-  paged<number, Payment>(0, (after) =>
-    client.read('sink', 'listPayments', { after }).then((page) => [page.payments, page.next]),
+const ledger = ({ client, cluster }: Stage) =>
+  atEachShard<number, Payment>(cluster, 0, (shard, after) =>
+    client.read(shard, 'listPayments', { after }).then((page) => [page.payments, page.next]),
   );

@@ -1,7 +1,7 @@
 import { randomInt } from 'node:crypto';
 import { existsSync } from 'node:fs';
 import { cp, mkdir, readFile, rm, writeFile } from 'node:fs/promises';
-import { type Cluster, SITES, ZONES } from '../cluster/cluster.js';
+import { type Cluster, ZONES } from '../cluster/cluster.js';
 import type { Cut, End } from '../cluster/network.js';
 import type { Process } from '../cluster/process.js';
 import type { Fault } from '../history.js';
@@ -74,11 +74,13 @@ export class Faults {
   }
 
   ofLinks(): Action[] {
+    const { shards } = this.cluster;
     return [
       () => this.cutLink(shuffled(ZONES), true, aWhile),
       () => this.cutLink(shuffled(ZONES), false, aWhile),
-      () => this.cutLink([pick(ZONES), 'sink'], true, aWhile),
-      () => this.cutLink(shuffled([pick(ZONES), 'sink']), false, aWhile),
+      () => this.cutFromSink(pick(ZONES), aWhile),
+      () => this.cutLink([pick(ZONES), pick(shards)], true, aWhile),
+      () => this.cutLink(shuffled([pick(ZONES), pick(shards)]), false, aWhile),
     ];
   }
 
@@ -89,10 +91,25 @@ export class Faults {
     return this.during(what, [a, b], () => this.cut(cut, lasting));
   }
 
+  cutFromSink(zone: string, lasting: Action): Promise<unknown> {
+    const alsoCut = (rest: Action, shard: string) => () => this.cutLink([zone, shard], true, rest);
+    return this.cluster.shards.reduce(alsoCut, lasting)();
+  }
+
+  /** Kills every replica of a site, and returns once they all serve again. */
+  async whileDead(site: string, lasting: Action): Promise<void> {
+    const replicas = this.cluster.replicasOf(site);
+    await this.during(`kill all of ${site}`, [site], async () => {
+      await Promise.all(replicas.map((replica) => replica.stop()));
+      await lasting().finally(() => this.restart(replicas));
+    });
+    await this.cluster.ready(replicas);
+  }
+
   async killEverything(): Promise<void> {
     const restarted = this.restart(this.cluster.processes);
     await Promise.all(
-      SITES.map((site) => this.during(`kill all of ${site}`, [site], () => restarted)),
+      this.cluster.sites.map((site) => this.during(`kill all of ${site}`, [site], () => restarted)),
     );
   }
 

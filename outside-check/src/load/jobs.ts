@@ -52,7 +52,7 @@ export class Jobs {
 
   /** Moves a job against a rival request. On hearing the end, tries the old epoch and reads. */
   async move(job = this.any()): Promise<void> {
-    const before = this.client.read('sink', 'getHeads', { jobs: [job] });
+    const before = this.client.head(job);
     const planned = await this.plan(job);
     if (!planned) return;
     const { zone, move } = planned;
@@ -60,7 +60,7 @@ export class Jobs {
     const outcome = await this.send(zone, move);
     if (outcome === 'DONE' || outcome === 'RETURNED') {
       this.pastMoves.push(planned);
-      const { head, lastStep } = (await before).jobs[0];
+      const { head, lastStep } = await before;
       await Promise.all([
         head?.epoch === move.epoch &&
           OPENINGS.includes(head.type) &&
@@ -97,10 +97,33 @@ export class Jobs {
   /** Writes in a job's open epoch, as a worker of a zone that it was not opened in. */
   async writeFromElsewhere(): Promise<void> {
     const job = this.any();
-    const [{ head, lastStep }] = (await this.client.read('sink', 'getHeads', { jobs: [job] })).jobs;
+    const { head, lastStep } = await this.client.head(job);
     if (!head || !OPENINGS.includes(head.type)) return;
     const write = { job, epoch: head.epoch, opening: head.hash, step: lastStep + 1 };
     await this.write(another(head.zone), write);
+  }
+
+  /** Asks one job's shard about another's too. The writes are each job's next, and would be paid. */
+  async askWrongShard(): Promise<void> {
+    const jobs = [this.any(), this.any()];
+    const [job, stray] = jobs;
+    const shard = this.cluster.homeOf(job);
+    if (shard === this.cluster.homeOf(stray)) return;
+    const heads = await Promise.all(jobs.map((id) => this.client.head(id)));
+    const writes = heads.map(({ job, head, lastStep }) => ({
+      job,
+      epoch: head?.epoch,
+      opening: head?.hash,
+      step: lastStep + 1,
+      effects: [{ amount: 1, currency: 'EUR', reference: 'stray' }],
+    }));
+    const intent = { expect: 'INVALID_ARGUMENT', stray };
+    const as = `${heads[0].head?.zone ?? ZONES[0]}/worker`;
+    await Promise.all([
+      this.client.call(shard, 'getHeads', { jobs }, intent),
+      this.client.call(shard, 'listPayments', { job: stray }, intent),
+      this.client.call(shard, 'write', { writes, worker: 'stray' }, { ...intent, as }),
+    ]);
   }
 
   /** Reaches leaders that are paused or cut off, which a client that follows the leader leaves. */
@@ -137,10 +160,15 @@ export class Jobs {
     ])();
   }
 
-  private write(zone: string, write: NonNullable<Asked<'write'>['writes']>[0]) {
+  private write(zone: string, write: NonNullable<Asked<'write'>['writes']>[0] & { job: string }) {
     const writes = [{ ...write, effects: [{ amount: 1, currency: 'EUR', reference: 'stale' }] }];
     const options = { as: `${zone}/worker`, expect: 'STALE' };
-    return this.client.call('sink', 'write', { writes, worker: 'zombie' }, options);
+    return this.client.call(
+      this.cluster.homeOf(write.job),
+      'write',
+      { writes, worker: 'zombie' },
+      options,
+    );
   }
 
   private async locate(job: string) {

@@ -48,8 +48,9 @@ export class Operator {
   }
 
   async readLedger(): Promise<void> {
-    const { payments } = await this.client.read('sink', 'getSink', {});
-    await this.client.call('sink', 'listPayments', { after: payments - 1, limit: 20 });
+    const shard = pick(this.cluster.shards);
+    const { payments } = await this.client.read(shard, 'getSink', {});
+    await this.client.call(shard, 'listPayments', { after: payments - 1, limit: 20 });
   }
 
   async rotateKeys(zone: string, ...options: string[]): Promise<void> {
@@ -96,6 +97,7 @@ export class Operator {
   /** Calls with the wrong role or bad input, each of which must be refused. */
   async blunder(job: string): Promise<void> {
     const [zone, other] = ZONES;
+    const shard = pick(this.cluster.shards);
     const refuse = <K extends CallName>(expect: string, name: K, asked: Asked<K>, as?: string) =>
       this.client.call(zone, name, asked, { as, expect });
     const move = { job, to: other, epoch: 1, requestId: 'blunder' };
@@ -118,15 +120,15 @@ export class Operator {
       refuse('PERMISSION_DENIED', 'abort', { job }, `${zone}/auditor`),
       refuse('PERMISSION_DENIED', 'reopen', {}, `${zone}/auditor`),
       refuse('NOT_FOUND', 'getDrain', { id: 'blunder' }),
+      this.client.call(shard, 'advance', {}, { as: `${zone}/worker`, expect: 'PERMISSION_DENIED' }),
       this.client.call(
-        'sink',
-        'advance',
+        shard,
+        'write',
         {},
-        { as: `${zone}/worker`, expect: 'PERMISSION_DENIED' },
+        { as: `${shard}/operator`, expect: 'PERMISSION_DENIED' },
       ),
-      this.client.call('sink', 'write', {}, { as: 'sink/operator', expect: 'PERMISSION_DENIED' }),
       this.client.call(
-        'sink',
+        shard,
         'listPayments',
         {},
         { as: `${zone}/auditor`, expect: 'PERMISSION_DENIED' },

@@ -1,5 +1,5 @@
 import { randomInt } from 'node:crypto';
-import { type Cluster, SITES, ZONES } from '../cluster/cluster.js';
+import { type Cluster, ZONES } from '../cluster/cluster.js';
 import type { History } from '../history.js';
 import { playScene, playScenes } from '../scenes/scenes.js';
 import { writeOff } from '../scenes/write-off.js';
@@ -13,6 +13,7 @@ export interface Plan {
   jobs: number;
   movesPerSecond: number;
   faultSeconds: number;
+  shards: number;
   /** How long to hold 30,000 moves a minute on healthy links first. */
   peakSeconds: number;
 }
@@ -44,6 +45,7 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
   return {
     ...judged,
     trials: client.trials,
+    skewsMs: cluster.clocks.skewsMs,
     mishaps: [...cluster.everyProcess.flatMap((process) => process.crashes), ...stalls],
     logLines: cluster.everyProcess.flatMap((process) => process.logLines()),
     peakHandoffsMs,
@@ -61,7 +63,7 @@ async function populate({ client, jobs }: Stage, plan: Plan): Promise<void> {
 
 /** Random traffic, operations and faults, all at once. */
 async function storm(stage: Stage, plan: Plan): Promise<void> {
-  const { jobs, operator, faults, stalls } = stage;
+  const { cluster, jobs, operator, faults, stalls } = stage;
   await faults.backUp();
   const stalled = (error: Error) => stalls.push(error.message);
   let harming = true;
@@ -84,6 +86,7 @@ async function storm(stage: Stage, plan: Plan): Promise<void> {
     offer(plan.movesPerSecond / 10, () => jobs.repeatOldMove()),
     offer(plan.movesPerSecond / 2, () => jobs.readAnyReplica()),
     offer(2, () => jobs.writeFromElsewhere()),
+    offer(3, () => jobs.askWrongShard()),
     offer(1, () => jobs.createTwice()),
     offer(4, () => operator.readLedger()),
     offer(0.5, () => jobs.retire()),
@@ -101,16 +104,16 @@ async function storm(stage: Stage, plan: Plan): Promise<void> {
       true,
     ),
     operator
-      .rotateKeys(pick(ZONES))
-      .then(() => operator.grow(pick(SITES)))
-      .then(() => operator.revokeHolder(pick(SITES)))
+      .rotateKeys(cluster.clocks.ahead ?? pick(ZONES))
+      .then(() => operator.grow(pick(cluster.sites)))
+      .then(() => operator.revokeHolder(pick(cluster.sites)))
       .then(() => operator.audit())
       .catch(stalled),
   ]);
   const faultMs = plan.faultSeconds * 1000;
   await Promise.all([
     inTurn(4000, faults.ofReplicas(ZONES)),
-    inTurn(12_000, faults.ofReplicas(['sink'])),
+    inTurn(12_000, faults.ofReplicas(cluster.shards)),
     inTurn(12_000, faults.ofWorkers()),
     inTurn(10_000, faults.ofLinks()),
     sleep(faultMs / 4).then(() =>

@@ -33,12 +33,21 @@ export class Stage {
 
   /** Creates jobs that random traffic leaves alone, and waits until they run. */
   cast(zone: string, colour: string, count: number): Promise<string[]> {
-    return Promise.all(
-      range(count).map(async (n) => {
-        const job = await this.create(zone, `${colour}-${n}`, colour);
-        await this.awaitStatus(zone, job, 'RUNNING');
-        return job;
-      }),
+    return this.launch(
+      zone,
+      colour,
+      range(count).map((n) => `${colour}-${n}`),
+    );
+  }
+
+  /** As `cast`, with ids chosen so that each shard has `each` of them. They come in the shards' order. */
+  castAtEachShard(zone: string, colour: string, shards = this.cluster.shards, each = 1) {
+    const ids = range(1000).map((n) => `${colour}-${n}`);
+    const idsAt = (shard: string) => ids.filter((id) => this.cluster.homeOf(id) === shard);
+    return this.launch(
+      zone,
+      colour,
+      shards.flatMap((shard) => idsAt(shard).slice(0, each)),
     );
   }
 
@@ -80,8 +89,8 @@ export class Stage {
   }
 
   async lastSteps(jobs: string[]): Promise<number[]> {
-    const heads = await this.client.read('sink', 'getHeads', { jobs });
-    return heads.jobs.map(({ lastStep }) => lastStep);
+    const heads = await Promise.all(jobs.map((job) => this.client.head(job)));
+    return heads.map(({ lastStep }) => lastStep);
   }
 
   /** Two payments each, since one may have been on its way already. */
@@ -89,6 +98,16 @@ export class Stage {
     const before = await this.lastSteps(jobs);
     await until(`${jobs} to pay`, async () =>
       (await this.lastSteps(jobs)).every((step, n) => step > before[n] + 1),
+    );
+  }
+
+  private launch(zone: string, colour: string, jobs: string[]): Promise<string[]> {
+    return Promise.all(
+      jobs.map(async (job) => {
+        await this.create(zone, job, colour);
+        await this.awaitStatus(zone, job, 'RUNNING');
+        return job;
+      }),
     );
   }
 

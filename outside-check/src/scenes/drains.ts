@@ -50,9 +50,10 @@ export const drainByOrders: Scene = {
 export const drainThroughPeers: Scene = {
   check: 'DRAIN_NEEDS_NO_SINK_LINK',
   async play(stage, expect) {
-    const jobs = await stage.cast('z03', 'relayed', 3);
-    await stage.faults.cutLink(['z03', 'sink'], true, async () => {
-      expect('jobs moved', 3, (await stage.drain('z03', 'relayed', { to: ['z02'] })).moved);
+    const jobs = await stage.castAtEachShard('z03', 'relayed', stage.cluster.shards, 3);
+    await stage.faults.cutFromSink('z03', async () => {
+      const { moved } = await stage.drain('z03', 'relayed', { to: ['z02'] });
+      expect('jobs moved', jobs.length, moved);
       await stage.awaitPayments(jobs);
     });
   },

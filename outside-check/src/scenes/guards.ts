@@ -2,7 +2,7 @@ import { randomBytes } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { readdir, readFile, stat } from 'node:fs/promises';
 import type { RequestOptions } from 'node:https';
-import { httpUrl, SITES } from '../cluster/cluster.js';
+import { httpUrl } from '../cluster/cluster.js';
 import { must, until } from '../util.js';
 import type { Scene } from './scenes.js';
 
@@ -74,7 +74,7 @@ export const strangers: Scene = {
 export const stateStaysHome: Scene = {
   check: 'STATE_GOES_NOWHERE_ELSE',
   async play(stage, expect) {
-    const { home, dir } = stage.cluster;
+    const { home, dir, sites } = stage.cluster;
     const state = randomBytes(256);
     const job = await stage.create('z01', 'secret', 'secret', 'hash-chain', state);
     await stage.awaitStatus('z01', job, 'RUNNING');
@@ -82,7 +82,7 @@ export const stateStaysHome: Scene = {
     await stage.awaitStatus('z02', job, 'RUNNING');
     // A step changes only the first 32 bytes.
     const secret = state.subarray(32);
-    for (const site of SITES.slice(1)) {
+    for (const site of sites.slice(1)) {
       expect(`${site} has the state`, site === 'z02', await holds(`${home}/${site}`, secret));
     }
     expect('the logs have the state', false, await holds(`${dir}/logs`, secret));

@@ -45,14 +45,14 @@ export const pausedWorker: Scene = {
   },
 };
 
-/** Gives `NO_ANSWER_WITHOUT_MAJORITY` a move to judge, into a split zone and with a split sink. */
+/** Gives `NO_ANSWER_WITHOUT_MAJORITY` a move to judge, into a split zone and with its shard split. */
 export const noMajority: Scene = {
   check: 'HEAL_ALONE_SETTLES',
   async play(stage, expect) {
     for (const site of ['z02', 'sink']) {
       const [job] = await stage.cast('z01', `past-split-${site}`, 1);
       let moved: Promise<unknown> | undefined;
-      await stage.faults.split(site, async () => {
+      await stage.faults.split(site === 'sink' ? stage.cluster.homeOf(job) : site, async () => {
         moved = stage.move('z01', job, 'z02');
         await sleep(1500);
       });

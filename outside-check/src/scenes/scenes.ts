@@ -5,6 +5,7 @@ import { say, within } from '../util.js';
 import { drainByOrders, drainThroughPeers } from './drains.js';
 import { httpStatuses, stateStaysHome, strangers } from './guards.js';
 import { failingJobs, lostReplica, noMajority, pausedWorker } from './processes.js';
+import { deadShard, oneParty } from './shards.js';
 import { silentZone, stalledMoves } from './stalls.js';
 
 export type Expect = (what: string, expected: unknown, got: unknown) => void;
@@ -26,13 +27,16 @@ const ACTS: Scene[][] = [
   [lostReplica],
 ];
 
+const ACTS_OF_SHARDS: Scene[][] = [[oneParty], [deadShard]];
+
 /**
  * Plays each scene on an otherwise calm cluster. Random faults reach these situations only by luck,
  * and each new leader that they bring gives a stuck move a second chance.
  */
 export async function playScenes(stage: Stage): Promise<void> {
   await within(120, 'bad calls to be refused', stage.operator.blunder(stage.jobs.any()));
-  for (const act of ACTS) await Promise.all(act.map((scene) => playScene(stage, scene)));
+  const acts = stage.cluster.shards.length > 1 ? [...ACTS, ...ACTS_OF_SHARDS] : ACTS;
+  for (const act of acts) await Promise.all(act.map((scene) => playScene(stage, scene)));
   await exportAs(stage, 'early');
 }
 
