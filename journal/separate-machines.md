@@ -87,13 +87,94 @@ around the bursts at twice the rate. Neither was profiled here.
 | The sink | `-XX:-UseSerialGC -XX:+UseParallelGC -Xms4g -Xmx4g -Xmn512m -XX:+AlwaysPreTouch -XX:MaxTenuringThreshold=1` |
 | The fault and size runs | The defaults |
 
-These were added to the defaults of the time, which had the serial collector. Full size has not been
-run here with G1, which became the default in 7c81073.
+These were added to the defaults of the time, which had the serial collector. The runs below had the launcher's flags.
+
+## Rising rates
+
+The same 40 zones and 2 million jobs, on 19 virtual machines of 8 cores. One scenario joined `full-size` at five rates:
+30,000 a minute for 120 s, and the rest for 40 s each. The two busiest zones were 340 ms apart. Processes had the
+launcher's flags and a collector's log. The two runs had different machines, whose speeds vary by up to twofold.
+
+| Moves a minute | 390f889, one sink, default BBR: handoff p99 / max | Overhead p50 / p99 | fbacc4d, four shards, default CUBIC: handoff p99 / max | Overhead p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 30,000 | 373 / 1,046 | 21 / 100 | 383 / 1,078 | 29 / 65 |
+| 60,000 | 396 / 1,186 | 23 / 136 | 390 / 1,137 | 29 / 78 |
+| 120,000 | 428 / 1,046 | 26 / 192 | 435 / 1,118 | 41 / 153 |
+| 200,000 | 497 / 1,060 | 34 / 239 | **507** / 1,107 | 50 / 248 |
+| 300,000 | **627** / 1,267 | 46 / 386 | **570** / 1,349 | 64 / 315 |
+
+So p99 passes 500 ms at about 200,000 a minute, and both targets are still missed. Each run had 524,609 moves, and its checks
+passed. The four shards shared the sink's three machines. That federation was ready in 16 s, and its jobs had all paid 49 s after set-up began.
+
+| | 390f889 | fbacc4d |
+| --- | --- | --- |
+| Cores busy on a zones' machine, of 8, at 30,000 and at 300,000 | 1.4 to 2.9; 3.5 to 6.0 | 1.6 to 3.4; 3.7 to 6.1 |
+| The largest replica and worker at 30,000, MiB | 311 and 224, of three machines | 384 and 317 |
+
+### Where the time goes
+
+We suspected the collector, the compilers and the busiest zone's loop. Per-thread CPU and the collector's logs at 390f889
+cleared them at 30,000 a minute. On the busiest zone's machines, pauses had a p99 of 8 to 16 ms, and compiling took 0.1 to 0.2
+of a core. Even at 300,000, that zone's loop took 0.27 of a core, its network threads 0.41, and the sink's loop 0.36.
+
+`ss` showed the largest cause: TCP held data back. These runs, of bf26214 with the change of f8310c4 and on one set of machines, differ only in the
+kernel. They had 70 s at 30,000 a minute, 20 s at 200,000 and 30 s at 300,000. Each was stopped before its evidence was fetched,
+so it checked nothing.
+
+| Kernel | Overhead at 30,000: p50 / p99 / p99.9 | Handoff p99 at 200,000 | At 300,000 |
+| --- | --- | --- | --- |
+| Default, BBR | 26 / 104 / 353 | 516 | 580 |
+| Default, CUBIC | 24 / 59 / 178 | 543 | 520 |
+| Tuned, CUBIC | 24 / 58 / 103 | 477 | 541 |
+
+| Cause | Evidence | What could be won |
+| --- | --- | --- |
+| BBR paces, and now and then shrinks the window to four packets to measure the round trip | In samples of `ss` on nine machines at 30,000, data was held back 296 times, 66 of them at a window of 4. With CUBIC, 24 times | 45 ms of p99. We could choose CUBIC for each socket, but it does far worse [under loss](#faults), so the kernel's choice stands |
+| A move's round trips inside its sites | By the protocol there are six: the client, the worker, and a commit and a signing in each zone. A ping there took 1.2 to 2.8 ms, and 3.5 to 8 at p99. Pings to the sink were within 2 ms of nominal at the median | About half of the median of 24 ms, on a real network. The stages were not traced |
+| The sink's machines stall for 40 to 110 ms, about every 21 s | Pings stall too, and the slowest moves gather at those times. With no Custody running, writing 192 MB caused no stall and deleting it one of 39 to 51 ms. So the likely cause is a compaction's deletions, on this hypervisor | With CUBIC, p99 overhead was 71 ms where the sink was as far as the receiver, and 48 elsewhere. In the run with four shards, these pings had a p99 under 11 ms, against 30 or more with one sink |
+| At 300,000, the scenario's bursts at three times the rate | With tuned CUBIC, p99 overhead was about 500 ms in a burst and the half second after, and mostly 110 to 200 otherwise. The machine of the busiest leader had more threads waiting for a core than running (390f889) | Perhaps the target, with a machine for each busy leader. Not tried |
+| The tunnels | They took 1.6 of the 6 busy cores on that machine, and as much on the sink leader's | Nothing in the product |
+
+None of these has a small fix in our code, and with a median of 21 to 29 ms these machines cannot show a p99 of 25.
 
 ## 200 zones
 
-A whole federation of 200 zones has not been run: it is 800 processes, and no machines were to be had. These parts of
-it were, on one machine. The sink's part is in [sink.md](sink.md#when-to-shard).
+200 zones of 3 replicas and a worker ran on 21 virtual machines of 8 cores and 32 GiB, about 38 processes on each. The sink had three more
+and the drill one. Links were as above, with default BBR. `full-size --zones 200` made 2 million paying jobs and 30,000 moves a minute:
+20 s of warm-up, two healthy minutes, and one in which leaders were killed. No limit on the number of zones was met in the
+federation file, TLS, the commands or the drill, which had `-Xmx24g`.
+
+**The launcher's flags do not suit so many on a machine.** The federation was ready after between 111 and 165 s, and creating the jobs
+saturated the machines again, with about 2 cores on each compiling. We stopped that run in its set-up. The two below gave the zones
+`-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.1 -Dcustody.network.threads=1`.
+
+| | 390f889 | bf26214 with the change of f8310c4 |
+| --- | --- | --- |
+| Until every zone heard every other | Over 70 s | 61 s |
+| Creating the jobs, until each had paid | 123 s | 99 s |
+| Healthy handoff p50 / p99 / p99.9 / max, ms | 213 / 407 / 503 / 1,222 | 214 / 428 / 551 / 1,203 |
+| Healthy overhead p50 / p99 | 37 / 145 | 39 / 161 |
+| Cores busy on the zones' 168, tunnels included | 95 | 95 |
+| A replica with 10,000 jobs, MiB: median, most | About 203, 336 | About 204, 277 |
+| The sink's leader | 2.6 cores, 1.8 GiB | 2.9 cores, 2.2 GiB |
+| Moves done; violations | 100,240; 0 | 100,251; 0 |
+| After a leader's kill: the longest that its zone finished no move, s | z01 1.1, z03 1.6 | z01 1.3, z02 1.4, z03 0.6, z05 1.9 |
+| The slowest move from that zone, s | z01 5.4, z03 9.1 | z01 2.6, z02 4.4, z03 1.7, z05 4.1 |
+| The slowest move to it, s | z01 2.5, z03 4.2 | z01 1.9, z02 2.4, z03 2.7, z05 4.7 |
+
+**A new leader dialled in the wrong order.** The election took 0.4 s, and the six links that followers keep ready worked at once. But
+the leader then dialled three replicas and a bulk lane for each other zone, nearly 800 handshakes, and the slow moves ended roughly in the order of their
+destinations' names. Now a zone that a move waits for goes to the front of the line, and a zone whose leader calls first is spared the dials to
+its followers (f8310c4). The second run also had a faster start for replicas, and its kills came 13 s apart, where the first's were 27. Some moves still take over
+3 s. That was with one network thread on a machine 60% busy; a new leader with a machine to itself was not measured.
+
+**Idle links cost more than the moves.** With no jobs, three sampled machines used 3.0 to 5.8 cores, on the launcher's flags: 40,000 links each
+carry a ping a second. Pinging idle links less often would delay noticing a cut. On a machine of its own a leader pays only
+the fraction of a core below, so nothing was changed.
+
+### One zone among stand-ins
+
+This came first, on one machine. The sink's part is in [sink.md](sink.md#when-to-shard).
 
 One real zone with no jobs, on the launcher's flags, had stand-ins for its neighbours, all in one other process. Each kept
 both lanes open in both directions and exchanged a ping a second, over TLS. They took no moves and gave no checkpoints.
@@ -107,8 +188,8 @@ The three sizes ran side by side on 8 cores, and CPU is over 20 s, after 70 s.
 
 A neighbour costs a leader about 0.3 ms a second, 0.2 MiB and four sockets, so the federation's idle cost grows with the
 square of its size: about 11 cores of pings at 200 zones. The last column is the thing to watch, though it includes the cold
-stand-ins' own handshakes. A new leader must shake hands with every zone, so a failover at 200 zones may well
-miss 3 s for the zones that it hears from last. Dialling a zone only when a move needs it would remove both costs, but zones would then
+stand-ins' own handshakes. A new leader must shake hands with every zone.
+Dialling a zone only when a move needs it would remove both costs, but zones would then
 learn of a policy or a dark link only when they tried to move a job. It is not built.
 
 With 198 zones down, two live zones got to the end of a small drain, and each leader spent 0.47 of a core on dialling
