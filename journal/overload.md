@@ -1,24 +1,80 @@
 # Overload, and restarts under traffic
 
-**Problem.** At ten times what it can hold, a zone must refuse quickly, stay within its memory and recover. Every
-queue in the leader had a bound, so we expected that it did.
+**Problem.** At ten times what it can hold, a zone must refuse quickly, stay within its memory and recover.
 
-`custody scenario overload` offers one zone 50,000 moves a second for 5 s. We pinned the whole cluster to 4 cores of
-a shared machine, where it does 1,300 to 3,500 a second. So these runs are 15 to 35 times over, on processes that
-wait for a core. Each is one run, at its own load: only the large differences mean anything.
+```sh
+benchmarks/overload 0-2 3 10 20    # the cluster's cores, the load's cores, the multiple, seconds
+```
 
-| Version | JVM flags, load average | Refused | Refusal p50, p99 | Slowest move | Peak memory |
-| --- | --- | --- | --- | --- | --- |
-| Before | local, 35 | 0 | | 81 s | 1,306 MiB |
-| Shorter line, and the client counts refusals | local, 110 to 140 | 0 | | 92 s | 1,463 MiB |
-| **And reading ahead (d3a07c4)** | local, 140 | 198,132 | 3.8 s, 5.9 s | 16 s | 911 MiB |
-| **The same** | launcher's, 95 to 120 | 169,419 | 32 s, 35 s | 42 s | 1,075 MiB |
-| And no second copy of a call still in line | launcher's, 50 to 65 | 208,871 | 8.5 s, 18 s | 35 s | 1,007 MiB |
+This gives two zones and a sink the launcher's JVM flags, and times a drain of 150,000 jobs. It then offers z01 ten
+times that rate in an open loop, and 500 moves a second for 12 s after that. Calls are timed from when they were due.
+The load has a core of its own, and its lag at p99 was under 10 ms (37 ms in the second row). It checks each answer, but
+not the promises: `custody scenario overload` does that.
 
-The promises held in every run, and no process died. The zone held 250,000 jobs. The runs with the launcher's flags
-used `drill --cluster`, with no link delay and the drill on other cores.
+The cluster's 11 processes had 3 cores of a shared machine, whose speed varied almost threefold. Each row is one run, and
+rows compare only at a like drain rate. Times are p50 and p99, in ms. *Late* is the second half of the flood.
 
-## Why nothing was refused
+| Version | Drain, a second | Flood, s | Refusals | Late refusals | Moves | Late moves | Recovery, s | Leader's MiB before, after |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, with a local cluster's flags | 4,303 | 10 | 1, 7 | 1, 5 | 17,766, 22,085 | 18,184, 19,293 | Over 12 | 664, 864 |
+| Before | 1,722 | 15 | 2, 19 | 2, 17 | 12,484, 15,896 | 11,051, 13,475 | 11.3 | 413, 522 |
+| Admission, first form, local flags | 5,480 | 10 | 2, 1,856 | 2, 1,520 | 5,282, 9,945 | 6,384, 6,391 | 3.8 | 749, 857 |
+| And a busy peer is not a cut | 4,617 | 10 | 67, 1,908 | 129, 509 | 4,058, 6,486 | 742, 1,540 | 0.0 | 514, 484 |
+| The same, profiled | 4,557 | 10 | 82, 1,763 | 129, 531 | 1,584, 5,217 | 745, 1,581 | 0.1 | 679, 472 |
+| And the client sends less after a refusal | 1,697 | 20 | 2, 3,621 | 2, 2,191 | 10,727, 12,539 | 781, 1,810 | 6.2 | 638, 688 |
+| And after the leader was far behind | 1,659 | 15 | 2, 7 | 2, 6 | 12,825, 15,735 | 11,863, 11,983 | 8.5 | 455, 534 |
+| **And a growing, stale line is a flood** | 1,781 | 20 | 2, 2,504 | 3, 391 | 3,882, 10,735 | 750, 1,625 | 7.0 | 451, 450 |
+| **The same** | 4,190 | 20 | 2, 821 | 2, 203 | 612, 5,543 | 561, 779 | 0.3 | 425, 414 |
+
+Recovery is when the last move was due that was refused or took over 500 ms. In the 7.0 s run the last refusal came in
+the first second, and handoffs of 300 ms then strayed over the line. In the last run the zone took 5,800 moves a second
+late in the flood, so refusing cost it no throughput.
+
+## Where the time went
+
+- **Refusals were not slow at the median.** Earlier runs gave 0.4 to 0.6 s, with the drill on cores that other work shared,
+  and itself up to 1.2 s late. With the load on a quiet core they take 1 or 2 ms, since the client makes them.
+- **Moves waited in every queue at once.** The bounds add up: 20,000 unsettled on the link and 50,000 unsealed. The first
+  run took in 72,430 moves, which was 17 s of work.
+- **The slow refusals wait for the loop.** In a flood it ran for a fifth to a third of the time, and waited for a core for over
+  half. Reading and refusing calls was over a third of its samples.
+
+## Admitting by the wait
+
+| Option | Verdict |
+| --- | --- |
+| Lower counts | What suits 3 cores would refuse the bursts that 28 take in half a second |
+| CoDel: refuse while the head is late | Each time that the line emptied, a flood would fill it again before its head was late |
+| Refuse the unsealed moves already in line | Shortens the first wait, but a burst just over the bound would lose half of itself |
+| **Once flooded, allow each destination what it finishes in 500 ms** | Chosen: `Admission` |
+
+Only the last was built. It does nothing until a flood has begun, so bursts and high steady rates never meet it. Runs
+corrected it twice:
+
+- Moves that wait out a cut must not count. The first form took any 2 s of silence for a cut, so a pause in the flood let in
+  27,000 more. In a flood, silence must now last 5 s longer.
+- On the slowest machine the client held back so much that the count was never passed, and moves waited 12 s throughout. So
+  4,096 are enough if they have waited 3 s. The line must also be growing, or the moves behind a healed cut's backlog
+  would be refused.
+
+The leader's refusals stay on the loop, since only it knows whether a move is already sealed. Instead a client that has just met
+overload leaves only 50 ms of calls unread, beyond the round trip, where it otherwise leaves 500. That took the median
+late refusal from 129 ms to 2.
+
+## What is still wrong
+
+- **The start of a flood looks like a burst**, and is taken. Those moves wait for a burst's worth of work: 5.8 s at 4,200
+  a second, and 10.8 s at 1,800.
+- **Refusals' p99 got worse**, from under 20 ms to 0.8 and 2.5 s. Before, the loop took nearly every call that reached it, after
+  seconds of waiting, and the client made the refusals. Now it refuses them, after the same wait for its turn. A refusal on the
+  network threads would mend this, if they could know that a move is not sealed.
+- A site that stalls without falling silent, while over 20,480 moves gather, counts as a flood.
+- Floods have not been run on many cores, over long links, or from many clients.
+
+## Why nothing was refused at first
+
+Every queue in the leader had a bound. Yet `custody scenario overload` on 4 cores refused nothing, and its slowest move
+took 81 s.
 
 1. **The queue was outside the zone.** A stream was read only 32 messages ahead, and a client sends each call as it
    comes. So a busy loop took in calls about as fast as it finished them, and the rest waited in the client and in
@@ -30,11 +86,8 @@ used `drill --cluster`, with no link delay and the drill on other cores.
    the zone's own turn it was many seconds' work, and all of it was looked over ten times a second. Such moves now
    have a plain queue of 16,384.
 
-We found the second and third by reading, and were sure of them. Fixing them changed nothing, as the table's second
-row shows. The first was the cause.
-
-A bound on waiting time, as in CoDel, would suit a slow machine better than a count. We did not build it: a burst
-fills the line before its head has waited long enough to show it.
+We found the second and third by reading, and were sure of them. Fixing them changed nothing: the slowest move
+took 92 s. The first was the cause, and with it fixed 198,132 moves were refused.
 
 ## No second copies, and refusing in the client
 
@@ -42,7 +95,7 @@ Once the backlog passed 3 s, the client's second copies added to it. We weighed 
 
 | Option | Verdict |
 | --- | --- |
-| Hold a copy back while replies keep coming (the last row above) | A leader that stalls for 3 s still gets everything twice |
+| Hold a copy back while replies keep coming | A leader that stalls for 3 s still gets everything twice |
 | Send a copy only once the leader is known to have read the first | Keeps the race below |
 | **Never send a copy on a live stream** | Chosen |
 
@@ -50,40 +103,15 @@ A stream is TLS from end to end, so it loses nothing. The copies guarded against
 which no client's stream crosses. They were also unsafe. A refusal is not logged, so a copy that crosses a
 `GAVE_UP` or `FORBIDDEN` on the wire is a new attempt, and can seal a move whose caller has just been told no. We
 found that by reading, and never saw it happen. The price is that a leader must answer every request or end its
-stream. It does, but for the oldest of over 1,000 waiting copies of one move, or of over 100 changes of site. Those
-now time out, as calls that may have taken effect.
+stream. Two lines used to drop their oldest caller: copies of one move, and callers waiting for a site's replicas to
+change. They now refuse the newest, whose call really did change nothing. A newer description of the site always finds
+room, since it may be the cure for a change that cannot finish.
 
 The client also needs to know when to stop sending. A bound on unanswered calls cannot tell it, since 50,000 moves
 rightly wait out a cut. So `Backlog` puts an empty request after every 1,024 calls, which the leader refuses on
 sight. With four of these unread, the oldest for 500 ms, the client sends no more: `exchange` is refused at once,
 and `call` waits its turn. A count alone would refuse a healthy zone at 30,000 a second after one short pause. A time
 alone would refuse every call during an election.
-
-We did not move the leader's refusals to its network threads. Only the loop knows whether a move is already sealed,
-and such a move must never be told that it changed nothing.
-
-With the cluster on 4 cores and the drill on 4 others, a zone does 5,000 to 6,000 moves a second while it works off
-its line. So we offered 55,000 a second for 5 s, with no link delay. Other work shared all 8 cores, and the drill's own
-lag in sending counts in each refusal's time.
-
-| Client | Load average | Refused | Refusal p50, p99 | The drill's lag, p99 | Slowest move | Usual latency again after | Peak memory |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Before, at 30,000 a second | 15 to 19 | 103,231 | 0.6 s, 1.0 s | 0 s | 6.5 s | 5 s | 633 MiB |
-| Before | 34 to 50 | 221,974 | 7.5 s, 8.2 s | 0.1 s | 16.7 s | Over 15 s | 675 MiB |
-| After | 27 to 43 | 230,780 | 0.4 s, 2.1 s | 0.5 s | 7.7 s | 6 s | 670 MiB |
-| After | 20 to 48 | 229,393 | 0.6 s, 4.1 s | 1.2 s | 13.7 s | Over 12 s | 661 MiB |
-| After | 33 to 41 | 230,001 | 0.4 s, 0.9 s | 0.1 s | 6.5 s | 5 s | 928 MiB |
-
-The promises held in every run, and in a `minority` drill of 13,877 moves in which no call was left unanswered. The zone
-held 275,000 jobs (150,000 in the first row), and the later runs also had newer servers.
-
-## What is still wrong
-
-- A call that is already on the stream waits for the leader's loop. So the slowest refusals take 0.9 to 4 s when the
-  leader is short of CPU. They have not been measured on a quiet machine.
-- A move that is taken in during the flood waits 5 s or more on 4 cores, since the zone's line is bounded by count.
-- With the launcher's flags the starved cluster of the first table did less than half as many moves a second. The
-  cause may be G1, or the cost of full inlining in 15 processes on 4 cores. We did not tell them apart.
 
 ## Rolling restarts
 
