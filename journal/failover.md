@@ -106,11 +106,15 @@ it that say nothing of the machine, and a rise wore off by only 25 ms a second:
 | Forget every rise quickly | A machine that stalls every ten seconds would elect every time |
 | Learn only when the old leader proves to be alive | Only the winner is sure to hear from it |
 | Forget quickly the first silence in a minute that outlasts the timeout | Built. With 7 zones on three cores it had 3 needless elections, against none before, and one voter had just forgotten a silence of a leader that was alive. |
-| **The same, only if the leader was replaced; and ignore lateness for 15 s after joining a sitting leader** | Chosen. A site pays at most one more election a minute. That run was not repeated. |
+| **The same, only if the leader was replaced; and ignore lateness for 15 s after joining a sitting leader** | Chosen. A site pays at most one more election a minute. The same run had no needless election, on a calmer host. |
 
 At the `isolate`, the voters' timeouts in two sites had been 0.4 and 2.6 s, and 0.65 and 3.6 s. With the third option they were
 0.4 and 0.4 s, and 0.4 and 0.95 s. The four sites' pauses went from 1.5 to 4.9 s, to 0.6 to 1.9 s. The other faults' pauses
 were worse in that run, up to 9.8 s against 4.2: the host's load had risen from 85 to 140, and a restart took 12 s.
+
+With the chosen option, at a load of 110, a dead leader paused its site for 0.41 to 0.84 s, and a silent one for 0.38 to
+1.18 s: over 1 s in 5 of 8, each at the sink or in a zone whose moves cross 340 ms. The old code's run had 1.5 to 4.9 s for those, but its
+restarts were slower too. Each had one election more than its faults needed.
 
 **One more split vote.** When two trials crossed, one replica gave way. If a tick came next, the library began a new trial,
 which was held back but counted the old one's grant. With ticks among the deliveries, 3 and 12 of 300 simulated deaths
@@ -118,8 +122,8 @@ needed a second term, at two speeds of the network. Now 0 and 1 do.
 
 ## What is left
 
-- **The target is not shown to be met.** The last changes were measured only on three starved cores, where the restarts
-  themselves pause every site for seconds. They have not run at 40 zones.
+- **A silent leader still just misses the target on the longest link**, where the timeout of 0.4 s and one and a half round
+  trips leave almost nothing. The last changes ran only on three cores and far below the peak rate, and not at 40 zones.
 - For 8 s after a restart, and while heartbeats really are late, a silent leader is still replaced slowly. That is meant.
 - A worker's inventory of 50,000 jobs holds the new leader's loop for about 110 ms.
 - A voter syncs its state file twice, for the term and then for the vote.

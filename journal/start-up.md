@@ -124,10 +124,11 @@ host slowed those: the same start took 2.1 s of CPU at one time and 4.5 s at ano
 
 | Load on the other cores | Before | After, or with most of the cures |
 | --- | --- | --- |
-| 25 to 130 | 26.5 and 26.6 s | 18.8, 19.4 and 20.1 s; 23.7 s with a profiler |
-| 160 to 200 | 44.1 s | 31.5, 32.5 and 35.8 s, which are stalls of 27.1, 28.4 and **31.1 s** |
+| 25 to 130 | 26.5 and 26.6 s | 18.3 s, a stall of **15.2 s**. On the way: 18.8, 19.4 and 20.1 s, and up to 24.6 s with a profiler |
+| 160 to 200 | 44.1 s | 31.5, 32.5 and 35.8 s, which are stalls of 27.1, 28.4 and **31.1 s**; a stall of 34.2 s with a profiler |
 
-So the margin is wider by a quarter, and cores at half speed can still break the promise.
+So the margin is wider by a quarter, and cores at half speed can still break the promise. The price is memory: a lone
+replica under the launcher's G1 holds 193 MiB five seconds after its start, where it held 170, in one run each.
 
 The commands gained little. At a load of 155, in ms of CPU: `job show` 2,052 to 1,987, `status` 2,775 to 2,514, and
 `lineage show` 2,658 to 2,088. They now reflect without generating code. Two lost the unlinked cache and got worse:
