@@ -11,7 +11,7 @@ final class JvmFlags {
   private static final long LEAST_HEAP_LIMIT_MIB = 640;
   private static final long HEAP_BYTES_PER_JOB = 4096;
 
-  /** Garbage fills any heap in time. With about 300 MiB beside it, this one stays under 1 GiB. */
+  /** Garbage fills any heap in time. With about 300 MiB beside it, this one comes to 1 GiB. */
   private static final long FLOOR_HEAP_MIB = 704;
 
   private static final long MOST_JOBS_IN_FLOOR_HEAP = 200_000;
