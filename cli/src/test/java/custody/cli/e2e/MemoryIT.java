@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-/** The replicas of z01 have a local cluster's JVM flags, and those of z02 have the launcher's. */
+/** z01, which takes in the jobs, has the launcher's JVM flags, and z02 a local cluster's. */
 @EnabledOnOs(OS.LINUX)
 class MemoryIT {
   @AutoClose private final Cluster cluster = Cluster.up("--zones", 2);
@@ -27,9 +27,9 @@ class MemoryIT {
         CustodyClient client = cluster.client()) {
       Map<Node, ProcessHandle> replicas = new HashMap<>();
       for (int number = 1; number <= 3; number++) {
-        Node untouched = Node.replica("z01", number);
+        Node untouched = Node.replica("z02", number);
         replicas.put(untouched, local.process(untouched).orElseThrow());
-        Node launched = Node.replica("z02", number);
+        Node launched = Node.replica("z01", number);
         replicas.put(launched, relaunch(local, launched));
       }
 
