@@ -61,8 +61,10 @@ final class JvmFlags {
       flags.addAll(
           List.of("-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=7", "-XX:InlineSmallCode=1000"));
     }
-    if (!node.isOfSink() && plan.zones() > Runtime.getRuntime().availableProcessors() / 2) {
-      // Each of so many zones is too idle to repay profiling and optimising its code.
+    int cores = Runtime.getRuntime().availableProcessors();
+    boolean isCrowdedByShards = plan.shards().count() > 1 && plan.shards().count() >= cores;
+    if (isCrowdedByShards || (!node.isOfSink() && plan.zones() > cores / 2)) {
+      // Each of so many sites is too idle to repay profiling and optimising its code.
       flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-Dcustody.network.threads=1"));
       if (plan.zones() >= ZONES_FOR_EARLY_COMPILING) {
         // Its code would take long to earn compiling. This doubles the compiler's cost at a start.
