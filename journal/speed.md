@@ -110,14 +110,70 @@ A drained job's median handoff rose from about 150 to 230 ms in the trials.
 
 ## What this round made worse
 
-- `timeout-race` went from 2.3 s to 3.2 s, past its target of 3. We have not found which change did it. The smaller caches of
-  leaves, tiles and copies are the first suspects, since it proves 50,000 old records at once.
+- `timeout-race` went from 2.3 s to 3.2 s, past its target of 3. We suspected the smaller caches of leaves, tiles and copies,
+  and were wrong: see the next section.
 - Under drains that never pause, a leader's resident memory after 10 million moves went from 489 to 810 MiB, with 120 live. We
   guessed that regrowing the overlay's array swelled G1's heap. Keeping the array changed nothing (664 MiB at a million moves,
   against 625), so that was dropped.
 - A heap limit of 2 GiB for local clusters looked free. The parallel collector filled it, so it is 640 MiB.
 - On two cores of a loaded machine, `everything-killed` settled in 31 s where 30 are allowed, now that the clock includes the start of 11 JVMs.
   On two calmer cores it took 21 s. About 3.5 s of that is the first election's fixed wait, which is the part to shorten.
+
+## After a cut, the time went to compilers and copies
+
+A profile could not show this, since much of it was waiting. We counted instead what each leader sent, judged and settled in
+every 200 ms after the heal, on a 32-core machine.
+
+| What we saw | Cause | Change |
+| --- | --- | --- |
+| The compilers of two leaders alone took 2.5 cores | Full inlining had come on at five cores a process, which is what five zones get. The receiver's code is cold, and the burst ends before it is compiled | Halfway inlining at five and six cores |
+| One stream came back 2.9 s after the heal | In a one-way cut a dial gets through and only the acceptance is lost. Since the redial storm's fix, such a dial was left alone for 10 s | Each round of the search sends it a heartbeat |
+| The bulk lane came up to 400 ms after the express one | A hint waited up to a second for a dial that the cut had swallowed | It no longer does |
+| 129,000 envelopes were sent for 50,000 transfers | The new leader, the reclaim and the new stream each queued one | An envelope is queued once |
+| 17,000 were still sent twice | A reclaim followed its own envelope down the same lane, where it cannot pass it | It goes only if the envelope is lost |
+
+With the last four changes and a cut of 16 s, full inlining gave 3.0 s, shallow 2.2 and halfway 2.4 and 2.2. So the inlining was the
+regression, which only local clusters had. The rest were faults of every deployment. We changed no cache or block size.
+
+| The whole scenario, alternately | Settled after (s) | Largest replica (MiB) |
+| --- | --- | --- |
+| Before | 3.41, 3.27 | 757, 749 |
+| After | 2.15, 2.01, 1.90 | 632, 591, 608 |
+
+## A drain over long links was bound by its window
+
+The window grew while jobs queued for under 80 ms. In a fast drain they queue for about 200, so it never left its least size:
+6,144 jobs in 350 ms, with the sender's loop idle for a quarter of the time. It is now a fixed number for the queues, plus what
+the link holds at the drain's pace. Single runs of `drain-storm --per-minute 0` follow. Each group had a host of its own, and
+hosts differ by more than most of these changes.
+
+| Host | Inlining | Jobs allowed in the queues | Also | Drain (s) | Longest blackout (ms) |
+| --- | --- | --- | --- | --- | --- |
+| A | Full | 4,096 | | 7.1 | 891 |
+| A | Shallow | 4,096 | | 6.5 | 804 |
+| A | **Halfway** | 4,096 | | 5.7 | 719 |
+| B | Halfway | 6,144 | | 6.0 | 823 |
+| B | Halfway | 8,192 | More jobs stopped at once | 6.0 | 939 |
+| B | Halfway | 6,144 | **No stride** | 5.7 | 814 |
+| C | Halfway | 6,144 | | 5.5 | 773 |
+| C | Halfway | 6,144 | **Runs of 64 jobs to a destination**, keys built without a `ByteBuffer` | 5.7 | 822 |
+| C | Halfway | **4,608** | Those, and four times the cache of leaves | 5.4 | 683 |
+| C | Halfway | 4,608 | Those, and no stride | 5.0 | 713 |
+| C | Halfway | 4,608 | With the stride, promoting at once (1,216 MiB) | 5.6 | 736 |
+
+We kept what is in bold. The stride is dropped only while a drain has over 1,024 jobs on their way. Runs saved no time that we
+could measure, but they shorten the proofs and spare about 40% of the pages read back. The keys and the larger cache showed no
+gain of their own, and were left out. On an overloaded host, a first version that believed the latest ping's round trip had blackouts
+of 1.2 s, so the window uses the least that it has seen.
+
+| Alternately, on one host | Storm (s) | Other moves' p99 (ms) | Longest blackout (ms) | Drain with no link delay, 28 cores (s) |
+| --- | --- | --- | --- | --- |
+| Before | 8.4, 7.2, 7.0 | 442, 401, 408 | 786, 672, 712 | 5.3, 4.9, 5.2 |
+| After | 6.4, 5.8, 5.4 | 402, 404, 399 | 758, 785, 703 | 5.1, 5.3, 5.1 |
+
+That version's least window was 4,608 too. It did nothing for the drain with no delay, so the least window went back to 6,144,
+which was not timed again. **The storm still misses its 5 s.** The sender's loop is now about 90% busy, at 28 to 35 µs a move, as it was,
+and is paused by the collector for 5 to 10% of the time. Its process allocates about 20 KB a move, and no one place over a twelfth of that.
 
 ## Why twice batched etcd is out of reach
 
