@@ -3,11 +3,14 @@ package custody.simulator;
 import static custody.api.MoveReply.Outcome.DONE;
 import static custody.api.MoveReply.Outcome.GAVE_UP;
 import static custody.api.MoveReply.Outcome.RETURNED;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.DrainPlan;
 import custody.api.MoveReply;
 import custody.api.Policy;
 import custody.core.rows.JobRow;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,31 @@ class CutLinksTest extends Script {
 
     assertThat(z1.operator.move(JOB, 1, "z2", 1000).outcome()).isEqualTo(GAVE_UP);
     assertThat(lineage()).isEqualTo("z1 CREATE");
+  }
+
+  @Test
+  void aMoveThatGivesUpSaysSoThoughADrainTakesItsJobAtOnce() {
+    network.cut("z1", "z2");
+    seconds(5);
+    Call move = z1.operator.move(JOB, 1, "z2", 3000);
+    seconds(1);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z3")).await();
+    z1.setQuorumDelay(1000);
+
+    assertThat(move.outcome()).isEqualTo(GAVE_UP);
+    z1.setQuorumDelay(2);
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(1);
+  }
+
+  @Test
+  void oldKeysAreRetiredAfterTheRecordsOfALeaderWhoseClockWasAhead() {
+    requireNonNull(z1.leader()).jumpClocks(0, Duration.ofHours(12).toMillis());
+    moveAndWait(z1, z2);
+    z1.replaceLeader();
+
+    long retiredMs = z1.operator.rotateKeys().await().getSetRoster().getLatestTimeMs();
+
+    assertThat(retiredMs).isEqualTo(world.lineages.of(JOB).get(1).getTimeMs());
   }
 
   @ParameterizedTest

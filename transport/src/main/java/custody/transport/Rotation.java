@@ -82,15 +82,15 @@ public final class Rotation {
 
   /**
    * Tells auditors, in the site's next version, that the rosters before {@link #roster} certify
-   * nothing newer than now, and the revoked keys nothing at all. Call it once the zone has taken
-   * that roster.
+   * nothing dated after {@code last}, and the revoked keys nothing at all. Call it once the zone
+   * has taken that roster.
    */
-  public static Site retireOldRosters(Path directory, Instant now, List<String> revokedKeys) {
+  public static Site retireOldRosters(Path directory, Instant last, List<String> revokedKeys) {
     var keys = new SiteDirectory(directory);
     var retired =
         RetiredRoster.newBuilder()
             .setVersion(roster(directory).version() - 1)
-            .setTimeMs(now.toEpochMilli());
+            .setTimeMs(last.toEpochMilli());
     return keys.publish(
         keys.site().toBuilder().addRetiredRosters(retired).addAllRevokedKeys(revokedKeys));
   }

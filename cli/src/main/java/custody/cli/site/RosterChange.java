@@ -31,8 +31,9 @@ record RosterChange(OwnSite zone, CustodyClient client) {
         || Rotation.roster(zone.directory()).version() != roster.version()) {
       roster = Rotation.nextRoster(zone.directory(), keys);
     }
-    var _ = await(client.zone(zone.name).setRoster(roster.note()));
-    retireOlderThan(roster, revoked);
+    // By this machine's clock, a zone whose own is ahead would lose its latest records.
+    long lastMs = await(client.zone(zone.name).setRoster(roster.note())).getLatestTimeMs();
+    retireOlderThan(roster, Instant.ofEpochMilli(lastMs), revoked);
     return roster;
   }
 
@@ -73,12 +74,12 @@ record RosterChange(OwnSite zone, CustodyClient client) {
     }
   }
 
-  private void retireOlderThan(Roster roster, List<String> revoked) {
+  private void retireOlderThan(Roster roster, Instant last, List<String> revoked) {
     Site site = zone.description();
     long retired =
         site.getRetiredRostersList().stream().mapToLong(RetiredRoster::getVersion).max().orElse(0);
     if (retired < roster.version() - 1 || !site.getRevokedKeysList().containsAll(revoked)) {
-      var _ = Rotation.retireOldRosters(zone.directory(), Instant.now(), revoked);
+      var _ = Rotation.retireOldRosters(zone.directory(), last, revoked);
     }
     zone.tellItself(client);
   }

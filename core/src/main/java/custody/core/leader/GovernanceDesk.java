@@ -99,7 +99,9 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains) {
         () ->
             Reply.newBuilder()
                 .setSetRoster(
-                    SetRosterReply.newBuilder().setVersion(term.state().roster().version())));
+                    SetRosterReply.newBuilder()
+                        .setVersion(term.state().roster().version())
+                        .setLatestTimeMs(term.state().latestTimeMs())));
   }
 
   void setSite(SetSiteRequest request, Answer answer) {

@@ -168,11 +168,7 @@ final class MoveDesk {
     } else if (obstacle != null) {
       refuse(call, checked, here(row, obstacle.outcome(), obstacle.detail()));
     } else if (term.nowMs() >= call.deadlineMs()) {
-      String cause =
-          Confirmations.hasRoom(row)
-              ? move.to() + " is silent or has too many unsettled transfers"
-              : "the sink has not confirmed the job's last records";
-      refuse(call, checked, here(row, Outcome.GAVE_UP, cause + "; the job has not moved"));
+      refuse(call, checked, gaveUp(call, row));
     } else {
       var seal =
           SealJob.newBuilder()
@@ -192,10 +188,30 @@ final class MoveDesk {
                   awaitOutcome(call, ticket::end);
                 } else {
                   ticket.end();
-                  afterBarrier(call, Checked.LEADERSHIP);
+                  onUnsealed(call);
                 }
               }));
     }
+  }
+
+  /** Running out of patience is noted at once, since a drain may take the job the next moment. */
+  private void onUnsealed(Call call) {
+    Identity move = call.identity();
+    JobRow row = term.state().jobs().get(move.job());
+    if (term.nowMs() >= call.deadlineMs() && JobView.holds(row, move.epoch())) {
+      MoveReply refusal = gaveUp(call, row);
+      term.barriers().after(() -> answer(call, refusal));
+    } else {
+      afterBarrier(call, Checked.LEADERSHIP);
+    }
+  }
+
+  private MoveReply gaveUp(Call call, JobRow row) {
+    String cause =
+        Confirmations.hasRoom(row)
+            ? call.identity().to() + " is silent or has too many unsettled transfers"
+            : "the sink has not confirmed the job's last records";
+    return here(row, Outcome.GAVE_UP, cause + "; the job has not moved");
   }
 
   /** The destination may have reopened or changed its policy, so only its own word refuses. */

@@ -129,6 +129,7 @@ public record Governance(ZoneState zone, long timeMs) {
 
   void setRoster(String note) {
     if (learnRoster(zone.name(), note)) {
+      zone.onDated(timeMs);
       zone.archive().append(zone.roster());
       zone.readvertise();
     } else if (!zone.roster().note().equals(note)) {

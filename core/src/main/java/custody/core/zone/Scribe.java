@@ -42,6 +42,7 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
     if (objection != null) {
       throw new IllegalStateException("refusing to write a broken chain: " + objection);
     }
+    zone.onDated(draft.getTimeMs());
     Place place = zone.archive().append(record);
     Confirmations.expect(row, record, place);
     return new Inscribed(Succession.headAfter(head, record), place);

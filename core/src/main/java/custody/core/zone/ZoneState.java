@@ -85,6 +85,15 @@ public final class ZoneState {
     return results;
   }
 
+  /** None of the zone's records is dated later. */
+  public long latestTimeMs() {
+    return row.getLatestTimeMs();
+  }
+
+  void onDated(long timeMs) {
+    row.setLatestTimeMs(Math.max(row.getLatestTimeMs(), timeMs));
+  }
+
   private Applied apply(Command command, Committed entry, Scribe scribe) {
     var holder = new Holder(this, scribe);
     var sender = new Sender(this, scribe);
