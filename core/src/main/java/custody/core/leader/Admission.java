@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Tells a flood of moves from a burst, and in a flood keeps the line to each destination short.
@@ -29,20 +29,22 @@ final class Admission {
   /** Longer than a client backs off. */
   static final int CALM_AFTER_MS = 2000;
 
+  private static final int CUT_AFTER_MS = 2 * Link.IDLE_PING_MS;
+
   /** In a flood, a site that falls silent may only be busy. It is given this much longer. */
   static final int DOUBT_MS = 5000;
 
   private static final double PACE_MEMORY_MS = 1000;
 
   private final LongSupplier clockMs;
-  private final Predicate<String> isCutOff;
+  private final ToLongFunction<String> silenceMs;
   private final Map<String, Line> lines = new HashMap<>();
   private long floodedUntilMs = Long.MIN_VALUE;
 
-  /** {@code isCutOff} says whether a fault holds up the moves to a zone. */
-  Admission(LongSupplier clockMs, Predicate<String> isCutOff) {
+  /** {@code silenceMs} says for how long a fault may have held up the moves to a zone. */
+  Admission(LongSupplier clockMs, ToLongFunction<String> silenceMs) {
     this.clockMs = clockMs;
-    this.isCutOff = isCutOff;
+    this.silenceMs = silenceMs;
   }
 
   /** Whether to refuse a new move. Saying yes prolongs the flood. */
@@ -72,11 +74,14 @@ final class Admission {
     boolean isStale = false;
     for (var entry : lines.entrySet()) {
       Line line = entry.getValue();
-      line.review(isCutOff.test(entry.getKey()));
+      long silentMs = silenceMs.applyAsLong(entry.getKey());
+      line.review(silentMs >= CUT_AFTER_MS);
       underWay += line.underWay.size();
       if (line.isLong()) {
-        isLate |= line.waitedMs() > WAIT_MS;
-        isStale |= line.waitedMs() > STALE_MS && line.takesPerMs > line.endsPerMs;
+        // Only up to the last word from the zone, since a cut takes a while to show.
+        long waitedMs = line.waitedMs() - (isFlooded() ? 0 : silentMs);
+        isLate |= waitedMs > WAIT_MS;
+        isStale |= waitedMs > STALE_MS && line.takesPerMs > line.endsPerMs;
       }
     }
     if ((isLate && (underWay > BURST || isFlooded())) || (isStale && underWay > STALE_BURST)) {

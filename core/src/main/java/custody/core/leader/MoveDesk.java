@@ -58,7 +58,8 @@ final class MoveDesk {
     this.outcomes = new Outcomes(term, links);
     this.admission =
         new Admission(
-            term::nowMs, to -> !links.to(to).neighbour().isJustHeard() || !sink.isReachable());
+            term::nowMs,
+            to -> sink.isReachable() ? links.to(to).neighbour().silenceMs() : Long.MAX_VALUE);
     this.latencies = latencies;
   }
 

@@ -43,11 +43,11 @@ final class Neighbour {
 
   /** Whether it has just been heard, and said that it reaches this shard of the sink. */
   boolean canRelay(int shard) {
-    return (shardsReached & (1L << shard)) != 0 && isJustHeard();
+    return (shardsReached & (1L << shard)) != 0 && silenceMs() < 2L * Link.IDLE_PING_MS;
   }
 
-  boolean isJustHeard() {
-    return term.nowMs() - heardMs < 2L * Link.IDLE_PING_MS;
+  long silenceMs() {
+    return term.nowMs() - heardMs;
   }
 
   int roundTripMs() {

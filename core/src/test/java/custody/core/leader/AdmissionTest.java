@@ -22,7 +22,7 @@ class AdmissionTest {
   private final Destination other = new Destination("other");
   private long nowMs;
   private final Admission admission =
-      new Admission(() -> nowMs, zone -> (zone.equals(one.name) ? one : other).isCutOff);
+      new Admission(() -> nowMs, zone -> (zone.equals(one.name) ? one : other).silenceMs);
 
   @ParameterizedTest
   @ValueSource(ints = {2000, 5000, 35_000})
@@ -93,6 +93,14 @@ class AdmissionTest {
   }
 
   @Test
+  void norAreThoseThatGatherBeforeTheCutShows() {
+    one.offered = BURST;
+    one.isCutOff = true;
+    run(2400);
+    assertThat(one.refused).isZero();
+  }
+
+  @Test
   void inAFloodOnlyALongSilenceIsACut() {
     flood();
     one.isCutOff = true;
@@ -100,7 +108,7 @@ class AdmissionTest {
     assertThat(one.moves).hasSizeLessThan(one.capacity);
 
     one.offered = 1000;
-    run(Leader.TICK_MS);
+    run(2 * Link.IDLE_PING_MS + Leader.TICK_MS);
     run(1000);
     assertThat(one.refused).isZero();
   }
@@ -128,6 +136,7 @@ class AdmissionTest {
     int capacity = 5000;
     int offered;
     boolean isCutOff;
+    long silenceMs;
     int done;
     int refused;
     long longestWaitMs;
@@ -143,6 +152,7 @@ class AdmissionTest {
     }
 
     void tick() {
+      silenceMs = isCutOff ? silenceMs + Leader.TICK_MS : 0;
       for (int i = 0; i < perTick(capacity) && !isCutOff && !moves.isEmpty(); i++) {
         Move move = moves.remove();
         move.ticket().end();
