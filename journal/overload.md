@@ -57,6 +57,11 @@ corrected it twice:
   4,096 are enough if they have waited 3 s. The line must also be growing, or the moves behind a healed cut's backlog
   would be refused.
 
+`timeout-race` offers 20,000 moves before its cut shows, so a wait begins a flood only as far as the destination was heard
+during it. The table's runs precede that rule. We added it when that scenario had 29,658 refusals on 4 busy cores, but had
+guessed wrong: all were the client's, for a leader that was far behind in reading. There were 26,638 with the rule, and 27,688 before any
+of this work.
+
 The leader's refusals stay on the loop, since only it knows whether a move is already sealed. Instead a client that has just met
 overload leaves only 50 ms of calls unread, beyond the round trip, where it otherwise leaves 500. That took the median
 late refusal from 129 ms to 2.
