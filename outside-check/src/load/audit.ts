@@ -9,9 +9,9 @@ const CHECK = 'AUDIT_AND_VERIFY_AGREE';
 const busiest = ({ jobs }: Stage) => jobs.ids.slice(0, 20);
 const fileOf = ({ cluster }: Stage, name: string) => `${cluster.dir}/${name}.jsonl`;
 
-export async function exportAs(stage: Stage, name: string): Promise<string> {
+export async function exportAs(stage: Stage, name: string, jobs = busiest(stage)): Promise<string> {
   const file = fileOf(stage, name);
-  await stage.client.expectExit(CHECK, 0, 'lineage', 'export', ...busiest(stage), '--out', file);
+  await stage.client.expectExit(CHECK, 0, 'lineage', 'export', ...jobs, '--out', file);
   return existsSync(file) ? readFileSync(file, 'utf8') : '';
 }
 

@@ -37,7 +37,8 @@ export async function playScenes(stage: Stage): Promise<void> {
   await within(120, 'bad calls to be refused', stage.operator.blunder(stage.jobs.any()));
   const acts = stage.cluster.shards.length > 1 ? [...ACTS, ...ACTS_OF_SHARDS] : ACTS;
   for (const act of acts) await Promise.all(act.map((scene) => playScene(stage, scene)));
-  await exportAs(stage, 'early');
+  // Records of every zone, so that whichever rotates its keys has signed some of them.
+  await exportAs(stage, 'early', stage.jobs.ids);
 }
 
 export async function playScene(stage: Stage, scene: Scene): Promise<void> {
