@@ -17,7 +17,9 @@ import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.client.worker.Step;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Transfer;
@@ -41,6 +43,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,7 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens what each release wrote. The script {@code fixtures/record} tells the story in the data.
  */
 @ParameterizedClass
-@ValueSource(strings = "0.1.0")
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class OldDataTest {
   private final String release;
   private final Path home;
@@ -103,18 +106,30 @@ class OldDataTest {
 
   @Test
   void eachReplicaOfTheSinkHasTheHeadsAndEveryPayment() throws IOException {
-    try (var site =
-        new RevivedSite<>(
-            store -> new SinkState(Shard.WHOLE, new StoredLedger(store)), SinkState::apply)) {
-      site.start(home, federation.getSink());
-      site.checkEachReplica(sink -> {
-        exported.forEach(
-            (job, chain) -> assertThat(row(sink, job).getHead()).isEqualTo(chain.head()));
-        assertThat(row(sink, "stranded").getHead().getType()).isEqualTo(SEAL);
-        List.of("rover", "drained", "retired", "stranded").forEach(job -> checkPayments(sink, job));
-      });
+    for (Site described : Shards.sinksIn(federation)) {
+      Shard shard = Shard.named(described.getName());
+      List<String> own =
+          Stream.of("rover", "drained", "retired", "stranded")
+              .filter(job -> shard.among().siteOf(job).equals(shard.site()))
+              .toList();
+      assertThat(own).isNotEmpty();
+      try (var site =
+          new RevivedSite<>(
+              store -> new SinkState(shard, new StoredLedger(store)), SinkState::apply)) {
+        site.start(home, described);
+        site.checkEachReplica(sink -> own.forEach(job -> checkAtSink(sink, job)));
+      }
     }
     assertNothingWasSetAside();
+  }
+
+  private void checkAtSink(SinkState sink, String job) {
+    if (job.equals("stranded")) {
+      assertThat(row(sink, job).getHead().getType()).isEqualTo(SEAL);
+    } else {
+      assertThat(row(sink, job).getHead()).isEqualTo(chain(job).head());
+    }
+    checkPayments(sink, job);
   }
 
   private void checkJobs(ZoneState zone) {
