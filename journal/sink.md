@@ -66,7 +66,7 @@ an advance and a first payment. All of it shared 8 cores and one disk, on a mach
 ```sh
 ./custody --version && mvn -q -pl cli -am -Dquick test-compile
 java -cp "cli/target/test-classes:cli/target/lib/*" custody.cli.e2e.SinkBenchmark \
-  ./custody /tmp/sink 40 2000000 33000 33000 33000 33000 100000 400000
+  ./custody /tmp/sink 1 40 2000000 33000 33000 33000 33000 100000 400000
 ```
 
 The runs below also had `CUSTODY_AOT=off` and `-XX:ActiveProcessorCount=8`.

@@ -31,9 +31,10 @@ record RosterChange(OwnSite zone, CustodyClient client) {
         || Rotation.roster(zone.directory()).version() != roster.version()) {
       roster = Rotation.nextRoster(zone.directory(), keys);
     }
-    // By this machine's clock, a zone whose own is ahead would lose its latest records.
+    // By this machine's clock alone, a zone whose own is ahead would lose its latest records.
     long lastMs = await(client.zone(zone.name).setRoster(roster.note())).getLatestTimeMs();
-    retireOlderThan(roster, Instant.ofEpochMilli(lastMs), revoked);
+    retireOlderThan(
+        roster, Instant.ofEpochMilli(Math.max(lastMs, System.currentTimeMillis())), revoked);
     return roster;
   }
 
