@@ -53,10 +53,11 @@ final class ScriptedSites implements AutoCloseable {
     this.home = home;
     var sites = new ArrayList<Site>();
     for (String name : Iterables.concat(List.of("z01", "z02"), shards.sites())) {
-      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      // No outgoing connection starts from this address, so none can take the port meanwhile.
+      try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
         sites.add(
             SiteKeys.create(
-                home.resolve(name), name, List.of("127.0.0.1:" + socket.getLocalPort())));
+                home.resolve(name), name, List.of("127.0.0.2:" + socket.getLocalPort())));
       }
     }
     directory = new Directory(FederationFile.of(sites));

@@ -51,10 +51,11 @@ final class Fixture implements AutoCloseable {
   Fixture(Path home) throws IOException {
     this.home = home;
     while (addresses.size() < 3) {
-      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      // No outgoing connection starts from this address, so none can take the port meanwhile.
+      try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
         int port = socket.getLocalPort();
         if (addresses.stream().allMatch(it -> Math.abs(Addresses.parse(it).getPort() - port) > 1)) {
-          addresses.add("127.0.0.1:" + port);
+          addresses.add("127.0.0.2:" + port);
         }
       }
     }

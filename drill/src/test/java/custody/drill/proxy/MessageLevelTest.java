@@ -27,6 +27,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,8 +61,9 @@ class MessageLevelTest {
   @BeforeEach
   void start(@TempDir Path root) throws IOException {
     String address;
-    try (var free = new ServerSocket(0)) {
-      address = "127.0.0.1:" + free.getLocalPort();
+    // No outgoing connection starts from this address, so none can take the port meanwhile.
+    try (var free = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
+      address = "127.0.0.2:" + free.getLocalPort();
     }
     Sites sites = Sites.create(root, address);
     var directory = new Directory(sites.federation());

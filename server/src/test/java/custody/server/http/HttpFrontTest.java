@@ -81,8 +81,9 @@ class HttpFrontTest implements Backend {
 
   @BeforeEach
   void start() throws Exception {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + (socket.getLocalPort() - 1);
+    // No outgoing connection starts from this address, so none can take the port meanwhile.
+    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
+      address = "127.0.0.2:" + (socket.getLocalPort() - 1);
     }
     var site = SiteKeys.create(home.resolve("z01"), "z01", List.of(address));
     directory = new Directory(FederationFile.of(List.of(site)));
