@@ -200,3 +200,11 @@ sized for.
 
 Reading the window's code found a bug: 4,000 big states overflowed the client's bound of 256 MiB, and the rest
 were reported as refused. The window now counts bytes too.
+
+## Redials outran cold handshakes
+
+The outside check, on two cores of an overloaded machine, killed every process and found a transfer stalled for 44 s. All 15 replicas
+listened within 4 s of each other, and then elected nobody for 40 s. A replica allowed its first dial to a sibling 10 s, and every later one
+2.5 s. The first dial is nearly always spent on a sibling that is not yet up. So each cold handshake was abandoned half done, and the next
+began behind it. Now a dial that follows a failure gets 10 s too, and only one that follows silence gets 2.5. The price is that a cut which
+resets connections and then swallows dials can keep two replicas apart for 10 s, once.

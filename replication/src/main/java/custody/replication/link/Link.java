@@ -22,14 +22,14 @@ final class Link {
   private static final int PATIENCE_TICKS = 50;
 
   /** A cold JVM on a busy machine can take seconds over its first TLS handshake. */
-  private static final int FIRST_PATIENCE_TICKS = 200;
+  private static final int COLD_PATIENCE_TICKS = 200;
 
   private final Mesh mesh;
   private final Member peer;
   private @Nullable Call call;
   private volatile @Nullable Call greeted;
   private int silentTicks;
-  private int patienceTicks = FIRST_PATIENCE_TICKS;
+  private int patienceTicks = COLD_PATIENCE_TICKS;
   private String lastProblem = "";
 
   Link(Mesh mesh, Member peer) {
@@ -62,8 +62,10 @@ final class Link {
 
   void dial() {
     if (call != null) {
+      // Silence may be a cut, which only a fresh dial gets past. A failure is no cut: the peer was
+      // down, and is cold when it is back.
+      patienceTicks = call.isClosed() ? COLD_PATIENCE_TICKS : PATIENCE_TICKS;
       call.close();
-      patienceTicks = PATIENCE_TICKS;
     }
     silentTicks = 0;
     try {
