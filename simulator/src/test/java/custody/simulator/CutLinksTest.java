@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DrainPlan;
+import custody.api.LinkInfo;
 import custody.api.MoveReply;
 import custody.api.Policy;
 import custody.core.rows.JobRow;
@@ -55,6 +56,22 @@ class CutLinksTest extends Script {
 
     assertThat(z1.operator.move(JOB, 1, "z2", 1000).outcome()).isEqualTo(GAVE_UP);
     assertThat(lineage()).isEqualTo("z1 CREATE");
+  }
+
+  @Test
+  void aNewLeaderSaysThatItIsStillDiallingUntilSilenceMeansSomething() {
+    network.cut("z1", "z2");
+    z1.replaceLeader();
+    seconds(1);
+    assertThat(z1.operator.getZone().await().getGetZone().getLinksList())
+        .extracting(LinkInfo::getDialling)
+        .containsExactly(true, false);
+
+    seconds(3);
+
+    LinkInfo cut = z1.operator.getZone().await().getGetZone().getLinks(0);
+    assertThat(cut.getSilent()).isTrue();
+    assertThat(cut.getDialling()).isFalse();
   }
 
   @Test

@@ -15,7 +15,9 @@ import custody.cli.Sites;
 import custody.cli.Text;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
+import custody.drill.Await;
 import custody.transport.Directory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,13 +99,22 @@ public record SiteStatus(
       } else if (Shards.isSink(name)) {
         sink = await(client.sink().shard(name).info());
       } else {
-        zone = await(client.zone(name).info());
+        zone = askZone(client, name);
         problems.addAll(problemsOf(zone, site, client.directory().shards()));
       }
     } catch (CustodyException e) {
       problems.add(e.getMessage());
     }
     return new SiteStatus(name, replicas, zone, sink, problems);
+  }
+
+  /** A leader that has just taken office has heard from nobody yet, and that is no fault. */
+  private static ZoneInfo askZone(CustodyClient client, String name) {
+    return Await.poll(
+        client.timeout(),
+        Duration.ofMillis(100),
+        () -> await(client.zone(name).info()),
+        zone -> zone.getLinksList().stream().noneMatch(LinkInfo::getDialling));
   }
 
   public static List<Replica> askReplicas(CustodyClient client, Site site) {

@@ -185,6 +185,7 @@ record Catalogue(Term term, Links links, SinkLinks sink, Crew crew, Latencies la
         LinkInfo.newBuilder()
             .setZone(zone)
             .setSilent(neighbour.isSilent())
+            .setDialling(neighbour.isDialling())
             .setClosed(peer.getAdvert().getClosed())
             .setRoundTripMs(neighbour.roundTripMs())
             .setUnsettled(term.state().transfers().countTo(zone))

@@ -22,6 +22,7 @@ final class Neighbour {
   private final Term term;
   private final String zone;
   private final Queue<Refresh> refreshes = new ArrayDeque<>();
+  private final long metMs;
   private long heardMs = Long.MIN_VALUE / 2;
   private long echoedMs = Long.MIN_VALUE;
   private long witnessAtMs;
@@ -32,6 +33,7 @@ final class Neighbour {
   Neighbour(Term term, String zone) {
     this.term = term;
     this.zone = zone;
+    this.metMs = term.nowMs();
     // Spread out, so that the zones do not all ask at once.
     int spread = (term.state().name() + zone).hashCode() * 7919;
     witnessAtMs = term.nowMs() + Math.floorMod(spread, term.setting(Setting.WITNESS_EVERY_MS));
@@ -39,6 +41,11 @@ final class Neighbour {
 
   boolean isSilent() {
     return term.nowMs() - heardMs > term.setting(Setting.SILENT_AFTER_MS) || advertVersion() == 0;
+  }
+
+  /** Whether it is too early for its silence to mean anything. */
+  boolean isDialling() {
+    return isSilent() && term.nowMs() - metMs <= term.setting(Setting.SILENT_AFTER_MS);
   }
 
   /** Whether it has just been heard, and said that it reaches this shard of the sink. */
