@@ -118,6 +118,28 @@ sight. With four of these unread, the oldest for 500 ms, the client sends no mor
 and `call` waits its turn. A count alone would refuse a healthy zone at 30,000 a second after one short pause. A time
 alone would refuse every call during an election.
 
+## Two hundred workers at one sink
+
+With 200 zones and 20 million jobs on separate machines, a shard's leader filled its 4 GiB heap as the jobs made their first
+payments. We first suspected the job cache, which had just grown to 1 GiB. But its followers have the same cache.
+
+Every bound had been sized for one caller. Each stream could have 2 MiB and 32 messages parsed ahead of the loop, and a parsed
+write is several times its size on the wire. Each worker sent its whole window of 4 MiB again whenever the sink was 0.75 to 3 s late.
+So the further behind the sink fell, the more it had to parse and refuse.
+
+To reproduce it, one JVM held 200 streams, each with the worker's real `SinkWrites` and 36,000 writes, against a sink with 3 cores for
+each replica. The writes came to about 800 MB. One run each:
+
+| | All answered after | Sent, MB | The leader's heap after a collection, at most | Its resident memory, at most |
+| --- | --- | --- | --- | --- |
+| Before | 45 s | 6,185 | 3.7 GiB | 4.3 GiB |
+| One read-ahead budget for all streams | 45 s | 5,335 | 1.9 GiB | 4.6 GiB |
+| And at most 256 KiB of copies out from each worker | 30 s | 1,722 | 2.1 GiB | 3.0 GiB |
+
+The first change alone only moved the copies from the heap to the connections' buffers. About half of the 2 GiB is garbage that the
+next mixed collections clear. A stream now asks gRPC for one message at a time, since credit that has been given cannot be taken back. We
+rejected ending streams that are over the budget, because a worker sends everything again on a new one.
+
 ## Rolling restarts
 
 `RollingRestartBenchmark`, run like [the growth benchmark](growth.md), sends 30,000 moves a minute from z01 to z02

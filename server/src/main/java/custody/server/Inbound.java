@@ -6,7 +6,6 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbound<I extends MessageLite, O extends MessageLite> extends ServerCall.Listener<I>
     implements Consumer<O> {
-  private static final int MESSAGES_AHEAD = 32;
-
-  /**
-   * This much is read ahead besides. Otherwise a flood of small messages would wait in the network,
-   * unseen, and not be refused.
-   */
-  private static final int BYTES_AHEAD = 2 << 20;
-
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
   private static final int MAX_UNREAD_BYTES = 96 << 20;
 
@@ -45,8 +36,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private final O heartbeat;
   private final Runnable open;
   private final Consumer<Throwable> fail = this::close;
-  private final AtomicLong bytesAhead = new AtomicLong();
-  private final AtomicLong credits = new AtomicLong();
+  private final ReadAhead.Share ahead;
   private @Nullable Reign reign;
   private @Nullable Handler<I> handler;
   private long unreadBytes;
@@ -60,6 +50,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     this.seat = seat;
     this.call = call;
     this.heartbeat = heartbeat;
+    ahead = seat.readAhead().new Share(() -> call.request(1));
     open = () -> open(isStandby, newHandler);
     seat.loop().execute(open);
   }
@@ -79,7 +70,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     var headers = new Metadata();
     headers.put(Listener.TERM, Long.toString(reign.term()));
     call.sendHeaders(headers);
-    call.request(MESSAGES_AHEAD);
+    call.request(1);
     accept(heartbeat);
   }
 
@@ -113,18 +104,12 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   public void onMessage(I message) {
     boolean isHeartbeat = message.equals(message.getDefaultInstanceForType());
     int bytes = message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
-    boolean hasRoom = bytesAhead.addAndGet(bytes) <= BYTES_AHEAD;
-    if (hasRoom) {
-      askForAnother();
-    }
+    ahead.onRead(bytes);
     seat.loop()
         .execute(() -> {
+          ahead.onTaken(bytes);
           if (handler == null) {
             return;
-          }
-          bytesAhead.addAndGet(-bytes);
-          if (!hasRoom) {
-            askForAnother();
           }
           if (isHeartbeat) {
             accept(heartbeat);
@@ -132,13 +117,6 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
             handler.onMessage(message);
           }
         });
-  }
-
-  /** From any thread. Asks for several at a time, since each request is a task for gRPC. */
-  private void askForAnother() {
-    if (credits.incrementAndGet() % (MESSAGES_AHEAD / 2) == 0) {
-      call.request(MESSAGES_AHEAD / 2);
-    }
   }
 
   @Override

@@ -39,6 +39,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
   private final Machine machine;
   private final Replica replica;
   private final Set<Runnable> standbys = new LinkedHashSet<>();
+  private final ReadAhead readAhead = new ReadAhead();
   private @Nullable Reign reign;
   private volatile @Nullable Trust trust;
   private int sitesRevision;
@@ -69,6 +70,10 @@ final class Seat implements StateMachine<Committed>, Siblings {
 
   Loop loop() {
     return loop;
+  }
+
+  ReadAhead readAhead() {
+    return readAhead;
   }
 
   /** Null unless this replica leads. Only on the loop. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Batches writes for one shard of the sink, and sends each batch again until it is answered. */
 final class SinkWrites {
@@ -30,6 +31,11 @@ final class SinkWrites {
   /** No new batch leaves while this much is unanswered. Periodic steps may fill only a quarter. */
   static final int WINDOW_BYTES = 4 << 20;
 
+  /**
+   * No late batch is sent again while this much of copies is out: a slow sink must not get more.
+   */
+  static final int COPIES_BYTES = 256 << 10;
+
   /** A computed step that the sink has yet to confirm. */
   record Unconfirmed(Run run, Step step, Write write) {
     boolean wanted() {
@@ -37,15 +43,23 @@ final class SinkWrites {
     }
   }
 
-  private record Batch(long id, List<Unconfirmed> steps, int bytes, long waitMs, long resendAtMs) {}
+  private record Batch(long id, List<Unconfirmed> steps, int bytes, long waitMs, long resendAtMs) {
+    int copyBytes() {
+      return waitMs > FIRST_RESEND_MS ? bytes : 0;
+    }
+  }
+
+  private static final Comparator<Batch> BY_DUE =
+      Comparator.comparingLong(Batch::resendAtMs).thenComparingLong(Batch::id);
 
   private final String worker;
   private final SequencedMap<Run, Unconfirmed> arrivals = new LinkedHashMap<>();
   private final SequencedMap<Run, Unconfirmed> periodic = new LinkedHashMap<>();
   private final Map<Long, Batch> unanswered = new HashMap<>();
-  private final TreeSet<Batch> resends =
-      new TreeSet<>(Comparator.comparingLong(Batch::resendAtMs).thenComparingLong(Batch::id));
+  private final TreeSet<Batch> awaited = new TreeSet<>(BY_DUE);
+  private final TreeSet<Batch> late = new TreeSet<>(BY_DUE);
   private int unansweredBytes;
+  private int copiesBytes;
   private long lastId;
   private boolean connected;
   private boolean reconnected;
@@ -101,11 +115,18 @@ final class SinkWrites {
     }
     if (reconnected) {
       reconnected = false;
-      List.copyOf(resends).forEach(batch -> resend(batch, FIRST_RESEND_MS, nowMs, out));
+      Stream.concat(late.stream(), awaited.stream())
+          .toList()
+          .forEach(batch -> resend(batch, FIRST_RESEND_MS, nowMs, out));
     }
     sendQueued(arrivals, WINDOW_BYTES, nowMs, out);
     while (nextResendMs() <= nowMs) {
-      Batch batch = resends.first();
+      Batch batch = awaited.removeFirst();
+      copiesBytes -= batch.copyBytes();
+      late.add(batch);
+    }
+    while (!late.isEmpty() && copiesBytes < COPIES_BYTES) {
+      Batch batch = late.first();
       resend(batch, Math.min(2 * batch.waitMs(), LONGEST_RESEND_MS), nowMs, out);
     }
     // Again, since a resend makes room when it leaves out the steps of stopped jobs.
@@ -115,7 +136,7 @@ final class SinkWrites {
   }
 
   long nextResendMs() {
-    return connected && !resends.isEmpty() ? resends.first().resendAtMs() : Long.MAX_VALUE;
+    return connected && !awaited.isEmpty() ? awaited.first().resendAtMs() : Long.MAX_VALUE;
   }
 
   private SequencedMap<Run, Unconfirmed> queueOf(Run run) {
@@ -154,14 +175,18 @@ final class SinkWrites {
         Requests.newBuilder().addRequests(Request.newBuilder().setId(id).setWrite(writes)).build();
     var batch = new Batch(id, steps, message.getSerializedSize(), waitMs, nowMs + waitMs);
     unanswered.put(id, batch);
-    resends.add(batch);
+    awaited.add(batch);
+    copiesBytes += batch.copyBytes();
     unansweredBytes += batch.bytes();
     out.add(message);
   }
 
   private void forget(Batch batch) {
     unanswered.remove(batch.id());
-    resends.remove(batch);
+    late.remove(batch);
+    if (awaited.remove(batch)) {
+      copiesBytes -= batch.copyBytes();
+    }
     unansweredBytes -= batch.bytes();
   }
 }

@@ -36,6 +36,21 @@ class SinkWritesTest {
   }
 
   @Test
+  void aSilentSinkGetsFewCopiesAndEachAnswerBringsMore() {
+    List<String> jobs = IntStream.range(0, 50_000).mapToObj(i -> "job-" + i).toList();
+    jobs.forEach(job -> bench.sink.open(job, 1));
+    bench.order(jobs.stream().map(job -> Orders.start(job, 1, 0, 0)).toArray(Order[]::new));
+    bench.compute();
+    assertThat(bytesOf(Bench.take(bench.toSink))).isGreaterThan(3 * SinkWrites.COPIES_BYTES);
+
+    bench.skip(SinkWrites.FIRST_RESEND_MS);
+
+    assertThat(bytesOf(bench.toSink)).isBetween(1, 2 * SinkWrites.COPIES_BYTES);
+    bench.runFor(0);
+    assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) == 1);
+  }
+
+  @Test
   void aRefusedBatchIsSentAgain() {
     bench.create("j");
     bench.compute();
@@ -90,8 +105,7 @@ class SinkWritesTest {
     bench.core.onSinkConnected(0);
     bench.poll();
     List<Requests> backlog = Bench.take(bench.toSink);
-    assertThat(backlog.stream().mapToInt(Requests::getSerializedSize).sum())
-        .isLessThan(SinkWrites.WINDOW_BYTES / 4 + SinkWrites.BATCH_BYTES);
+    assertThat(bytesOf(backlog)).isLessThan(SinkWrites.WINDOW_BYTES / 4 + SinkWrites.BATCH_BYTES);
 
     bench.create("new");
     bench.compute();
@@ -102,5 +116,9 @@ class SinkWritesTest {
     bench.toSink.addAll(backlog);
     bench.runFor(0);
     assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) >= 2);
+  }
+
+  private static int bytesOf(List<Requests> messages) {
+    return messages.stream().mapToInt(Requests::getSerializedSize).sum();
   }
 }
