@@ -38,7 +38,7 @@ final class DrainFeed {
   }
 
   long idleMs() {
-    return term.nowMs() - usedMs;
+    return watchers.isEmpty() ? term.nowMs() - usedMs : 0;
   }
 
   void add(DrainedJob job) {
