@@ -140,6 +140,9 @@ The first change alone only moved the copies from the heap to the connections' b
 next mixed collections clear. A stream now asks gRPC for one message at a time, since credit that has been given cannot be taken back. We
 rejected ending streams that are over the budget, because a worker sends everything again on a new one.
 
+A review found that one budget of copies let refused periodic payments hold a lost first payment back for about 10 s, so each kind
+now has its own.
+
 ## Rolling restarts
 
 `RollingRestartBenchmark`, run like [the growth benchmark](growth.md), sends 30,000 moves a minute from z01 to z02

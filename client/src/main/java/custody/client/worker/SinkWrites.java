@@ -9,14 +9,12 @@ import custody.api.WriteRequest;
 import custody.api.Written;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 
 /** Batches writes for one shard of the sink, and sends each batch again until it is answered. */
 final class SinkWrites {
@@ -43,7 +41,8 @@ final class SinkWrites {
     }
   }
 
-  private record Batch(long id, List<Unconfirmed> steps, int bytes, long waitMs, long resendAtMs) {
+  private record Batch(
+      Line line, long id, List<Unconfirmed> steps, int bytes, long waitMs, long resendAtMs) {
     int copyBytes() {
       return waitMs > FIRST_RESEND_MS ? bytes : 0;
     }
@@ -52,14 +51,19 @@ final class SinkWrites {
   private static final Comparator<Batch> BY_DUE =
       Comparator.comparingLong(Batch::resendAtMs).thenComparingLong(Batch::id);
 
+  /** One kind of step. The sink may refuse one kind, and that must not hold up the other. */
+  private static final class Line {
+    final SequencedMap<Run, Unconfirmed> queued = new LinkedHashMap<>();
+    final SequencedSet<Batch> late = new TreeSet<>(BY_DUE);
+    int copiesBytes;
+  }
+
   private final String worker;
-  private final SequencedMap<Run, Unconfirmed> arrivals = new LinkedHashMap<>();
-  private final SequencedMap<Run, Unconfirmed> periodic = new LinkedHashMap<>();
-  private final Map<Long, Batch> unanswered = new HashMap<>();
+  private final Line arrivals = new Line();
+  private final Line periodic = new Line();
+  private final SequencedMap<Long, Batch> unanswered = new LinkedHashMap<>();
   private final TreeSet<Batch> awaited = new TreeSet<>(BY_DUE);
-  private final TreeSet<Batch> late = new TreeSet<>(BY_DUE);
   private int unansweredBytes;
-  private int copiesBytes;
   private long lastId;
   private boolean connected;
   private boolean reconnected;
@@ -77,11 +81,11 @@ final class SinkWrites {
             .setStep(run.step + 1)
             .addAllEffects(step.effects())
             .build();
-    queueOf(run).put(run, new Unconfirmed(run, step, write));
+    lineOf(run).queued.put(run, new Unconfirmed(run, step, write));
   }
 
   void cancel(Run run) {
-    queueOf(run).remove(run);
+    lineOf(run).queued.remove(run);
   }
 
   void onConnected() {
@@ -115,20 +119,16 @@ final class SinkWrites {
     }
     if (reconnected) {
       reconnected = false;
-      Stream.concat(late.stream(), awaited.stream())
-          .toList()
-          .forEach(batch -> resend(batch, FIRST_RESEND_MS, nowMs, out));
+      List.copyOf(unanswered.values()).forEach(batch -> resend(batch, FIRST_RESEND_MS, nowMs, out));
     }
     sendQueued(arrivals, WINDOW_BYTES, nowMs, out);
     while (nextResendMs() <= nowMs) {
       Batch batch = awaited.removeFirst();
-      copiesBytes -= batch.copyBytes();
-      late.add(batch);
+      batch.line().copiesBytes -= batch.copyBytes();
+      batch.line().late.add(batch);
     }
-    while (!late.isEmpty() && copiesBytes < COPIES_BYTES) {
-      Batch batch = late.first();
-      resend(batch, Math.min(2 * batch.waitMs(), LONGEST_RESEND_MS), nowMs, out);
-    }
+    sendLate(arrivals, nowMs, out);
+    sendLate(periodic, nowMs, out);
     // Again, since a resend makes room when it leaves out the steps of stopped jobs.
     sendQueued(arrivals, WINDOW_BYTES, nowMs, out);
     sendQueued(periodic, WINDOW_BYTES / 4, nowMs, out);
@@ -139,21 +139,27 @@ final class SinkWrites {
     return connected && !awaited.isEmpty() ? awaited.first().resendAtMs() : Long.MAX_VALUE;
   }
 
-  private SequencedMap<Run, Unconfirmed> queueOf(Run run) {
+  private Line lineOf(Run run) {
     return run.arriving ? arrivals : periodic;
   }
 
-  private void sendQueued(
-      SequencedMap<Run, Unconfirmed> queue, int window, long nowMs, List<Requests> out) {
-    while (!queue.isEmpty() && unansweredBytes < window) {
+  private void sendQueued(Line line, int window, long nowMs, List<Requests> out) {
+    while (!line.queued.isEmpty() && unansweredBytes < window) {
       var steps = new ArrayList<Unconfirmed>();
       int bytes = 0;
-      while (!queue.isEmpty() && steps.size() < BATCH_WRITES && bytes < BATCH_BYTES) {
-        Unconfirmed step = queue.pollFirstEntry().getValue();
+      while (!line.queued.isEmpty() && steps.size() < BATCH_WRITES && bytes < BATCH_BYTES) {
+        Unconfirmed step = line.queued.pollFirstEntry().getValue();
         steps.add(step);
         bytes += step.write().getSerializedSize();
       }
       send(++lastId, steps, FIRST_RESEND_MS, nowMs, out);
+    }
+  }
+
+  private void sendLate(Line line, long nowMs, List<Requests> out) {
+    while (!line.late.isEmpty() && line.copiesBytes < COPIES_BYTES) {
+      Batch batch = line.late.getFirst();
+      resend(batch, Math.min(2 * batch.waitMs(), LONGEST_RESEND_MS), nowMs, out);
     }
   }
 
@@ -168,24 +174,24 @@ final class SinkWrites {
     if (steps.isEmpty()) {
       return;
     }
-    var writes =
-        WriteRequest.newBuilder().setWorker(worker).setArrivals(steps.getFirst().run().arriving);
+    Line line = lineOf(steps.getFirst().run());
+    var writes = WriteRequest.newBuilder().setWorker(worker).setArrivals(line == arrivals);
     steps.forEach(step -> writes.addWrites(step.write()));
     Requests message =
         Requests.newBuilder().addRequests(Request.newBuilder().setId(id).setWrite(writes)).build();
-    var batch = new Batch(id, steps, message.getSerializedSize(), waitMs, nowMs + waitMs);
+    var batch = new Batch(line, id, steps, message.getSerializedSize(), waitMs, nowMs + waitMs);
     unanswered.put(id, batch);
     awaited.add(batch);
-    copiesBytes += batch.copyBytes();
+    line.copiesBytes += batch.copyBytes();
     unansweredBytes += batch.bytes();
     out.add(message);
   }
 
   private void forget(Batch batch) {
     unanswered.remove(batch.id());
-    late.remove(batch);
+    batch.line().late.remove(batch);
     if (awaited.remove(batch)) {
-      copiesBytes -= batch.copyBytes();
+      batch.line().copiesBytes -= batch.copyBytes();
     }
     unansweredBytes -= batch.bytes();
   }

@@ -37,9 +37,7 @@ class SinkWritesTest {
 
   @Test
   void aSilentSinkGetsFewCopiesAndEachAnswerBringsMore() {
-    List<String> jobs = IntStream.range(0, 50_000).mapToObj(i -> "job-" + i).toList();
-    jobs.forEach(job -> bench.sink.open(job, 1));
-    bench.order(jobs.stream().map(job -> Orders.start(job, 1, 0, 0)).toArray(Order[]::new));
+    List<String> jobs = startJobs(50_000);
     bench.compute();
     assertThat(bytesOf(Bench.take(bench.toSink))).isGreaterThan(3 * SinkWrites.COPIES_BYTES);
 
@@ -48,6 +46,22 @@ class SinkWritesTest {
     assertThat(bytesOf(bench.toSink)).isBetween(1, 2 * SinkWrites.COPIES_BYTES);
     bench.runFor(0);
     assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) == 1);
+  }
+
+  @Test
+  void aLostFirstPaymentIsSentAgainWhilePeriodicOnesGoUnanswered() {
+    startJobs(100_000);
+    bench.runFor(0);
+    bench.skip(60_000);
+    bench.compute();
+    bench.skip(SinkWrites.FIRST_RESEND_MS);
+    bench.create("new");
+    bench.compute();
+    bench.toSink.clear();
+
+    bench.skip(SinkWrites.FIRST_RESEND_MS);
+
+    assertThat(bench.writes()).extracting(Write::getJob).containsExactly("new");
   }
 
   @Test
@@ -93,9 +107,7 @@ class SinkWritesTest {
 
   @Test
   void aBacklogIsBoundedInFlightAndAnArrivalOvertakesIt() {
-    List<String> jobs = IntStream.range(0, 100_000).mapToObj(i -> "job-" + i).toList();
-    jobs.forEach(job -> bench.sink.open(job, 1));
-    bench.order(jobs.stream().map(job -> Orders.start(job, 1, 0, 0)).toArray(Order[]::new));
+    List<String> jobs = startJobs(100_000);
     bench.runFor(0);
     bench.core.onSinkDisconnected(0);
     bench.skip(60_000);
@@ -116,6 +128,13 @@ class SinkWritesTest {
     bench.toSink.addAll(backlog);
     bench.runFor(0);
     assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) >= 2);
+  }
+
+  private List<String> startJobs(int count) {
+    List<String> jobs = IntStream.range(0, count).mapToObj(i -> "job-" + i).toList();
+    jobs.forEach(job -> bench.sink.open(job, 1));
+    bench.order(jobs.stream().map(job -> Orders.start(job, 1, 0, 0)).toArray(Order[]::new));
+    return jobs;
   }
 
   private static int bytesOf(List<Requests> messages) {

@@ -70,6 +70,7 @@ final class DrainFeed {
         && term.nowMs() - watcher.askedMs() < (from < to ? GATHER_MS : WAIT_MS)) {
       return false;
     }
+    usedMs = term.nowMs();
     // The end is shown with the last page, so that a watcher who stops there has missed nothing.
     DrainInfo shown =
         to < done.end() && Drains.hasEnded(drain)

@@ -42,7 +42,7 @@ class AdmissionTest {
   }
 
   @Test
-  void aBurstIsTakenWholeHoweverSlowTheZoneAndAlsoAfterAFlood() {
+  void aShortBurstIsTakenWholeByASlowZoneEvenAfterAFlood() {
     flood();
     one.offered = 0;
     run(WAIT_MS + CALM_AFTER_MS);
@@ -59,7 +59,7 @@ class AdmissionTest {
     one.offered = 2000;
     run(30_000);
     // When the oldest has waited so long, the newest has twice as much ahead of it.
-    assertThat(one.longestWaitMs).isLessThan(2 * Admission.STALE_MS + WAIT_MS);
+    assertThat(one.longestWaitMs).isLessThan(6500);
   }
 
   @Test
