@@ -149,7 +149,10 @@ class LeaderStreamTest {
     var address = Addresses.resolve(zone.addresses.getFirst());
     try (var slow = new ServerSocket(0, 50, address.getAddress())) {
       var site = zone.sites.get(1).toBuilder().setVersion(2).clearReplicas();
-      site.addReplicasBuilder().setNumber(1).setAddress("127.0.0.1:" + slow.getLocalPort());
+      site.addReplicasBuilder()
+          .setNumber(1)
+          .setAddress(address.getHostString() + ":" + slow.getLocalPort());
+      slow.setSoTimeout(60_000);
       zone.directory.learn(site.build());
       long start = System.nanoTime();
       open("z01/operator", "z02", Route.DIRECT, TRUSTING);
