@@ -15,6 +15,7 @@ import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
+import custody.transport.FederationWatch;
 import custody.transport.Listener;
 import custody.transport.SiteDirectory;
 import custody.transport.SiteKeys;
@@ -29,6 +30,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,6 +141,23 @@ public final class Server implements AutoCloseable {
     }
     seat.replica().start();
     LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, member.getAddress());
+    refreshWhileLeaderless(
+        seat, new FederationWatch(config.federationFile(), directory, site::equals));
+  }
+
+  /** A replica that missed its site's new authority trusts no sibling, so cannot fetch the log. */
+  private void refreshWhileLeaderless(Seat seat, FederationWatch watch) {
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("federation").daemon().factory());
+    undo.push(timer::shutdownNow);
+    Runnable check =
+        () -> {
+          if (seat.replica().status().leader().isEmpty()) {
+            watch.refresh();
+          }
+        };
+    var _ = timer.scheduleWithFixedDelay(check, 1, 1, TimeUnit.SECONDS);
   }
 
   private static Machine sink(

@@ -3,6 +3,7 @@ package custody.cli.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.drill.LocalCluster;
+import custody.drill.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,22 @@ class KeysIT {
       traffic.awaitMore();
       cluster.ok("lineage", "export", "busy-0", "--out", cluster.file("again.jsonl"));
       cluster.ok("verify", cluster.file("again.jsonl"));
+    }
+  }
+
+  @Test
+  void aReplicaThatSleptThroughARotationRejoins() {
+    try (var traffic = new Traffic(cluster, "busy");
+        LocalCluster processes = cluster.processes()) {
+      Node sleeper = processes.leader("z01");
+      processes.pause(sleeper);
+      traffic.awaitMore();
+      cluster.ok("keys", "rotate-tls", "z01");
+      cluster.ok("keys", "revoke-old-tls", "z01");
+
+      processes.resume(sleeper);
+
+      Cluster.eventually(() -> cluster.ok("status", "z01"));
     }
   }
 

@@ -12,6 +12,7 @@ import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.api.WorkersGrpc;
 import custody.transport.Dialer;
+import custody.transport.FederationWatch;
 import custody.transport.LeaderStream;
 import io.grpc.Status;
 import java.util.ArrayDeque;
@@ -50,7 +51,7 @@ final class WorkerLoop {
   WorkerLoop(String id, Map<String, Job> jobs, Dialer dialer, WorkerConfig config) {
     this.core = new WorkerCore(id, jobs.keySet(), dialer.directory().shards());
     this.dialer = dialer;
-    this.federation = new FederationWatch(config.federationFile(), dialer.directory());
+    this.federation = new FederationWatch(config.federationFile(), dialer.directory(), _ -> true);
     jobs.forEach((kind, job) ->
         runners.put(kind, new StepRunner(job, config.stepTimeout(), () -> inbox.add(() -> {}))));
     String site = dialer.credentials().caller().site();

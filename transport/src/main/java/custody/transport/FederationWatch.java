@@ -1,0 +1,40 @@
+package custody.transport;
+
+import custody.api.Shards;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets a process follow replaced replicas and authorities when no log can tell it of them. */
+public final class FederationWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(FederationWatch.class);
+
+  private final Path file;
+  private final Directory directory;
+  private final Predicate<String> isWatched;
+  private long readModifiedMs;
+
+  public FederationWatch(Path file, Directory directory, Predicate<String> isWatched) {
+    this.file = file;
+    this.directory = directory;
+    this.isWatched = isWatched;
+  }
+
+  /** Learns the watched sites' newer versions, if the file has changed. */
+  public void refresh() {
+    long modifiedMs = file.toFile().lastModified();
+    if (modifiedMs == readModifiedMs) {
+      return;
+    }
+    readModifiedMs = modifiedMs;
+    try {
+      Shards.sitesIn(FederationFile.read(file)).stream()
+          .filter(site -> isWatched.test(site.getName()))
+          .forEach(directory::learn);
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      LOG.warn("Keeping the federation as it was: {}", e.getMessage());
+    }
+  }
+}
