@@ -1,5 +1,6 @@
 import { stateHashes } from '../hash-chain.js';
 import { bytes, groupBy, must } from '../util.js';
+import { byTrials } from './trials.js';
 import { type Check, quote, rewrite, show, type View } from './view.js';
 
 const lastPayment = ({ history }: View) => must(history.ledger.at(-1));
@@ -35,6 +36,7 @@ export const oneRunner: Check[] = [
       view.history.ledger.push(twice);
     },
   },
+  byTrials('ONLY_THE_NEXT_STEP_PAYS'),
   {
     name: 'STATE_SURVIVES',
     *run(view) {

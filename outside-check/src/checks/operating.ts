@@ -115,12 +115,14 @@ export const operating: Check[] = [
       must(history.calls.find(({ expect }) => expect === 'PERMISSION_DENIED')).refusal = undefined;
     },
   },
+  byTrials('DRY_RUN_CHANGES_NOTHING'),
   byTrials('STRANGER_GETS_NOTHING'),
   byTrials('STATE_GOES_NOWHERE_ELSE'),
   byTrials('HTTP_STATUS_IS_AS_LISTED'),
   byTrials('SILENT_ZONE_GETS_NO_SEAL'),
   byTrials('WORKER_IS_REPLACED'),
   byTrials('LOST_REPLICA_IS_REPLACED'),
+  byTrials('NO_REPLICA_IS_LOCKED_OUT'),
   byTrials('WRITTEN_OFF_JOB_NEVER_PAYS'),
   byTrials('FAILING_JOB_IS_CONTAINED'),
   {

@@ -39,12 +39,14 @@ export class Client {
     this.halted = true;
   }
 
-  /** For reading evidence and progress: not recorded, and never refused. */
-  async read<K extends CallName>(site: string, name: K, asked: Asked<K>): Promise<Answer<K>> {
-    const reply = await this.session(site, `${site}/operator`).exchange(
-      { [name]: asked },
-      () => {},
-    );
+  /** For evidence, progress and calls that a scene judges itself. Not recorded. A refusal throws. */
+  async read<K extends CallName>(
+    site: string,
+    name: K,
+    asked: Asked<K>,
+    as = `${site}/operator`,
+  ): Promise<Answer<K>> {
+    const reply = await this.session(site, as).exchange({ [name]: asked }, () => {});
     return must(reply[name] as Answer<K>, `${name} from ${site}: ${reply.refusal?.message}`);
   }
 

@@ -60,6 +60,13 @@ export class Faults {
     return this.during(`split ${site}`, [site], () => this.cut(cut, lasting));
   }
 
+  /** Cuts a replica off, and breaks its connections first, so that nothing reaches it late. */
+  isolate(replica: Process, lasting: Action): Promise<void> {
+    const cut: Cut = (from, to) => [from.name, to.name].includes(replica.name);
+    this.cluster.network.reset(cut);
+    return this.during(`isolate ${replica.name}`, [replica.site], () => this.cut(cut, lasting));
+  }
+
   ofWorkers(): Action[] {
     const harms: Record<string, (worker: Process) => Promise<void>> = {
       kill: (worker) => this.restart([worker]),

@@ -88,3 +88,32 @@ export const lostReplica: Scene = {
     expect('a move out of the mended zone', 'DONE', await stage.move(zone, jobs[0], 'z01'));
   },
 };
+
+/** The commands may refuse while a replica is cut off, but it must come back without a restart. */
+export const missedAuthority: Scene = {
+  check: 'NO_REPLICA_IS_LOCKED_OUT',
+  async play({ cluster, faults, operator }, expect) {
+    const zone = 'z02';
+    const leader = await cluster.leader(zone);
+    const follower = must(cluster.replicasOf(zone).find((replica) => replica !== leader));
+    const isReady = async () => (await cluster.http(follower, '/readyz')) !== undefined;
+    const steps = ['rotate-tls', 'revoke-old-tls'];
+    const done: string[] = [];
+    await faults.isolate(follower, async () => {
+      await until(`${follower.name} to miss its leader`, async () => !(await isReady()));
+      for (const step of steps) {
+        if ((await cluster.command('keys', step, zone, '--timeout=5s')).code !== 0) break;
+        done.push(step);
+      }
+      // A dial that began with an old certificate would otherwise get through at the heal.
+      await sleep(10_000);
+    });
+    const rejoined = await until('it to rejoin', isReady, 30).catch(() => false);
+    expect(`${follower.name} rejoins within 30 s, having missed [${done}]`, true, rejoined);
+    if (!rejoined) {
+      await faults.during(`kill ${follower.name}`, [zone], () => faults.restart([follower]));
+    }
+    for (const step of steps.slice(done.length)) await operator.insist('keys', step, zone);
+    await cluster.ready(cluster.replicasOf(zone));
+  },
+};

@@ -4,7 +4,14 @@ import type { Stage } from '../load/stage.js';
 import { say, within } from '../util.js';
 import { drainByOrders, drainThroughPeers } from './drains.js';
 import { httpStatuses, stateStaysHome, strangers } from './guards.js';
-import { failingJobs, lostReplica, noMajority, pausedWorker } from './processes.js';
+import {
+  failingJobs,
+  lostReplica,
+  missedAuthority,
+  noMajority,
+  pausedWorker,
+} from './processes.js';
+import { clumsyWorker, rehearsedPolicy } from './rules.js';
 import { deadShard, oneParty } from './shards.js';
 import { silentZone, stalledMoves } from './stalls.js';
 
@@ -19,12 +26,14 @@ export interface Scene {
 /** The scenes of one act do not disturb each other, and run together. */
 const ACTS: Scene[][] = [
   [httpStatuses, strangers, stateStaysHome],
+  [clumsyWorker, rehearsedPolicy],
   [stalledMoves, failingJobs],
   [silentZone],
   [drainThroughPeers, pausedWorker],
   [drainByOrders],
   [noMajority],
   [lostReplica],
+  [missedAuthority],
 ];
 
 const ACTS_OF_SHARDS: Scene[][] = [[oneParty], [deadShard]];
