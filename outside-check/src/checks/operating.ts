@@ -4,7 +4,7 @@ import { ruleAgainst } from '../load/operator.js';
 import { must } from '../util.js';
 import { mayBeClosed, mayForbid } from './rules.js';
 import { byTrials } from './trials.js';
-import { type Check, quote, rewrite, show, type View } from './view.js';
+import { type Answered, type Check, quote, rewrite, show, type View } from './view.js';
 
 const RULES = { CREATE: ['stay'], SEAL: ['leave'], ADMIT: ['enter', 'stay'] } as const;
 
@@ -12,6 +12,18 @@ const policiesOf = (view: View, zone: string) =>
   view.answered('setPolicy').filter(({ site }) => site === zone);
 
 const periodOf = ({ sentAt, answeredAt = Infinity }: Call) => ({ from: sentAt, to: answeredAt });
+
+/** A copy that is sent while its request is unanswered shares that attempt, and so its outcome. */
+const firstAttempt = (view: View, copy: Answered<'move'>) =>
+  view
+    .moves(copy.answer.outcome)
+    .find(
+      ({ site, asked, sentAt, answeredAt }) =>
+        site === copy.site &&
+        asked.requestId === copy.asked.requestId &&
+        sentAt <= copy.sentAt &&
+        copy.sentAt < answeredAt,
+    ) ?? copy;
 
 /** Whether the manual gives a cause for refusing this well-formed call. */
 function mayBeRefused(view: View, call: Call): boolean {
@@ -80,10 +92,11 @@ export const operating: Check[] = [
           asked: { job = '', to = '' },
           answer,
         } = move;
+        const period = periodOf(firstAttempt(view, move));
         const hasCause =
           answer.outcome === 'FORBIDDEN'
-            ? mayForbid(view, view.colourOf(job), site, to, periodOf(move))
-            : mayBeClosed(view, to, periodOf(move));
+            ? mayForbid(view, view.colourOf(job), site, to, period)
+            : mayBeClosed(view, to, period);
         if (!hasCause) yield quote(move);
       }
     },
