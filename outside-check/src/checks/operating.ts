@@ -21,6 +21,10 @@ const firstAttempt = (view: View, copy: Answered<'move'>) =>
       ({ site, asked, sentAt, answeredAt }) =>
         site === copy.site &&
         asked.requestId === copy.asked.requestId &&
+        asked.job === copy.asked.job &&
+        asked.epoch === copy.asked.epoch &&
+        asked.to === copy.asked.to &&
+        Math.abs(answeredAt - copy.answeredAt) <= 50 &&
         sentAt <= copy.sentAt &&
         copy.sentAt < answeredAt,
     ) ?? copy;
@@ -92,7 +96,7 @@ export const operating: Check[] = [
           asked: { job = '', to = '' },
           answer,
         } = move;
-        const period = periodOf(firstAttempt(view, move));
+        const period = { from: firstAttempt(view, move).sentAt, to: move.answeredAt };
         const hasCause =
           answer.outcome === 'FORBIDDEN'
             ? mayForbid(view, view.colourOf(job), site, to, period)
