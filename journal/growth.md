@@ -38,6 +38,21 @@ java -Dcustody.root=. -cp "cli/target/test-classes:cli/target/lib/*:$(cat cli/ta
 - Disk grows by about 230 B a move on each zone replica, and 160 B on each of the sink's, payments included. That is
   the best case, since a drain's records share certificates and compress well.
 
+## Thirty million
+
+That run left open whether memory stops rising. The same benchmark at d27f02e, on 14 cores, in 20 minutes:
+
+| Moves | Leader: median, peak (MiB) | Follower | Restart (s) | Handoff p50, p99 (ms) | Disk (MB) |
+| --- | --- | --- | --- | --- | --- |
+| 100,000 | 422, 454 | 345, 380 | 1.7 to 1.8 | 17, 45 | 118 |
+| 1 million | 439, 489 | 376, 417 | 1.6 to 1.8 | 11, 17 | 355 |
+| 10 million | 490, 553 | 415, 477 | 1.4 to 1.5 | 5, 16 | 2,258 |
+| 20 million | 521, 594 | 411, 477 | 1.1 to 1.3 | 7, 22 | 4,605 |
+| 30 million | 522, 594 | 415, 477 | 1.4 to 1.5 | 6, 22 | 7,004 |
+
+It stops, 100 MiB above the first row: for a follower by 10 million moves, and for the leader by 20. The other zone, with a local
+cluster's flags, peaked at 937 MiB in the first 10 million.
+
 ## Choosing the collector
 
 We expected any growth to come from RocksDB's indexes. It came from the launcher's flags, which no drill had used:

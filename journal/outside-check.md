@@ -64,7 +64,7 @@ Promise 2 was judged only by what survived. `NO_ANSWER_WITHOUT_MAJORITY` now spl
 it and no "done" that needs it. The split is made in the proxies and not with SIGSTOP, because the proxies share a
 thread with the client, so its start and end are exact.
 
-## The last runs
+## Runs of the second pass
 
 All were on 12 cores, or the 2 named, of a 32-core machine that others were using at a load of 20 to 100.
 
@@ -76,6 +76,30 @@ All were on 12 cores, or the 2 named, of a 32-core machine that others were usin
 | The same | `planted/check --outside`, for `reclaim-on-timeout` and `drain-ends-early` | Both named |
 | The product of 3ce688a | The default | Passed all 47 in 250 s: 77 faults, 3,891 seals, 11,504 records, 55,632 payments |
 | c5ce855 | As in `./test`, on 2 cores | No verdict: it was stopped at 400 s, in the last scene, which is new since the pass on 2 cores |
+
+## The third pass
+
+It added shards, skewed clocks and three checks, and ran on 10 cores of a busy machine.
+
+| What failed | Cause | Change |
+| --- | --- | --- |
+| `--skew`: old exports no longer verified after a rotation | Old keys were retired at the time on the operator's machine | They retire by the zone's clock (16e4370) |
+| A move that gave up was answered `IN_ANOTHER_MOVE` | A drain took its job before the answer left | 16e4370 |
+| On 2 starved cores, a transfer stalled for 44 s | [Redials outran cold handshakes](start-up.md#redials-outran-cold-handshakes) | A dial after a failure gets 10 s |
+| A replica never rejoined | A random cut of 5 s covered both steps of replacing its site's TLS authority. It trusted no sibling, so it could not fetch the entry that named the new one | With no leader, a replica reads its own site from its federation file again (d27f02e). A scene now makes the window certain |
+| `ONLY_A_RULE_FORBIDS`, twice | The check was wrong. A copy sent just after a zone reopened had joined an attempt from before | It judges from that attempt's start. A first repair also borrowed the attempt's end and ignored its job, which a review found too loose |
+
+For the lock-out we also weighed making `rotate-tls` wait for every replica. That cannot tell a dead replica from a cut-off one, and a
+stolen key must be revocable while a machine is down.
+
+All of these passed at d27f02e:
+
+| Options | Checks | Calls | Moves | Faults | Payments | Longest stall, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 52 | 24,859 | 6,866 | 76 | 59,588 | 1.4 |
+| `--shards 3` | 55 | 26,906 | 7,171 | 85 | 67,223 | 2.1 |
+| `--skew` | 52 | 25,181 | 6,992 | 74 | 63,440 | 1.5 |
+| `--shards 2 --jobs 3000 --rate 150` | 55 | 88,817 | 26,780 | 81 | 323,681 | 2.9 |
 
 ## Wrong guesses
 
@@ -94,6 +118,6 @@ All were on 12 cores, or the 2 named, of a 32-core machine that others were usin
 
 ## Not covered
 
-Losing unsynced writes, clock skew, full disks, PostgreSQL, lying quorums, more than three zones, the erasing of
+Losing unsynced writes, full disks, PostgreSQL, lying quorums, more than three zones, the erasing of
 old state, imports and the console.
 Its checks compare times, and so need every process on one machine.
