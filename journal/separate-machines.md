@@ -137,6 +137,26 @@ so it checked nothing.
 
 None of these has a small fix in our code, and with a median of 21 to 29 ms these machines cannot show a p99 of 25.
 
+### On faster machines
+
+Two later runs had machines whose tunnels carried about 2 Gbit/s, with default CUBIC and one sink. The code on a move's path was the same in both.
+
+| Moves a minute | 052ffc2: handoff p99 | Overhead p50 / p99 | d27f02e: handoff p99 | Overhead p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 30,000, for five minutes | 352 | 10 / 53 | 356 | 13 / 43 |
+| 60,000 | 351 | 11 / 81 | 354 | 13 / 31 |
+| 120,000 | 353 | 13 / 124 | 358 | 14 / 81 |
+| 200,000 | 453 | 17 / 257 | 366 | 16 / 78 |
+| 300,000 | **744** | 71 / 559 | 372 | 21 / 141 |
+
+So the machines decide whether 300,000 holds. In the second run we read each thread's CPU at that rate. The busiest zone's loop
+took 0.26 of a core and the sink's 0.33, but the sink's one decoder, which checks certificates, took 0.68 and up to 1.0. In the first
+run the sink's leader used 3.0 cores for the work that took 2.1 in the second, so its decoder was probably saturated: p99 kept rising.
+Checking one entry's certificates on several threads is the next thing to try. Shards divide that work too.
+
+Power loss was repeated at d27f02e, at 30,000 a minute: 78,594 moves and no violation. Moves paused for 1.0 s when a leader lost power,
+10.4 s for a whole zone and 12.4 s for the whole sink, of which 5 s passed before the restart.
+
 ## 200 zones
 
 200 zones of 3 replicas and a worker ran on 21 virtual machines of 8 cores and 32 GiB, about 38 processes on each. The sink had three more

@@ -34,6 +34,22 @@ judged a stray Create "forked", since that shard had no reservation for it.
 - **A sequence for each shard.** One order of all payments would need the single thread that we are removing.
 - **One sink stays the default.** It carries 2 million jobs at a sixth of its limit, and each shard is three more processes.
 
+## Twenty million jobs
+
+200 zones on 25 machines of 8 cores, 8 shards, and 30,000 moves a minute for two minutes. The zones had the quick compiler alone.
+
+| Commit | Machines for the shards | Payments a second | Handoff p50 / p99 / p99.9 / max, ms | Result |
+| --- | --- | --- | --- | --- |
+| 69394e5 | Not recorded | | | A leader [filled its heap](overload.md#two-hundred-workers-at-one-sink), and the run was lost |
+| eb9fad2 | 8, one leader on each | 333,620 | 190 / 364 / 418 / 1,061 | No violation |
+| 052ffc2 | The same | 333,585 | 189 / 359 / 447 / 1,049 | No violation in 85 million payments |
+| d27f02e | 3, with six leaders on one | 98,000 to 199,000 | | Stopped after 530 s, at 11.6 million jobs, so nothing was checked |
+
+The last run was meant to overload the sink, since the two before it never fell behind and so did not test the heap's fix. No heap
+filled and no process died, but one peaked at 3.3 of its 4 GiB. The machine with six leaders was saturated, and the shards held 13
+elections. Two things showed that we have not mended: nothing spreads leaders over machines, and a worker logs every refused
+batch, which came to 165 lines a second each.
+
 ## Not built: changing the count
 
 A job's head would have to leave one shard and enter another, with neither paying meanwhile. That is this project's own handoff,
