@@ -38,6 +38,11 @@ miss exactly the records that the zone has lost.
 These runs had no link delay. The sink's pages are read one after another, so each 10 ms of round trip to the sink
 adds 20 s for 2 million jobs: audit from near the sink.
 
+They also had no workers. With the 2 million jobs paying, at d27f02e, an audit checked 6,600 jobs a second, which is just about the
+five minutes allowed. In `custody up`'s own heap of 640 MiB it checked 1,400: the sink could not cache every job, its loop was saturated with
+payments, and the audit waited for each page of heads. We stopped both runs early, and did not profile the first. Reading several
+ranges of heads at once is the likely cure.
+
 ## The start of `verify`
 
 Under that load an empty command takes 0.8 s, loading the native Ed25519 library 0.3 s, and 2,001 records 0.2 s. The

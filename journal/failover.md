@@ -122,8 +122,9 @@ needed a second term, at two speeds of the network. Now 0 and 1 do.
 
 ## What is left
 
-- **A silent leader still just misses the target on the longest link**, where the timeout of 0.4 s and one and a half round
-  trips leave almost nothing. The last changes ran only on three cores and far below the peak rate, and not at 40 zones.
+- A silent leader leaves little margin on the longest link, where the timeout of 0.4 s and one and a half round
+  trips take most of the second. On 32 quiet cores, `minority` at d27f02e gave 0.22 to 0.51 s for 18 dead leaders and 0.26 to 0.83 s for
+  12 silent ones. That was not run at 40 zones.
 - For 8 s after a restart, and while heartbeats really are late, a silent leader is still replaced slowly. That is meant.
 - A worker's inventory of 50,000 jobs holds the new leader's loop for about 110 ms.
 - A voter syncs its state file twice, for the term and then for the vote.

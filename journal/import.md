@@ -18,7 +18,7 @@ With no delay there is no gap. The command and the client program each used 12 t
 With delay the command was at fault. A create waits for the operator's round trip to the zone and the zone's to the sink, which
 680 ms stands for. One window then allows 5,900 a second however many zones there are, or 340 s for 2 million. Each zone now has
 its own window, whatever the order of the file. The gain here is small because the three cores are the next limit.
-It was not measured at 2 million.
+At d27f02e, 2 million rows went into 8 zones with workers in 62 and 73 s, on 32 quiet cores. The earlier runs had 8 to 12.
 
 In the run that we stopped, both zones changed leader. We did not find out why, nor whether it would have ended. A later import
 of 100,000 ended with every job made, through four changes of leader, two of which we caused with a pause of 4 s.

@@ -100,6 +100,7 @@ All of these passed at d27f02e:
 | `--shards 3` | 55 | 26,906 | 7,171 | 85 | 67,223 | 2.1 |
 | `--skew` | 52 | 25,181 | 6,992 | 74 | 63,440 | 1.5 |
 | `--shards 2 --jobs 3000 --rate 150` | 55 | 88,817 | 26,780 | 81 | 323,681 | 2.9 |
+| `--peak 30 --jobs 3000`, on 32 quiet cores. Its p99 was 375 ms | 53 | 86,343 | 36,091 | 78 | 419,551 | 1.9 |
 
 ## Wrong guesses
 

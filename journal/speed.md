@@ -175,6 +175,10 @@ That version's least window was 4,608 too. It did nothing for the drain with no 
 which was not timed again. **The storm still misses its 5 s.** The sender's loop is now about 90% busy, at 28 to 35 µs a move, as it was,
 and is paused by the collector for 5 to 10% of the time. Its process allocates about 20 KB a move, and no one place over a twelfth of that.
 
+At d27f02e the storm took 5.3, 5.4 and 5.8 s. The drain with no delay, run alternately with that of 4661f6f, took 4.5, 4.8 and 4.3 s at eb9fad2,
+against 5.7, 4.7 and 5.1. Those ranges overlap, so we claim no gain. Three more rounds beside etcd at eb9fad2 gave 2.1 to 2.5 times signed
+etcd's drain and 2.3 to 2.7 times its rate. That margin came from etcd holding less than before, and not from our holding more.
+
 ## Why twice batched etcd is out of reach
 
 That needs a drain in about 1.7 s, or 11 µs for each move on the sender's loop. The loop takes 30 µs. A follower, which
