@@ -12,6 +12,11 @@ export type Action = () => Promise<unknown>;
 /** Past the default timeouts for leaders and workers. */
 const aWhile = () => sleep(randomInt(3500, 6000));
 
+const around =
+  ({ name }: Process): Cut =>
+  (from, to) =>
+    [from.name, to.name].includes(name);
+
 /** Each fault returns once it has healed, so a site never lacks more than one disk. */
 export class Faults {
   readonly record: Fault[] = [];
@@ -33,7 +38,7 @@ export class Faults {
       kill: (leader) => this.restart([leader]),
       stop: (leader) => this.restart([leader], 'SIGTERM'),
       pause: (leader) => this.pause(leader),
-      isolate: (leader) => this.cut((from, to) => [from.name, to.name].includes(leader.name)),
+      isolate: (leader) => this.cut(around(leader)),
       corrupt: (leader) => this.corrupt(leader),
       wipe: (leader) => this.replaceDisk(leader),
       'roll back': (leader) => this.replaceDisk(leader, `${leader.dir}.backup`),
@@ -62,7 +67,7 @@ export class Faults {
 
   /** Cuts a replica off, and breaks its connections first, so that nothing reaches it late. */
   isolate(replica: Process, lasting: Action): Promise<void> {
-    const cut: Cut = (from, to) => [from.name, to.name].includes(replica.name);
+    const cut = around(replica);
     this.cluster.network.reset(cut);
     return this.during(`isolate ${replica.name}`, [replica.site], () => this.cut(cut, lasting));
   }
