@@ -15,8 +15,8 @@
     <module>replication</module>
     <module>server</module>
     <module>client</module>
-    <module>simulator</module>
-    <module>drill</module>
+    <module>lab/simulator</module>
+    <module>lab/drill</module>
     <module>cli</module>
   </modules>
 
@@ -41,6 +41,13 @@
         <groupId>io.grpc</groupId>
         <artifactId>grpc-bom</artifactId>
         <version>${grpc.version}</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-bom</artifactId>
+        <version>4.2.21.Final</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

@@ -30,7 +30,7 @@
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>scenarios/**</include>
+        <include>lab/scenarios/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -24,7 +24,7 @@ final class Preload {
 
   Preload(String... args) {
     // Each of these would load much of the JDK, for nothing that Custody uses.
-    System.setProperty("io.grpc.netty.shaded.io.netty.jfr.enabled", "false");
+    System.setProperty("io.netty.jfr.enabled", "false");
     System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
     useUnpackedAwsLc();
     Logging.chooseManager();

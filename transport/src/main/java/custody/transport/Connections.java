@@ -2,8 +2,8 @@ package custody.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.grpc.netty.shaded.io.netty.channel.Channel;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.security.cert.CertificateException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -7,7 +7,7 @@ import custody.api.Limits;
 import custody.api.Member;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.netty.channel.EventLoop;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;

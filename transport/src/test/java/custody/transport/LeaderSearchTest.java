@@ -7,7 +7,7 @@ import custody.api.Replies;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;

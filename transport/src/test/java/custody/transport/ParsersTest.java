@@ -16,7 +16,7 @@ import custody.api.CreateJobRequest;
 import custody.api.Federation;
 import custody.api.WriteRequest;
 import custody.transport.token.TokenUri;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

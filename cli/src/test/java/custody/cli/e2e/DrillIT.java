@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the scenarios in scenarios/ on real processes. */
+/** Runs the scenarios in lab/scenarios/ on real processes. */
 class DrillIT {
   @TempDir Path directory;
 
@@ -119,7 +119,7 @@ class DrillIT {
   }
 
   private Report drill(String scenario) {
-    Path file = Custody.ROOT.resolve("scenarios/" + scenario + ".jsonl");
+    Path file = Custody.ROOT.resolve("lab/scenarios/" + scenario + ".jsonl");
     Report report = report(custody().ok("drill", file, "--out", "out", "--json"));
     assertThat(report.problems()).isEmpty();
     return report;

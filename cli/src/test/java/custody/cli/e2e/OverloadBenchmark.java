@@ -27,7 +27,7 @@ import java.util.function.Predicate;
 
 /**
  * Offers z01 a multiple of the rate at which it drains, in an open loop, and then a trickle. Every
- * call is timed from when it was due. `benchmarks/overload` runs it.
+ * call is timed from when it was due. `lab/benchmarks/overload` runs it.
  */
 final class OverloadBenchmark {
   private static final int JOBS = 150_000;

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import io.grpc.ManagedChannel;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
