@@ -11,6 +11,7 @@
     <module>api</module>
     <module>lineage</module>
     <module>transport</module>
+    <module>keys</module>
     <module>core</module>
     <module>replication</module>
     <module>server</module>
@@ -77,6 +78,11 @@
         <groupId>dev.cel</groupId>
         <artifactId>cel</artifactId>
         <version>0.15.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.bouncycastle</groupId>
+        <artifactId>bcpkix-jdk18on</artifactId>
+        <version>1.87</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -19,5 +19,11 @@
       <artifactId>custody-transport</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>custody</groupId>
+      <artifactId>custody-keys</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

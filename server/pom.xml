@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>custody</groupId>
-      <artifactId>custody-transport</artifactId>
+      <artifactId>custody-keys</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

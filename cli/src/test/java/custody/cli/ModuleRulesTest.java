@@ -25,7 +25,8 @@ class ModuleRulesTest {
 
   private static final List<String> MODULES =
       List.of(
-          "api lineage transport core replication server client simulator drill cli".split(" "));
+          "api lineage transport keys core replication server client simulator drill cli"
+              .split(" "));
 
   @ParameterizedTest(name = "{0} uses only [{1}]")
   @CsvSource({
@@ -34,10 +35,11 @@ class ModuleRulesTest {
     "core,        api lineage",
     "replication, ''",
     "transport,   api lineage",
+    "keys,        api lineage transport",
     "client,      api lineage transport",
-    "server,      api lineage transport core replication",
+    "server,      api lineage transport keys core replication",
     "simulator,   api lineage core client",
-    "drill,       api lineage transport client",
+    "drill,       api lineage transport keys client",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
     var forbidden = new ArrayList<>(MODULES);

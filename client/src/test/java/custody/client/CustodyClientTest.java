@@ -19,7 +19,7 @@ import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
-import custody.transport.SiteKeys;
+import custody.keys.SiteKeys;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;

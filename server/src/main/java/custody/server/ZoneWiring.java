@@ -12,8 +12,8 @@ import custody.core.leader.ZoneHost;
 import custody.core.leader.ZoneLeader;
 import custody.core.log.Entry;
 import custody.core.log.Signing;
+import custody.keys.SiteDirectory;
 import custody.transport.Directory;
-import custody.transport.SiteDirectory;
 import java.util.List;
 import java.util.function.Function;
 

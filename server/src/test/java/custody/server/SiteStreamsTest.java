@@ -3,12 +3,12 @@ package custody.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.core.leader.Lane;
+import custody.keys.SiteKeys;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
 import custody.transport.Route;
-import custody.transport.SiteKeys;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /** A TLS key and certificate on disk. Each handshake uses the newest pair that is whole. */
 public final class Credentials {
-  static final String CERTIFICATE = "tls.crt";
-  static final String KEY = "tls.key";
+  public static final String CERTIFICATE = "tls.crt";
+  public static final String KEY = "tls.key";
 
   private record Pair(String pem, Caller caller, X509Certificate certificate, PrivateKey key) {}
 

@@ -85,7 +85,7 @@ public final class FederationFile {
     }
   }
 
-  static void checkReplicas(SiteOrBuilder site) {
+  public static void checkReplicas(SiteOrBuilder site) {
     String name = site.getName();
     require(site.getReplicasCount() > 0, name + " has no replicas: list their addresses");
     var numbers = new HashSet<Integer>();

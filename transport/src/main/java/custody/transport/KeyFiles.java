@@ -17,10 +17,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
 /** Small text files, replaced whole and durably, so that a reader never sees half of one. */
-final class KeyFiles {
+public final class KeyFiles {
   private KeyFiles() {}
 
-  static String read(Path file) {
+  public static String read(Path file) {
     try {
       return Files.readString(file);
     } catch (NoSuchFileException e) {
@@ -34,7 +34,7 @@ final class KeyFiles {
   }
 
   /** Refuses a file that anyone but its owner may use. */
-  static String readSecret(Path file) {
+  public static String readSecret(Path file) {
     String text = read(file);
     try {
       if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
@@ -47,16 +47,16 @@ final class KeyFiles {
     return text;
   }
 
-  static void write(Path file, String text) {
+  public static void write(Path file, String text) {
     replace(file, text, "rw-r--r--");
   }
 
-  static void writeSecret(Path file, String text) {
+  public static void writeSecret(Path file, String text) {
     replace(file, text, "rw-------");
   }
 
   /** Makes a directory that only its owner may enter. */
-  static Path createDirectory(Path directory) {
+  public static Path createDirectory(Path directory) {
     try {
       if (!Files.isDirectory(directory)) {
         createDirectory(parentOf(directory));
@@ -70,7 +70,7 @@ final class KeyFiles {
   }
 
   /** Sorted by name, and empty if the directory is absent. */
-  static List<Path> list(Path directory) {
+  public static List<Path> list(Path directory) {
     try (var files = Files.list(directory)) {
       return files.sorted().toList();
     } catch (NoSuchFileException e) {

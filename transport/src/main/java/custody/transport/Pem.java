@@ -14,26 +14,27 @@ import java.util.Base64;
 import java.util.List;
 
 /** Keys and certificates as text. The JDK's own PEM classes are still a preview. */
-final class Pem {
+public final class Pem {
   private static final String PRIVATE = "PRIVATE KEY";
 
   private Pem() {}
 
-  static String of(PrivateKey key) {
+  public static String of(PrivateKey key) {
     return block(PRIVATE, key.getEncoded());
   }
 
-  static String of(X509Certificate certificate) throws CertificateException {
+  public static String of(X509Certificate certificate) throws CertificateException {
     return block("CERTIFICATE", certificate.getEncoded());
   }
 
-  static PrivateKey privateKey(String algorithm, String pem) throws GeneralSecurityException {
+  public static PrivateKey privateKey(String algorithm, String pem)
+      throws GeneralSecurityException {
     return KeyFactory.getInstance(algorithm)
         .generatePrivate(new PKCS8EncodedKeySpec(contents(PRIVATE, pem)));
   }
 
   /** Returns at least one. */
-  static List<X509Certificate> certificates(String pem) throws CertificateException {
+  public static List<X509Certificate> certificates(String pem) throws CertificateException {
     var certificates =
         CertificateFactory.getInstance("X.509")
             .generateCertificates(new ByteArrayInputStream(pem.getBytes(US_ASCII)));

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
 
 /** A certificate's subject: {@code CN=name,OU=role,O=site}. */
-final class Subjects {
+public final class Subjects {
   // Nothing in a name needs escaping in a subject, a path, a signed note or a record.
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._@-]{0,63}";
   private static final Pattern SUBJECT =
@@ -16,7 +16,7 @@ final class Subjects {
 
   private Subjects() {}
 
-  static X500Principal of(Caller caller) {
+  public static X500Principal of(Caller caller) {
     return new X500Principal(
         "CN=%s,OU=%s,O=%s".formatted(checkName(caller.name()), caller.role(), caller.site()));
   }
@@ -31,7 +31,7 @@ final class Subjects {
     return new Caller(subject.group(3), role, subject.group(1));
   }
 
-  static String checkName(String name) {
+  public static String checkName(String name) {
     if (!name.matches(NAME)) {
       throw new IllegalArgumentException(
           "\"%s\" is not a name: use up to 64 letters, digits and . _ @ -, a letter or digit first"

@@ -1,4 +1,4 @@
-/** Identities, keys on disk, mutual TLS, and streams that find a site's leader. */
+/** Identities, the federation file, mutual TLS, and streams that find a site's leader. */
 @NullMarked
 package custody.transport;
 

@@ -3,6 +3,7 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Caller;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Requests;
@@ -19,11 +20,13 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -48,7 +51,7 @@ final class Fixture implements AutoCloseable {
   volatile boolean losesAcceptances;
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
-  Fixture(Path home) throws IOException {
+  Fixture(Path home) throws IOException, GeneralSecurityException {
     this.home = home;
     while (addresses.size() < 3) {
       // No outgoing connection starts from this address, so none can take the port meanwhile.
@@ -60,12 +63,34 @@ final class Fixture implements AutoCloseable {
       }
     }
     leader = addresses.getLast();
-    sites =
-        List.of(
-            SiteKeys.create(home.resolve("z01"), "z01", addresses),
-            SiteKeys.create(home.resolve("z02"), "z02", addresses),
-            SiteKeys.create(home.resolve("sink"), "sink", addresses));
+    sites = List.of(found("z01"), found("z02"), found("sink"));
     directory = new Directory(FederationFile.of(sites));
+  }
+
+  private Site found(String name) throws GeneralSecurityException {
+    var issuer = new Issuer();
+    var site = Site.newBuilder().setName(name).setVersion(1).setTlsAuthority(issuer.pem());
+    for (int number = 1; number <= addresses.size(); number++) {
+      site.addReplicasBuilder().setNumber(number).setAddress(addresses.get(number - 1));
+      issue(issuer, new Caller(name, Caller.Role.PEER, "replica-" + number));
+    }
+    for (var role : List.of(Caller.Role.WORKER, Caller.Role.OPERATOR, Caller.Role.AUDITOR)) {
+      issue(issuer, new Caller(name, role, role.toString()));
+    }
+    return site.build();
+  }
+
+  void issue(Issuer issuer, Caller holder) throws GeneralSecurityException {
+    issuer.issue(holder, home.resolve(holder.site()).resolve(holder.name()));
+  }
+
+  /** Revokes every certificate of the site. */
+  Issuer replaceAuthority(String name) throws GeneralSecurityException {
+    var issuer = new Issuer();
+    Site site = Objects.requireNonNull(directory.site(name));
+    directory.learn(
+        site.toBuilder().setVersion(site.getVersion() + 1).setTlsAuthority(issuer.pem()).build());
+    return issuer;
   }
 
   Credentials credentials(String path) {

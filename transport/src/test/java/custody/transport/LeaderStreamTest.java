@@ -207,12 +207,10 @@ class LeaderStreamTest {
   @Test
   void revokingAnAuthorityEndsItsConnectionsAndRenewalRestoresThem() throws Exception {
     connect(Route.DIRECT, TRUSTING);
-    Path keys = zone.home.resolve("z02");
-    zone.directory.learn(Rotation.addAuthority(keys));
-    zone.directory.learn(Rotation.dropOldAuthorities(keys));
+    Issuer next = zone.replaceAuthority("z02");
     assertThat(next(events)).isEqualTo("disconnected");
     assertThat(events.poll(1, SECONDS)).isNull();
-    Rotation.renewCertificates(keys);
+    zone.issue(next, zone.credentials("z02/worker").caller());
     assertThat(next(events)).isEqualTo("connected");
   }
 

@@ -31,8 +31,7 @@ class ResumedSessionTest {
       SslContext resuming = GrpcSslContexts.configure(builder, SslProvider.JDK).build();
       assertThat(firstReply(sites.leader, resuming)).isNotNull();
 
-      Rotation.addAuthority(home.resolve("z02"));
-      sites.directory.learn(Rotation.dropOldAuthorities(home.resolve("z02")));
+      sites.replaceAuthority("z02");
 
       // A refused handshake would be UNAVAILABLE.
       assertThatThrownBy(() -> firstReply(sites.leader, resuming))

@@ -9,11 +9,11 @@ import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.zone.SiteStatus;
 import custody.client.CustodyClient;
+import custody.keys.Rotation;
+import custody.keys.SiteDirectory;
 import custody.lineage.LineageException;
 import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
-import custody.transport.Rotation;
-import custody.transport.SiteDirectory;
 import java.time.Instant;
 import java.util.List;
 

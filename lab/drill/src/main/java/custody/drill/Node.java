@@ -1,7 +1,7 @@
 package custody.drill;
 
 import custody.api.Shards;
-import custody.transport.SiteDirectory;
+import custody.keys.SiteDirectory;
 
 /** One process of a cluster. Numbers start at 1. */
 public record Node(String site, Role role, int number) {

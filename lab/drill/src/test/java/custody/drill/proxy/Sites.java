@@ -1,7 +1,7 @@
 package custody.drill.proxy;
 
 import custody.api.Federation;
-import custody.transport.SiteKeys;
+import custody.keys.SiteKeys;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,12 @@
-package custody.transport;
+package custody.keys;
 
 import custody.api.Caller;
 import custody.api.RetiredRoster;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.lineage.Roster;
+import custody.transport.Credentials;
+import custody.transport.KeyFiles;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,16 +1,16 @@
-package custody.transport.token;
+package custody.keys.token;
 
-import static custody.transport.token.Cryptoki.Function.CLOSE_SESSION;
-import static custody.transport.token.Cryptoki.Function.FIND_OBJECTS;
-import static custody.transport.token.Cryptoki.Function.FIND_OBJECTS_FINAL;
-import static custody.transport.token.Cryptoki.Function.FIND_OBJECTS_INIT;
-import static custody.transport.token.Cryptoki.Function.GET_ATTRIBUTE_VALUE;
-import static custody.transport.token.Cryptoki.Function.GET_SLOT_LIST;
-import static custody.transport.token.Cryptoki.Function.GET_TOKEN_INFO;
-import static custody.transport.token.Cryptoki.Function.LOGIN;
-import static custody.transport.token.Cryptoki.Function.OPEN_SESSION;
-import static custody.transport.token.Cryptoki.Function.SIGN;
-import static custody.transport.token.Cryptoki.Function.SIGN_INIT;
+import static custody.keys.token.Cryptoki.Function.CLOSE_SESSION;
+import static custody.keys.token.Cryptoki.Function.FIND_OBJECTS;
+import static custody.keys.token.Cryptoki.Function.FIND_OBJECTS_FINAL;
+import static custody.keys.token.Cryptoki.Function.FIND_OBJECTS_INIT;
+import static custody.keys.token.Cryptoki.Function.GET_ATTRIBUTE_VALUE;
+import static custody.keys.token.Cryptoki.Function.GET_SLOT_LIST;
+import static custody.keys.token.Cryptoki.Function.GET_TOKEN_INFO;
+import static custody.keys.token.Cryptoki.Function.LOGIN;
+import static custody.keys.token.Cryptoki.Function.OPEN_SESSION;
+import static custody.keys.token.Cryptoki.Function.SIGN;
+import static custody.keys.token.Cryptoki.Function.SIGN_INIT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;

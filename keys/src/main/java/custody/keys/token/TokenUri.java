@@ -1,4 +1,4 @@
-package custody.transport.token;
+package custody.keys.token;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,8 +1,12 @@
-package custody.transport;
+package custody.keys;
 
 import custody.api.Caller;
 import custody.api.Member;
 import custody.api.Site;
+import custody.transport.Addresses;
+import custody.transport.Credentials;
+import custody.transport.FederationFile;
+import custody.transport.KeyFiles;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;

@@ -1,4 +1,4 @@
-package custody.transport.token;
+package custody.keys.token;
 
 import java.io.ByteArrayOutputStream;
 import java.security.InvalidKeyException;

@@ -3,6 +3,6 @@
  * EdDSA.
  */
 @NullMarked
-package custody.transport.token;
+package custody.keys.token;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,6 +1,10 @@
-package custody.transport;
+package custody.keys;
 
 import custody.api.Caller;
+import custody.transport.Credentials;
+import custody.transport.KeyFiles;
+import custody.transport.Pem;
+import custody.transport.Subjects;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;

@@ -1,12 +1,15 @@
-package custody.transport;
+package custody.keys;
 
+import custody.keys.token.TokenKey;
+import custody.keys.token.TokenProvider;
+import custody.keys.token.TokenUri;
 import custody.lineage.Ed25519;
 import custody.lineage.LineageException;
 import custody.lineage.NoteSigner;
 import custody.lineage.VerifierKey;
-import custody.transport.token.TokenKey;
-import custody.transport.token.TokenProvider;
-import custody.transport.token.TokenUri;
+import custody.transport.Credentials;
+import custody.transport.KeyFiles;
+import custody.transport.Pem;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.ProviderException;

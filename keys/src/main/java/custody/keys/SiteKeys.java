@@ -1,10 +1,13 @@
-package custody.transport;
+package custody.keys;
 
 import custody.api.Caller;
 import custody.api.Member;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.lineage.Roster;
+import custody.transport.FederationFile;
+import custody.transport.KeyFiles;
+import custody.transport.Subjects;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

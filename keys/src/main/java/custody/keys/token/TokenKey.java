@@ -1,4 +1,4 @@
-package custody.transport.token;
+package custody.keys.token;
 
 import com.google.protobuf.ByteString;
 import custody.lineage.Ed25519;

@@ -1,4 +1,4 @@
-package custody.transport;
+package custody.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.google.protobuf.ByteString;
 import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;
+import custody.transport.KeyFiles;
+import custody.transport.Pem;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;

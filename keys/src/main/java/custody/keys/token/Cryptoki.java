@@ -1,4 +1,4 @@
-package custody.transport.token;
+package custody.keys.token;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;

@@ -1,4 +1,4 @@
-package custody.transport;
+package custody.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,7 +15,13 @@ import com.google.protobuf.util.JsonFormat;
 import custody.api.CreateJobRequest;
 import custody.api.Federation;
 import custody.api.WriteRequest;
-import custody.transport.token.TokenUri;
+import custody.keys.token.TokenUri;
+import custody.transport.Addresses;
+import custody.transport.Credentials;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import custody.transport.KeyFiles;
+import custody.transport.ProtoJson;
 import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
