@@ -8,6 +8,7 @@ import java.security.NoSuchAlgorithmException;
 /** SHA-256, plain and with RFC 6962's prefixes. */
 public final class Hashes {
   public static final int BYTES = 32;
+  public static final int SALT_BYTES = 16;
 
   private static final byte LEAF_PREFIX = 0;
   private static final byte NODE_PREFIX = 1;
@@ -17,6 +18,11 @@ public final class Hashes {
 
   public static ByteString sha256(ByteString data) {
     return HASHERS.get().add(data).finish();
+  }
+
+  /** The hash of a job's state. The salt travels only with the state, so nobody can guess it. */
+  public static ByteString state(ByteString salt, ByteString state) {
+    return HASHERS.get().add(salt).add(state).finish();
   }
 
   /** The hash of a leaf, which is also a record's hash. */
