@@ -227,7 +227,7 @@ public final class WorkerCore {
       }
       case CONFLICT ->
           fail(run, "step " + step + " is not deterministic: it was paid with other effects");
-      case RESULT_UNSPECIFIED, UNRECOGNIZED ->
+      case EARLY, NOT_YET, INVALID, RESULT_UNSPECIFIED, UNRECOGNIZED ->
           fail(run, "step " + step + " got an unknown answer from the sink: upgrade this worker");
     }
   }

@@ -69,7 +69,7 @@ public final class Confirmations {
           next.setStanding(Standing.DISPUTED);
         }
       }
-      case BEHIND, RESULT_UNSPECIFIED, UNRECOGNIZED -> {}
+      case BEHIND, STRANDED, RESULT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
     return next.build();
   }
