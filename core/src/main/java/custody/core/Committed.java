@@ -18,6 +18,7 @@ public final class Committed {
   static final int FORMAT = 1;
 
   private final Entry entry;
+  private @Nullable ByteString bytes;
   private final IdentityHashMap<Bundle, OpenBundle> opened = new IdentityHashMap<>();
 
   private final List<OpenBundle> toCertify = new ArrayList<>();
@@ -47,7 +48,9 @@ public final class Committed {
 
   public static Committed parse(ByteString bytes) {
     try {
-      return new Committed(Entry.parseFrom(bytes));
+      var committed = new Committed(Entry.parseFrom(bytes));
+      committed.bytes = bytes;
+      return committed;
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the log has an entry that cannot be read", e);
     }
@@ -65,6 +68,11 @@ public final class Committed {
     } catch (LineageException _) {
       return null;
     }
+  }
+
+  /** As the log holds it, and so the same at every replica, whichever release it runs. */
+  public ByteString bytes() {
+    return bytes == null ? entry.toByteString() : bytes;
   }
 
   public long timeMs() {

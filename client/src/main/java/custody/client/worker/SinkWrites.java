@@ -1,6 +1,7 @@
 package custody.client.worker;
 
 import custody.api.Limits;
+import custody.api.NewestMark;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
@@ -59,6 +60,7 @@ final class SinkWrites {
   }
 
   private final String worker;
+  private final NewestMark mark = new NewestMark();
   private final Line arrivals = new Line();
   private final Line periodic = new Line();
   private final SequencedMap<Long, Batch> unanswered = new LinkedHashMap<>();
@@ -99,6 +101,7 @@ final class SinkWrites {
 
   /** Passes on each result that is still wanted. A refusal counts as silence: the batch waits. */
   void onReply(Reply reply, BiConsumer<Unconfirmed, Written> onWritten) {
+    mark.hear(reply.getMark());
     Batch batch = unanswered.get(reply.getId());
     if (batch == null || reply.getWrite().getResultsCount() != batch.steps().size()) {
       return;
@@ -178,7 +181,9 @@ final class SinkWrites {
     var writes = WriteRequest.newBuilder().setWorker(worker).setArrivals(line == arrivals);
     steps.forEach(step -> writes.addWrites(step.write()));
     Requests message =
-        Requests.newBuilder().addRequests(Request.newBuilder().setId(id).setWrite(writes)).build();
+        Requests.newBuilder()
+            .addRequests(mark.showIn(Request.newBuilder().setId(id).setWrite(writes)))
+            .build();
     var batch = new Batch(line, id, steps, message.getSerializedSize(), waitMs, nowMs + waitMs);
     unanswered.put(id, batch);
     awaited.add(batch);

@@ -35,6 +35,7 @@ final class SinkLink {
   private final Term term;
   private final Links links;
   private final int shard;
+  private final MarkKeeper marks;
   private final Map<Long, Call> calls = new HashMap<>();
   private final Unanswered<Call> direct = new Unanswered<>();
   private final Unanswered<Call> relayed = new Unanswered<>();
@@ -51,6 +52,7 @@ final class SinkLink {
     this.shard = shard;
     this.term = term;
     this.links = links;
+    this.marks = new MarkKeeper(term, shard);
     this.heardMs = term.nowMs();
   }
 
@@ -80,7 +82,7 @@ final class SinkLink {
   /** Returns false, and forgets the call, if it could not be sent. */
   boolean call(Request.Builder request, int weight, Outcome outcome) {
     var call = new Call(++lastId, outcome);
-    return term.host().toSink(shard, request.setId(call.id).build()) && await(call, direct, weight);
+    return send(request.setId(call.id)) && await(call, direct, weight);
   }
 
   /** R6: as {@link #call}, but through a peer while the sink cannot be reached. */
@@ -100,13 +102,16 @@ final class SinkLink {
         && await(call, relayed, weight);
   }
 
+  /** R14: what was asked before may have been answered by a sink that has since been restored. */
   void onConnected() {
     heardMs = term.nowMs();
     direct.removeAll(this::lose);
+    relayed.removeAll(this::lose);
   }
 
   void onReply(Reply reply) {
     heardMs = term.nowMs();
+    marks.onReply(reply);
     Long probeMs = probesSentMs.get(reply.getId());
     if (probeMs != null) {
       roundTripMs = Math.clamp(heardMs - probeMs, 0, Integer.MAX_VALUE);
@@ -136,9 +141,12 @@ final class SinkLink {
     if (nowMs - probedMs >= IDLE_PROBE_MS) {
       probedMs = nowMs;
       probesSentMs.put(++lastId, nowMs);
-      term.host()
-          .toSink(shard, Request.newBuilder().setId(lastId).setAdvance(emptyAdvance()).build());
+      send(Request.newBuilder().setId(lastId).setAdvance(emptyAdvance()));
     }
+  }
+
+  private boolean send(Request.Builder request) {
+    return term.host().toSink(shard, marks.showIn(request));
   }
 
   private Unanswered<Call> way() {

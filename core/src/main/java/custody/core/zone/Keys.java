@@ -40,6 +40,9 @@ final class Keys {
 
   static final char LEFT_JOBS = 'e';
 
+  /** By shard: Mark. */
+  static final char SINK_MARKS = 'M';
+
   private Keys() {}
 
   /** The episode that ended an epoch here. Create counts as ending epoch 0. */

@@ -85,6 +85,10 @@ public final class ZoneState {
     return results;
   }
 
+  public SinkMarks sinkMarks() {
+    return new SinkMarks(store);
+  }
+
   /** None of the zone's records is dated later. */
   public long latestTimeMs() {
     return row.getLatestTimeMs();
@@ -136,7 +140,8 @@ public final class ZoneState {
           peers.witness(command.getWitness(), entry.timeMs());
         }
       }
-      case SINK_CALL, LEDGER_MARK, COMMAND_NOT_SET ->
+      case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
+      case SINK_CALL, LEDGER_MARK, COPY_ROWS, START_MARKS, JUDGE_MARK, COMMAND_NOT_SET ->
           throw new IllegalStateException(
               "the zone's log holds an unknown command; run a newer release");
     }
