@@ -6,8 +6,6 @@ import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.PeerAnswer;
 import custody.api.RecordType;
-import custody.core.rows.JobRow;
-import custody.core.rows.Transfer;
 import custody.lineage.HashedRecord;
 import java.util.List;
 
@@ -34,15 +32,10 @@ final class Liar {
     world.lineages.expectForks();
     SimulatedZone victim =
         dice.pick(world.zones().stream().filter(other -> !other.equals(zone)).toList());
-    List<Transfer> undecided = victim.state().transfers().all().toList();
-    List<Head> heads =
-        world.zones().stream()
-            .flatMap(any -> any.state().jobs().active())
-            .filter(JobRow::hasHead)
-            .map(JobRow::getHead)
-            .toList();
+    List<Head> undecided = victim.view().unsettledSeals();
+    List<Head> heads = world.zones().stream().flatMap(any -> any.view().heads().stream()).toList();
     if (!undecided.isEmpty() && dice.percent(60)) {
-      Head seal = dice.pick(undecided).getSeal();
+      Head seal = dice.pick(undecided);
       RecordType type = dice.pick(List.of(RecordType.ADMIT, RecordType.ABORT));
       Bundle verdict = forger.certify(told(forger.after(seal, type).setPeer(seal.getZone())));
       victim.hearAnswer(zone.name, PeerAnswer.newBuilder().setVerdicts(verdict).build());

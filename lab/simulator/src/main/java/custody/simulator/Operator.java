@@ -83,7 +83,7 @@ final class Operator {
   /** Moves the epoch that the zone now has. */
   @CanIgnoreReturnValue
   Call move(String job, String to) {
-    return move(job, zone.row(job).getHead().getEpoch(), to, 0);
+    return move(job, zone.view().head(job).getEpoch(), to, 0);
   }
 
   @CanIgnoreReturnValue
@@ -142,8 +142,8 @@ final class Operator {
   @CanIgnoreReturnValue
   Call rotateKeys() {
     world.trace.reachIf(
-        zone.state().jobs().countUnconfirmed() > 0, Rarity.ROTATED_WITH_RECORDS_UNCONFIRMED);
-    String roster = zone.keys.roster(zone.state().roster().version() + 1);
+        zone.view().countUnconfirmed() > 0, Rarity.ROTATED_WITH_RECORDS_UNCONFIRMED);
+    String roster = zone.keys.roster(zone.view().roster().version() + 1);
     return call(Request.newBuilder().setSetRoster(SetRosterRequest.newBuilder().setRoster(roster)));
   }
 

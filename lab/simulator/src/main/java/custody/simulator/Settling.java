@@ -7,17 +7,12 @@ import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
-import custody.api.DrainPlan;
 import custody.api.GetRecordsRequest;
 import custody.api.Head;
-import custody.api.LeftJob;
 import custody.api.Limits;
 import custody.api.RecordType;
 import custody.api.RecordsReply;
 import custody.api.Request;
-import custody.core.rows.DrainRow;
-import custody.core.rows.JobRow;
-import custody.core.rows.Transfer;
 import custody.core.zone.Governance;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Chain;
@@ -32,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -88,8 +82,7 @@ final class Settling {
 
   private Stream<String> sealedBefore(long healedMs) {
     return world.zones().stream()
-        .flatMap(zone -> zone.state().transfers().all())
-        .map(Transfer::getSeal)
+        .flatMap(zone -> zone.view().unsettledSeals().stream())
         .filter(seal -> world.lineages.committedMs(seal.getHash()) <= healedMs)
         .map(seal -> seal.getJob() + " is unsettled at " + seal.getZone());
   }
@@ -113,8 +106,7 @@ final class Settling {
   private Stream<String> runningDrains() {
     return world.zones().stream()
         .flatMap(zone ->
-            zone.state().drains().recent().stream()
-                .map(DrainRow::getInfo)
+            zone.view().drains().stream()
                 .filter(drain -> drain.getState() == DrainInfo.State.RUNNING)
                 .map(drain -> zone.name + " still runs " + drain.getPlan().getId()));
   }
@@ -139,18 +131,19 @@ final class Settling {
       }
       for (SimulatedZone zone : world.zones()) {
         boolean holder = live && zone.name.equals(head.getZone());
-        JobRow row = zone.row(job);
+        ZoneView view = zone.view();
         List<Long> running =
             zone.workers().stream()
                 .map(worker -> worker.epochOf(job))
                 .filter(epoch -> epoch > 0)
                 .toList();
-        if (holder != (row.getStanding() == JobRow.Standing.HELD)
-            || row.getUnconfirmedCount() > 0
-            || !zone.state().transfers().of(job).isEmpty()) {
+        if (holder != view.holds(job)
+            || view.unconfirmedRecords(job) > 0
+            || zone.view().isUnsettled(job)) {
           problems.add(
-              "%s has %s as %s, with %d records unconfirmed"
-                  .formatted(zone.name, job, row.getStanding(), row.getUnconfirmedCount()));
+              "%s has %s at its %s, with %d records unconfirmed"
+                  .formatted(
+                      zone.name, job, view.head(job).getType(), view.unconfirmedRecords(job)));
         } else if (!running.equals(holder ? List.of(head.getEpoch()) : List.of())) {
           problems.add("%s runs the epochs %s of %s".formatted(zone.name, running, job));
         }
@@ -161,45 +154,32 @@ final class Settling {
 
   private void checkAtRest(SimulatedZone zone) {
     Promise.NO_FALSE_ALARM.require(
-        zone.state().jobs().countDisputed() == 0 && zone.alarms().isEmpty(),
+        zone.view().countDisputed() == 0 && zone.view().alarms().isEmpty(),
         "%s suspects an honest peer",
         zone.name);
     long states = zone.store().rows().values().stream().filter(PayingJob::hasStateIn).count();
     Promise.RESIDENCY.require(
-        states == zone.state().jobs().countHeld(),
+        states == zone.view().countHeld(),
         "%s keeps %d states for %d jobs",
         zone.name,
         states,
-        zone.state().jobs().countHeld());
-    for (DrainRow drain : zone.state().drains().recent()) {
-      if (drain.getInfo().getState() == DrainInfo.State.FINISHED) {
+        zone.view().countHeld());
+    for (DrainInfo drain : zone.view().drains()) {
+      if (drain.getState() == DrainInfo.State.FINISHED) {
         checkFinished(zone, drain);
       }
     }
   }
 
-  private void checkFinished(SimulatedZone zone, DrainRow drain) {
-    DrainPlan plan = drain.getInfo().getPlan();
-    List<String> named =
-        zone.state().drains().describe(plan.getId(), "").getLeftJobsList().stream()
-            .map(LeftJob::getJob)
-            .toList();
+  private void checkFinished(SimulatedZone zone, DrainInfo drain) {
+    String id = drain.getPlan().getId();
+    List<String> named = zone.view().namedAsLeftBy(id);
     world.trace.reachIf(!named.isEmpty(), Rarity.DRAIN_LEFT_A_JOB);
-    world.trace.reachIf(
-        Governance.isEviction(plan.getId()) && drain.getInfo().getMoved() > 0, Rarity.EVICTED);
-    Predicate<Head> selector = zone.state().routing().selector(plan);
-    zone.state()
-        .jobs()
-        .active()
-        .forEach(row ->
-            Promise.DRAINS_END.require(
-                row.getStay().getArrival() >= drain.getHorizon()
-                    || !selector.test(row.getHead())
-                    || named.contains(row.getHead().getJob()),
-                "%s of %s finished without moving or naming %s",
-                plan.getId(),
-                zone.name,
-                row.getHead().getJob()));
+    world.trace.reachIf(Governance.isEviction(id) && drain.getMoved() > 0, Rarity.EVICTED);
+    for (String job : zone.view().remainingOf(id)) {
+      Promise.DRAINS_END.require(
+          named.contains(job), "%s of %s finished without moving or naming %s", id, zone.name, job);
+    }
   }
 
   /** Reads the chains as an auditor would, trusting only the root keys. */
@@ -239,7 +219,7 @@ final class Settling {
   }
 
   private void noteContainment(SimulatedZone zone) {
-    world.trace.reachIf(zone.state().jobs().countDisputed() > 0, Rarity.JOB_DISPUTED);
-    world.trace.reachIf(!zone.alarms().isEmpty(), Rarity.ALARM_RAISED);
+    world.trace.reachIf(zone.view().countDisputed() > 0, Rarity.JOB_DISPUTED);
+    world.trace.reachIf(!zone.view().alarms().isEmpty(), Rarity.ALARM_RAISED);
   }
 }

@@ -1,7 +1,6 @@
 package custody.simulator;
 
 import com.google.protobuf.ByteString;
-import custody.api.Alarm;
 import custody.api.Certificate;
 import custody.api.Cosignature;
 import custody.api.CustodyRecord;
@@ -16,10 +15,7 @@ import custody.core.MemoryStore;
 import custody.core.leader.Heard;
 import custody.core.leader.Lane;
 import custody.core.log.Command;
-import custody.core.rows.JobRow;
-import custody.core.rows.PeerRow;
 import custody.core.zone.Changes;
-import custody.core.zone.Confirmations;
 import custody.core.zone.Cosigning;
 import custody.core.zone.Rules;
 import custody.core.zone.ZoneState;
@@ -50,20 +46,8 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     state = new ZoneState(name, store());
   }
 
-  ZoneState state() {
-    return state;
-  }
-
-  JobRow row(String job) {
-    return state.jobs().get(job);
-  }
-
-  List<Alarm> alarms() {
-    return state.otherZones().stream()
-        .map(state.peers()::get)
-        .filter(PeerRow::hasAlarm)
-        .map(PeerRow::getAlarm)
-        .toList();
+  ZoneView view() {
+    return new ZoneView(state);
   }
 
   List<SimulatedWorker> workers() {
@@ -85,7 +69,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   }
 
   Optional<Cosignature> cosign(int replica, long size) {
-    NoteSigner key = keys.signer(state.roster().version(), replica);
+    NoteSigner key = keys.signer(view().roster().version(), replica);
     Cosigning cosigning = Cosigning.of(state, size, List.of(key));
     Promise.SIGNED_IS_COMMITTED.require(
         cosigning == null || size <= committedSize,
@@ -99,7 +83,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   void checkCommitted(Certificate certificate) {
     long size = certificate.getSize();
     Promise.SIGNED_IS_COMMITTED.require(
-        size <= committedSize && state.archive().tree().root(size).equals(certificate.getRoot()),
+        size <= committedSize && view().root(size).equals(certificate.getRoot()),
         "%s certified a tree of size %d that it has not committed",
         name,
         size);
@@ -108,7 +92,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   @Override
   Consumer<Committed> load(MemoryStore rows) {
     state = new ZoneState(name, rows);
-    committedSize = state.archive().tree().size();
+    committedSize = view().treeSize();
     return following(state);
   }
 
@@ -123,7 +107,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
 
   @Override
   ZoneTerm newTerm(long number) {
-    return new ZoneTerm(world, this, number);
+    return new ZoneTerm(world, this, state, number);
   }
 
   @Override
@@ -146,7 +130,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
           seals != null && i < Math.min(seals.records().size(), envelopes.getParcelsCount());
           i++) {
         CustodyRecord seal = seals.records().get(i).record();
-        long epoch = row(seal.getJob()).getHead().getEpoch();
+        long epoch = view().head(seal.getJob()).getEpoch();
         world.trace.reachIf(
             epoch == seal.getEpoch() + 1 && !envelopes.getParcels(i).hasState(),
             Rarity.ADMIT_BEAT_RECLAIM);
@@ -157,8 +141,8 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
 
   @Override
   void showWrites() {
-    for (; committedSize < state.archive().tree().size(); committedSize++) {
-      ByteString leaf = state.archive().leaf(committedSize);
+    for (; committedSize < view().treeSize(); committedSize++) {
+      ByteString leaf = view().record(committedSize);
       if (leaf != null) {
         onRecord(HashedRecord.parse(leaf));
       }
@@ -169,8 +153,8 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     CustodyRecord record = hashed.record();
     world.lineages.onCommitted(hashed);
     world.trace.reachIf(
-        !Confirmations.hasRoom(row(record.getJob())), Rarity.UNCONFIRMED_LIMIT_REACHED);
-    Policy policy = state.policy();
+        !view().hasRoomForRecords(record.getJob()), Rarity.UNCONFIRMED_LIMIT_REACHED);
+    Policy policy = view().policy();
     // The same entry may have gone on to change the policy.
     boolean policyKnown = record.getPolicyVersion() == policy.getVersion();
     Head job = Succession.headAfter(null, hashed);
@@ -182,12 +166,11 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
           name,
           record.getJob());
     } else if (record.getType() == RecordType.ADMIT) {
-      world.trace.reachIf(
-          !state.transfers().of(record.getJob()).isEmpty(), Rarity.HOME_BEFORE_VERDICT);
+      world.trace.reachIf(view().isUnsettled(record.getJob()), Rarity.HOME_BEFORE_VERDICT);
       Promise.RESIDENCY.require(
           !policyKnown
               || rules.objectionToEntry(
-                      policy, row(record.getJob()).getHead(), record.getPeer(), name)
+                      policy, view().head(record.getJob()), record.getPeer(), name)
                   == null,
           "%s admitted %s against its policy",
           name,

@@ -9,8 +9,6 @@ import custody.api.ListTransfersRequest;
 import custody.api.MoveReply;
 import custody.api.Policy;
 import custody.api.Request;
-import custody.core.rows.DrainRow;
-import custody.core.rows.JobRow;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -89,7 +87,7 @@ final class Workload {
   /** Mostly asks the right zone for the right epoch, as a client that has just looked would. */
   private void move(String job) {
     SimulatedZone zone = holderOf(job);
-    long epoch = zone.row(job).getHead().getEpoch() + (dice.percent(5) ? dice.between(-1, 1) : 0);
+    long epoch = zone.view().head(job).getEpoch() + (dice.percent(5) ? dice.between(-1, 1) : 0);
     zone.operator.move(job, Math.max(epoch, 1), anyZone().name, dice.spread(100, 20_000));
   }
 
@@ -99,7 +97,7 @@ final class Workload {
   }
 
   private void tour(String job, long movedEpoch, int looks) {
-    long epoch = holderOf(job).row(job).getHead().getEpoch();
+    long epoch = holderOf(job).view().head(job).getEpoch();
     if (!stopped && looks > 0) {
       if (epoch > movedEpoch || dice.percent(10)) {
         move(job);
@@ -115,8 +113,7 @@ final class Workload {
 
   private void abort() {
     SimulatedZone zone = anyZone();
-    List<String> sealed =
-        jobs.stream().filter(job -> !zone.state().transfers().of(job).isEmpty()).toList();
+    List<String> sealed = jobs.stream().filter(job -> zone.view().isUnsettled(job)).toList();
     zone.operator.abort(dice.pick(sealed.isEmpty() ? jobs : sealed));
   }
 
@@ -158,10 +155,10 @@ final class Workload {
 
   private void updateDrain() {
     SimulatedZone zone = anyZone();
-    List<DrainRow> drains = List.copyOf(zone.state().drains().recent());
+    List<DrainInfo> drains = zone.view().drains();
     if (!drains.isEmpty()) {
       zone.operator.updateDrain(
-          dice.pick(drains).getInfo().getPlan().getId(),
+          dice.pick(drains).getPlan().getId(),
           dice.pick(
               List.of(DrainInfo.State.PAUSED, DrainInfo.State.RUNNING, DrainInfo.State.CANCELLED)));
     }
@@ -169,7 +166,7 @@ final class Workload {
 
   private void reopen() {
     world.zones().stream()
-        .filter(zone -> zone.state().isClosed())
+        .filter(zone -> zone.view().isClosed())
         .forEach(zone -> zone.operator.reopen());
   }
 
@@ -192,7 +189,7 @@ final class Workload {
 
   private SimulatedZone holderOf(String job) {
     return world.zones().stream()
-        .filter(zone -> zone.row(job).getStanding() == JobRow.Standing.HELD)
+        .filter(zone -> zone.view().holds(job))
         .findFirst()
         .orElseGet(this::anyZone);
   }

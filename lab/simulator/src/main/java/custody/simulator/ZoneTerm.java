@@ -8,6 +8,7 @@ import custody.core.leader.Heard;
 import custody.core.leader.Lane;
 import custody.core.leader.ZoneHost;
 import custody.core.leader.ZoneLeader;
+import custody.core.zone.ZoneState;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,12 +22,12 @@ final class ZoneTerm extends Term implements ZoneHost {
   private final SimulatedZone zone;
   private final ZoneLeader leader;
 
-  ZoneTerm(World world, SimulatedZone zone, long number) {
+  ZoneTerm(World world, SimulatedZone zone, ZoneState state, long number) {
     super(world, zone, number);
     this.zone = zone;
     this.leader =
         new ZoneLeader(
-            number, zone.state(), world.federation(), zone.foundingRoster, world.settings, this);
+            number, state, world.federation(), zone.foundingRoster, world.settings, this);
   }
 
   @Override

@@ -46,12 +46,12 @@ class BigStateTest extends Script {
                 .getMessage())
         .contains("at most " + Limits.REQUEST_BYTES);
 
-    var advert = z2.state().advert().toBuilder().setVersion(99);
+    var advert = z2.view().advert().toBuilder().setVersion(99);
     advert.getPolicyBuilder().setEnter(huge);
     z1.hearAnswer(
         "z2", PeerAnswer.newBuilder().setPong(Pong.newBuilder().setAdvert(advert)).build());
     seconds(1);
-    assertThat(z1.state().peers().get("z2").getAdvert().getVersion()).isLessThan(99);
+    assertThat(z1.view().advertOf("z2").getVersion()).isLessThan(99);
   }
 
   @Test

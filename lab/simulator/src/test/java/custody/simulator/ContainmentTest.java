@@ -16,7 +16,6 @@ import custody.api.Request;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.api.Written;
-import custody.core.rows.JobRow;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,7 @@ class ContainmentTest extends Script {
   }
 
   private void awaitDispute(SimulatedZone zone) {
-    until(() -> zone.row(JOB).getStanding() == JobRow.Standing.DISPUTED);
+    until(() -> zone.view().disputes(JOB));
     assertThat(statusIn(zone)).isEqualTo(JobInfo.Status.DISPUTED);
   }
 
@@ -86,19 +85,19 @@ class ContainmentTest extends Script {
     SimulatedSite.Backup backup = z1.backUp();
     moveAndWait(z1, z2);
     moveAndWait(z2, z1);
-    long size = z1.state().archive().tree().size();
-    within(120_000, () -> z3.state().peers().get("z1").getWitnessed().getSize() == size);
+    long size = z1.view().treeSize();
+    within(120_000, () -> z3.view().witnessedSize("z1") == size);
 
     z1.restore(backup);
 
-    within(120_000, () -> !z3.alarms().isEmpty());
+    within(120_000, () -> !z3.view().alarms().isEmpty());
     assertThat(z3.operator.getZone().await().getGetZone().getAlarmsList())
         .singleElement()
         .satisfies(alarm -> {
           assertThat(alarm.getZone()).isEqualTo("z1");
           assertThat(alarm.getEarlier().getSize()).isEqualTo(size);
-          z1.state().roster().check(alarm.getEarlier());
-          z1.state().roster().check(alarm.getLater().getCertificate());
+          z1.view().roster().check(alarm.getEarlier());
+          z1.view().roster().check(alarm.getLater().getCertificate());
         });
   }
 
@@ -106,16 +105,17 @@ class ContainmentTest extends Script {
   void anAlarmIsRaisedEvenIfTheRestoredTreeHasGrownPastTheOld() {
     SimulatedSite.Backup backup = z1.backUp();
     moveAndWait(z1, z2);
-    long size = z1.state().archive().tree().size();
-    within(120_000, () -> z3.state().peers().get("z1").getWitnessed().getSize() == size);
+    long size = z1.view().treeSize();
+    within(120_000, () -> z3.view().witnessedSize("z1") == size);
     network.cut("z1", "z3");
     z1.restore(backup);
     var _ = createJobs(z1, "us", 5, 1000);
 
     network.heal();
 
-    within(120_000, () -> !z3.alarms().isEmpty());
-    assertThat(z3.alarms().getFirst().getLater().getCertificate().getSize()).isGreaterThan(size);
+    within(120_000, () -> !z3.view().alarms().isEmpty());
+    assertThat(z3.view().alarms().getFirst().getLater().getCertificate().getSize())
+        .isGreaterThan(size);
   }
 
   @Test
@@ -123,10 +123,10 @@ class ContainmentTest extends Script {
     world.lineages.expectForks();
     var liar = new Forger("z3", z3.keys);
 
-    z2.hearCall("z3", liar.envelope(liar.seal(z1.row(JOB).getHead(), "z2", LOOT), LOOT));
+    z2.hearCall("z3", liar.envelope(liar.seal(z1.view().head(JOB), "z2", LOOT), LOOT));
 
     seconds(10);
-    assertThat(z2.row(JOB).getHead().getType()).isEqualTo(RecordType.ADMIT);
+    assertThat(z2.view().head(JOB).getType()).isEqualTo(RecordType.ADMIT);
     assertThat(statusIn(z2)).isNotEqualTo(JobInfo.Status.RUNNING);
     assertPaysIn(z1);
   }
@@ -134,7 +134,7 @@ class ContainmentTest extends Script {
   @Test
   void aLyingQuorumCannotTakeAnotherZonesJobAtTheSink() {
     var liar = new Forger("z3", z3.keys);
-    Head head = z1.row(JOB).getHead();
+    Head head = z1.view().head(JOB);
     Write write =
         Write.newBuilder()
             .setJob(JOB)
@@ -183,7 +183,7 @@ class ContainmentTest extends Script {
     until(() -> holds(z2));
     assertPaysIn(z2);
 
-    z1.hearAnswer("z2", new Forger("z2", z2.keys).verdict(z1.row(JOB).getHead(), RecordType.ABORT));
+    z1.hearAnswer("z2", new Forger("z2", z2.keys).verdict(z1.view().head(JOB), RecordType.ABORT));
 
     awaitDispute(z1);
     assertPaysIn(z2);
@@ -218,7 +218,7 @@ class ContainmentTest extends Script {
   void aFalseSealDoesNotDisturbTheZoneThatHoldsTheJob() {
     world.lineages.expectForks();
     var liar = new Forger("z3", z3.keys);
-    Head later = z1.row(JOB).getHead().toBuilder().setEpoch(50).setPosition(99).build();
+    Head later = z1.view().head(JOB).toBuilder().setEpoch(50).setPosition(99).build();
 
     z1.hearCall("z3", liar.envelope(liar.seal(later, "z1", LOOT), LOOT));
 
@@ -237,7 +237,7 @@ class ContainmentTest extends Script {
     awaitPacket(envelopes);
     var liar = new Forger("z3", z3.keys);
     Head invented =
-        z1.row(JOB).getHead().toBuilder().setEpoch(2).setHash(Hashes.sha256(LOOT)).build();
+        z1.view().head(JOB).toBuilder().setEpoch(2).setHash(Hashes.sha256(LOOT)).build();
     z1.hearCall("z3", liar.envelope(liar.seal(invented, "z1", LOOT), LOOT));
     awaitDispute(z1);
 

@@ -7,10 +7,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DrainPlan;
+import custody.api.Head;
 import custody.api.LinkInfo;
 import custody.api.MoveReply;
 import custody.api.Policy;
-import custody.core.rows.JobRow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -219,7 +219,9 @@ class CutLinksTest extends Script {
     awaitPacket(envelopes);
     z1.operator.abort(JOB);
     seconds(2);
-    assertThat(z2.row(JOB)).isEqualTo(JobRow.newBuilder().setJudgedEpoch(1).build());
+    assertThat(z2.view().judgedEpoch(JOB)).isOne();
+    assertThat(z2.view().head(JOB)).isEqualTo(Head.getDefaultInstance());
+    assertThat(z2.view().unconfirmedRecords(JOB)).isZero();
 
     envelopes.deliver();
 

@@ -24,7 +24,7 @@ class DrainTest extends Script {
   }
 
   private static int held(SimulatedZone zone) {
-    return zone.state().jobs().countHeld();
+    return zone.view().countHeld();
   }
 
   @Test
@@ -72,7 +72,7 @@ class DrainTest extends Script {
     z1.operator.create("later", "us").await();
 
     assertThat(awaitEnd(z1, "us").getDrain().getMoved()).isEqualTo(10);
-    assertThat(z1.state().jobs().activeIds()).contains(JOB, "later");
+    assertThat(List.of(JOB, "later")).allMatch(z1.view()::holds);
     assertThat(held(z1)).isEqualTo(2);
   }
 

@@ -53,7 +53,7 @@ class ForgeryTest extends Script {
         "z2", PeerAnswer.newBuilder().setVerdicts(tampering.of(sent.getVerdicts())).build());
     seconds(1);
     assertThat(move.isAnswered()).isFalse();
-    assertThat(z1.state().transfers().of(JOB)).hasSize(1);
+    assertThat(z1.view().unsettledSeals()).hasSize(1);
 
     z1.hearAnswer("z2", sent);
     assertThat(move.outcome()).isEqualTo(DONE);
@@ -88,7 +88,7 @@ class ForgeryTest extends Script {
     Envelopes sent = sealAndHoldTheEnvelope();
 
     offer(z3, sent.toBuilder());
-    z1.hearAnswer("z3", new Forger("z3", z3.keys).verdict(z1.row(JOB).getHead(), RecordType.ABORT));
+    z1.hearAnswer("z3", new Forger("z3", z3.keys).verdict(z1.view().head(JOB), RecordType.ABORT));
     seconds(1);
 
     assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL");
@@ -99,7 +99,7 @@ class ForgeryTest extends Script {
     ByteString state = PayingJob.loot();
     var stranger = new Forger("z1", new Keyring("z1", "stranger"));
 
-    z2.hearCall("z1", stranger.envelope(stranger.seal(z1.row(JOB).getHead(), "z2", state), state));
+    z2.hearCall("z1", stranger.envelope(stranger.seal(z1.view().head(JOB), "z2", state), state));
 
     seconds(1);
     assertThat(lineage()).isEqualTo("z1 CREATE");
@@ -111,7 +111,7 @@ class ForgeryTest extends Script {
     seconds(3);
     ByteString state = PayingJob.loot();
     var thief = new Forger("z1", z1.keys);
-    CustodyRecord.Builder seal = thief.seal(z1.row(JOB).getHead(), "z2", state);
+    CustodyRecord.Builder seal = thief.seal(z1.view().head(JOB), "z2", state);
 
     z2.hearCall("z1", thief.envelope(seal, state));
 

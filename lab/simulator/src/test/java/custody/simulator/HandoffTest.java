@@ -13,7 +13,6 @@ import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Written;
-import custody.core.rows.JobRow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -187,7 +186,7 @@ class HandoffTest extends Script {
   @Test
   void aJobThatFinishesIsRetiredAndItsIdIsNeverUsedAgain() {
     z2.operator.create("short", "eu", 100, 3).await();
-    until(() -> z2.row("short").getStanding() == JobRow.Standing.RETIRED);
+    until(() -> z2.view().hasRetired("short"));
 
     assertThat(world.books.steps("short")).isEqualTo(3);
     assertThat(z2.operator.create("short", "eu").await().getCreateJob().getCreated()).isFalse();

@@ -12,7 +12,6 @@ import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Written;
-import custody.core.rows.JobRow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -88,8 +87,7 @@ class KnownFailuresTest extends Script {
     z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2").setPerMinute(600)).await();
 
     seconds(40);
-    List<String> home =
-        jobs.stream().filter(job -> z1.row(job).getStanding() == JobRow.Standing.HELD).toList();
+    List<String> home = jobs.stream().filter(job -> z1.view().holds(job)).toList();
     assertThat(home).hasSizeGreaterThan(270);
     home.forEach(this::awaitPayment);
   }
@@ -213,7 +211,7 @@ class KnownFailuresTest extends Script {
     List<String> jobs = createJobs(z1, "eu", 3000, 20_000);
     network.cutOneWay("z1", "z2");
     jobs.forEach(job -> z1.operator.move(job, "z2"));
-    until(() -> z1.state().transfers().countTo("z2") == jobs.size());
+    until(() -> z1.view().countUnsettledTo("z2") == jobs.size());
     seconds(30);
     z1.replaceLeader();
     z2.replaceLeader();
@@ -221,6 +219,6 @@ class KnownFailuresTest extends Script {
 
     network.heal();
 
-    within(3000, () -> z1.state().transfers().countTo("z2") == 0);
+    within(3000, () -> z1.view().countUnsettledTo("z2") == 0);
   }
 }

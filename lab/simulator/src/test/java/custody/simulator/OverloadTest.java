@@ -27,7 +27,7 @@ class OverloadTest extends Script {
     assertThat(refused)
         .isNotEmpty()
         .allMatch(move -> move.await().getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED);
-    assertThat(z1.state().jobs().countHeld()).isEqualTo(refused.size() + 1);
+    assertThat(z1.view().countHeld()).isEqualTo(refused.size() + 1);
     assertThat(refused.stream().map(Call::again).toList()).allMatch(move -> move.outcome() == DONE);
   }
 

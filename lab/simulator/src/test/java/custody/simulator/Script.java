@@ -13,7 +13,6 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.core.Leader;
-import custody.core.rows.JobRow;
 import custody.core.zone.Drains;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -116,7 +115,7 @@ abstract class Script {
   }
 
   static boolean holds(SimulatedZone zone) {
-    return zone.row(JOB).getStanding() == JobRow.Standing.HELD;
+    return zone.view().holds(JOB);
   }
 
   void awaitPacket(Network.Tap tap) {
@@ -145,8 +144,8 @@ abstract class Script {
 
   GetDrainReply awaitEnd(SimulatedZone zone, String id) {
     until(() ->
-        zone.state().drains().find(id) != null
-            && Drains.hasEnded(zone.state().drains().get(id).getInfo()));
+        zone.view().drains().stream()
+            .anyMatch(drain -> drain.getPlan().getId().equals(id) && Drains.hasEnded(drain)));
     return zone.operator.getDrain(id).await().getGetDrain();
   }
 }

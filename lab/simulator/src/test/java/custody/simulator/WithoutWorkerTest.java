@@ -8,7 +8,7 @@ class WithoutWorkerTest extends Script {
   @Test
   void aZoneWithNoWorkerStillCountsItsJobsAfterAnElection() {
     z1.workers().forEach(SimulatedWorker::kill);
-    until(() -> z1.state().workers().all().isEmpty());
+    until(() -> !z1.view().hasWorkers());
     assertThat(withoutWorker()).isEqualTo(1);
 
     z1.replaceLeader();

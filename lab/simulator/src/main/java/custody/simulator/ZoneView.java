@@ -1,0 +1,166 @@
+package custody.simulator;
+
+import com.google.protobuf.ByteString;
+import custody.api.Advert;
+import custody.api.Alarm;
+import custody.api.DrainInfo;
+import custody.api.Head;
+import custody.api.LeftJob;
+import custody.api.Policy;
+import custody.core.rows.DrainRow;
+import custody.core.rows.JobRow;
+import custody.core.rows.JobRow.Standing;
+import custody.core.rows.PeerRow;
+import custody.core.rows.Transfer;
+import custody.core.zone.Confirmations;
+import custody.core.zone.ZoneState;
+import custody.lineage.Roster;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a zone has committed, in the API's terms. Only this class knows how a zone stores it. */
+final class ZoneView {
+  private final ZoneState state;
+
+  ZoneView(ZoneState state) {
+    this.state = state;
+  }
+
+  boolean holds(String job) {
+    return row(job).getStanding() == Standing.HELD;
+  }
+
+  boolean disputes(String job) {
+    return row(job).getStanding() == Standing.DISPUTED;
+  }
+
+  boolean hasRetired(String job) {
+    return row(job).getStanding() == Standing.RETIRED;
+  }
+
+  /** The last record that the zone wrote as the job's holder. Empty if it never held it. */
+  Head head(String job) {
+    return row(job).getHead();
+  }
+
+  /** The highest epoch of a Seal on which the zone has given a verdict. */
+  long judgedEpoch(String job) {
+    return row(job).getJudgedEpoch();
+  }
+
+  int unconfirmedRecords(String job) {
+    return row(job).getUnconfirmedCount();
+  }
+
+  boolean hasRoomForRecords(String job) {
+    return Confirmations.hasRoom(row(job));
+  }
+
+  /** Of the jobs that the zone has not finished with. */
+  List<Head> heads() {
+    return state.jobs().active().filter(JobRow::hasHead).map(JobRow::getHead).toList();
+  }
+
+  int countHeld() {
+    return state.jobs().countHeld();
+  }
+
+  int countDisputed() {
+    return state.jobs().countDisputed();
+  }
+
+  int countUnconfirmed() {
+    return state.jobs().countUnconfirmed();
+  }
+
+  List<Head> unsettledSeals() {
+    return state.transfers().all().map(Transfer::getSeal).toList();
+  }
+
+  boolean isUnsettled(String job) {
+    return !state.transfers().of(job).isEmpty();
+  }
+
+  int countUnsettledTo(String zone) {
+    return state.transfers().countTo(zone);
+  }
+
+  /** Every unfinished drain, and the last few others. */
+  List<DrainInfo> drains() {
+    return state.drains().recent().stream().map(DrainRow::getInfo).toList();
+  }
+
+  List<String> namedAsLeftBy(String drain) {
+    return state.drains().describe(drain, "").getLeftJobsList().stream()
+        .map(LeftJob::getJob)
+        .toList();
+  }
+
+  /** The jobs that the drain was meant to take, and that the zone has not finished with. */
+  List<String> remainingOf(String drain) {
+    DrainRow started = state.drains().get(drain);
+    Predicate<Head> selector = state.routing().selector(started.getInfo().getPlan());
+    return state
+        .jobs()
+        .active()
+        .filter(row ->
+            row.getStay().getArrival() < started.getHorizon() && selector.test(row.getHead()))
+        .map(row -> row.getHead().getJob())
+        .toList();
+  }
+
+  boolean isClosed() {
+    return state.isClosed();
+  }
+
+  boolean hasWorkers() {
+    return !state.workers().all().isEmpty();
+  }
+
+  Policy policy() {
+    return state.policy();
+  }
+
+  Roster roster() {
+    return state.roster();
+  }
+
+  Advert advert() {
+    return state.advert();
+  }
+
+  Advert advertOf(String peer) {
+    return state.peers().get(peer).getAdvert();
+  }
+
+  /** The size of the peer's newest tree that the zone has checked. */
+  long witnessedSize(String peer) {
+    return state.peers().get(peer).getWitnessed().getSize();
+  }
+
+  List<Alarm> alarms() {
+    return state.otherZones().stream()
+        .map(state.peers()::get)
+        .filter(PeerRow::hasAlarm)
+        .map(PeerRow::getAlarm)
+        .toList();
+  }
+
+  long treeSize() {
+    return state.archive().tree().size();
+  }
+
+  ByteString root(long size) {
+    return state.archive().tree().root(size);
+  }
+
+  /** The record at a leaf, or null if the leaf is a roster. */
+  @Nullable ByteString record(long leaf) {
+    return state.archive().leaf(leaf);
+  }
+
+  private JobRow row(String job) {
+    return state.jobs().get(job);
+  }
+}
