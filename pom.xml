@@ -16,6 +16,7 @@
     <module>replication</module>
     <module>server</module>
     <module>client</module>
+    <module>lab/promises</module>
     <module>lab/simulator</module>
     <module>lab/drill</module>
     <module>cli</module>

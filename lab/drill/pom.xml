@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>custody</groupId>
+      <artifactId>custody-promises</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>custody</groupId>
       <artifactId>custody-client</artifactId>
       <version>${project.version}</version>
     </dependency>

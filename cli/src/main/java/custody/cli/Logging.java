@@ -24,6 +24,8 @@ public final class Logging {
    */
   private static @Nullable Logger raft;
 
+  private static @Nullable Logger verbose;
+
   private Logging() {}
 
   /** The usual manager drops its handlers when shutdown begins, and a server's last words too. */
@@ -60,6 +62,12 @@ public final class Logging {
           }
           return json + "\n";
         });
+  }
+
+  /** Lets one class log at debug level, whatever the others do. */
+  public static void debug(Class<?> source) {
+    verbose = Logger.getLogger(source.getName());
+    verbose.setLevel(Level.FINE);
   }
 
   private static void install(Level usual, Function<LogRecord, String> format) {

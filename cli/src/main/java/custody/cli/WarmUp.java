@@ -1,7 +1,6 @@
 package custody.cli;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import custody.client.worker.Jobs;
 import custody.client.worker.Worker;
 import custody.client.worker.WorkerConfig;
 import custody.drill.ClusterLayout;
@@ -9,6 +8,7 @@ import custody.drill.ClusterPlan;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
+import custody.drill.job.SettlementJob;
 import custody.server.Server;
 import custody.server.ServerConfig;
 import custody.transport.Route;
@@ -58,7 +58,8 @@ final class WarmUp {
     } else {
       var _ =
           Worker.start(
-              new WorkerConfig(layout.home(node), layout.federationFile()), Jobs.load(List.of()));
+              new WorkerConfig(layout.home(node), layout.federationFile()),
+              List.of(new SettlementJob()));
     }
   }
 }

@@ -25,7 +25,7 @@ class ModuleRulesTest {
 
   private static final List<String> MODULES =
       List.of(
-          "api lineage transport keys core replication server client simulator drill cli"
+          "api lineage transport keys core replication server client promises simulator drill cli"
               .split(" "));
 
   @ParameterizedTest(name = "{0} uses only [{1}]")
@@ -38,8 +38,9 @@ class ModuleRulesTest {
     "keys,        api lineage transport",
     "client,      api lineage transport",
     "server,      api lineage transport keys core replication",
-    "simulator,   api lineage core client",
-    "drill,       api lineage transport keys client",
+    "promises,    ''",
+    "simulator,   api lineage core client promises",
+    "drill,       api lineage transport keys client promises",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
     var forbidden = new ArrayList<>(MODULES);

@@ -28,8 +28,7 @@ final class Summary {
     }
     report.violations().stream()
         .limit(MAX_VIOLATIONS_SHOWN)
-        .map(it ->
-            format("Promise %d, %s: %s %s", it.promise(), it.check(), it.job(), it.evidence()))
+        .map(it -> format("%s, by %s: %s %s", it.promise(), it.check(), it.job(), it.evidence()))
         .forEach(line -> System.out.println(Text.printable(line)));
     System.out.printf(
         "%s in %s and %s. The report is %s.%n",
@@ -45,6 +44,7 @@ final class Summary {
     table.addIfSet("Handoff", spread(report.handoffMs()));
     table.addIfSet("Overhead", spread(report.overheadMs()));
     table.addIfSet("Blackout", spread(report.blackoutMs()));
+    table.addIfSet("First payment", spread(report.firstPaymentMs()));
     for (Report.Drain drain : report.drains()) {
       table.add(
           "Drain of " + drain.zone(),
@@ -68,8 +68,8 @@ final class Summary {
     table.add(
         "Payments",
         format(
-            "%,d accepted, %,d stale rejected, %,d doubled, %,d lost",
-            paid.accepted(), paid.staleRejected(), paid.doubled(), paid.lost()));
+            "%,d accepted, %,d stale rejected, %,d doubled, %,d lost, %,d early",
+            paid.accepted(), paid.staleRejected(), paid.doubled(), paid.lost(), paid.early()));
     return table;
   }
 

@@ -43,10 +43,12 @@ final class CreateCommand implements Runnable {
     if (defaults.zone.isEmpty()) {
       throw Failure.badInput("say where the job starts, with --zone ZONE");
     }
-    CreateJobRequest request = defaults.request(job, defaults.kind, defaults.labels.get(), state());
+    ByteString state = state();
     try (CustodyClient client = connection.open()) {
-      CreateJobReply reply =
-          await(client.create(Sites.zone(client.directory(), defaults.zone), request));
+      String zone = Sites.zone(client.directory(), defaults.zone);
+      String kind = defaults.kindIn(client, zone, defaults.kind);
+      CreateJobRequest request = defaults.request(job, kind, defaults.labels.get(), state);
+      CreateJobReply reply = await(client.create(zone, request));
       if (!reply.getCreated()) {
         throw Failure.failed(
             "the id %s is taken, by a job created in %s. Choose another", job, reply.getZone());

@@ -11,7 +11,6 @@ import custody.cli.input.Row;
 import custody.cli.input.RowFile;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
-import custody.transport.Directory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -62,7 +61,7 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (CustodyClient client = connection.open()) {
       Map<String, String> labels = defaults.labels.get();
-      List<NewJob> jobs = rows.read(file, COLUMNS, row -> parse(row, labels, client.directory()));
+      List<NewJob> jobs = rows.read(file, COLUMNS, row -> parse(row, labels, client));
       if (dryRun) {
         return Bulk.checked(jobs, "job", output);
       }
@@ -71,17 +70,17 @@ final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private NewJob parse(Row row, Map<String, String> commonLabels, Directory directory) {
+  private NewJob parse(Row row, Map<String, String> commonLabels, CustodyClient client) {
     String zone = row.text("zone", defaults.zone);
     if (zone.isEmpty()) {
       throw new IllegalArgumentException("the zone is missing. Fill it in, or pass --zone");
     }
     var labels = new TreeMap<>(commonLabels);
     labels.putAll(labels(row));
-    CreateJobRequest request =
-        defaults.request(row.text("job", ""), row.text("kind", defaults.kind), labels, state(row));
-    return new NewJob(
-        row.line(), request.getJob(), Sites.zone(directory, zone), request.toByteString());
+    zone = Sites.zone(client.directory(), zone);
+    String kind = defaults.kindIn(client, zone, row.text("kind", defaults.kind));
+    CreateJobRequest request = defaults.request(row.text("job", ""), kind, labels, state(row));
+    return new NewJob(row.line(), request.getJob(), zone, request.toByteString());
   }
 
   private static Map<String, String> labels(Row row) {

@@ -1,13 +1,18 @@
 package custody.cli.job;
 
+import static custody.client.CustodyClient.await;
+
 import com.google.protobuf.ByteString;
 import custody.api.CreateJobRequest;
 import custody.api.Limits;
+import custody.api.ZoneInfo;
 import custody.cli.input.LabelOptions;
 import custody.cli.input.Times;
+import custody.client.CustodyClient;
 import custody.core.Inputs;
 import custody.drill.job.SettlementJob;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +29,8 @@ final class JobDefaults {
   @Option(
       names = "--kind",
       paramLabel = "KIND",
-      description = "Its step function. Default: settlement, the built-in stand-in.")
-  String kind = SettlementJob.KIND;
+      description = "Its step function. Default: settlement, where workers have that stand-in.")
+  String kind = "";
 
   @Mixin LabelOptions labels;
 
@@ -35,6 +40,26 @@ final class JobDefaults {
       converter = Times.AsDuration.class,
       description = "How often a settlement job that is given no state pays. Default: 10s.")
   Duration every = Duration.ofSeconds(10);
+
+  private final Map<String, Boolean> hasStandIn = new HashMap<>();
+
+  /** The kind that was asked for, or else the stand-in, if the zone's workers have it. */
+  String kindIn(CustodyClient client, String zone, String asked) {
+    if (!asked.isEmpty()) {
+      return asked;
+    }
+    if (!hasStandIn.computeIfAbsent(zone, _ -> hasStandIn(await(client.zone(zone).info())))) {
+      throw new IllegalArgumentException(
+          "say what kind of job it is, with --kind KIND: no worker of %s has the stand-in"
+              .formatted(zone));
+    }
+    return SettlementJob.KIND;
+  }
+
+  private static boolean hasStandIn(ZoneInfo zone) {
+    return zone.getWorkersList().stream()
+        .anyMatch(worker -> worker.getKindsList().contains(SettlementJob.KIND));
+  }
 
   /** Checks the request as its zone will, so that a file with a bad row can be refused whole. */
   CreateJobRequest request(

@@ -1,9 +1,13 @@
 package custody.cli.process;
 
 import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.cli.Logging;
 import custody.client.worker.Jobs;
+import custody.client.worker.Starts;
 import custody.client.worker.Worker;
 import custody.client.worker.WorkerConfig;
+import custody.drill.job.SettlementJob;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,12 +27,28 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "A jar of jobs, or of their libraries. May be repeated.")
   List<Path> jars = new ArrayList<>();
 
+  @Option(
+      names = "--stand-in",
+      description =
+          "Also run the kind `settlement`, which makes up its payments, and log each arrival."
+              + " For trials and drills only.")
+  boolean standIn;
+
   @Override
   public Integer call() throws InterruptedException {
     options.begin("worker");
     var config =
         new WorkerConfig(options.directory, options.federation, options.settings, options.route());
-    Worker worker = Worker.start(config, Jobs.load(jars));
+    var jobs = new ArrayList<>(Jobs.load(jars));
+    if (standIn) {
+      jobs.add(new SettlementJob());
+      Logging.debug(Starts.class);
+    }
+    if (jobs.isEmpty()) {
+      throw Failure.badInput(
+          "give the worker your jobs with --jobs JAR, or try it with --stand-in");
+    }
+    Worker worker = Worker.start(config, jobs);
     ProcessOptions.closeOnSignal(worker);
     try {
       worker.awaitEnd();

@@ -83,12 +83,7 @@ public final class Cluster implements AutoCloseable {
   /** Starts a process that `up` does not know, from a directory in the home. */
   public Custody.Running serve(String command, String directory) {
     Custody.Running server =
-        custody.start(
-            command,
-            "--dir",
-            home().resolve(directory),
-            "--federation",
-            home().resolve("federation.json"));
+        custody.serve(command, home().resolve(directory), home().resolve("federation.json"));
     servers.add(server);
     return server;
   }

@@ -57,6 +57,13 @@ public record Custody(Path launcher, Path directory) {
     return start(command);
   }
 
+  /** Starts a replica, or a worker that has the stand-in job. */
+  public Running serve(String command, Path processDirectory, Path federation) {
+    return command.equals("worker")
+        ? start(command, "--dir", processDirectory, "--federation", federation, "--stand-in")
+        : start(command, "--dir", processDirectory, "--federation", federation);
+  }
+
   private Running start(List<String> command) {
     try {
       Path out = Files.createTempFile(directory, "stdout", ".txt");

@@ -63,6 +63,12 @@ class SeparateOperatorsIT {
       IntStream.rangeClosed(1, 3)
           .forEach(i -> serve(site.equals("sink") ? "sink" : "node", site, "replica-" + i));
     }
+    Path federation = federation("east");
+    custody
+        .run("worker", "--dir", machine("east", "worker"), "--federation", federation)
+        .exits(2)
+        .says("--jobs JAR");
+    as("east", "job", "create", "a", "--zone", "east", "--timeout", "2m").exits(2).says("--kind");
     serve("worker", "east", "worker");
     serve("worker", "west", "worker");
     eventually(() -> as("east", "status").exits(0));
@@ -171,8 +177,7 @@ class SeparateOperatorsIT {
   }
 
   private void serve(String command, String site, String part) {
-    servers.add(
-        custody.start(command, "--dir", machine(site, part), "--federation", federation(site)));
+    servers.add(custody.serve(command, machine(site, part), federation(site)));
   }
 
   private Path keys(String site) {

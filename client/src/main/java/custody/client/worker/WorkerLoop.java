@@ -135,6 +135,9 @@ final class WorkerLoop {
 
   private void onOrders(WorkerOrders orders) {
     core.onOrders(orders, nowMs());
+    orders.getOrdersList().stream()
+        .filter(order -> order.hasStart())
+        .forEach(order -> Starts.log(order.getStart().getJob(), order.getStart().getEpoch()));
   }
 
   private void onZoneLost() {

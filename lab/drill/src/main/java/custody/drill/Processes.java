@@ -50,7 +50,7 @@ final class Processes implements AutoCloseable {
           .forEach((name, value) ->
               command.add("--set=" + name + "=" + value.replace(ClusterPlan.SITE, node.site())));
     } else {
-      command.add("worker");
+      command.addAll(List.of("worker", "--stand-in"));
       plan.jobJars().forEach(jar -> command.add("--jobs=" + jar));
     }
     command.add("--dir=" + layout.home(node));

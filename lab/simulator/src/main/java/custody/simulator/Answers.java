@@ -9,6 +9,7 @@ import custody.api.MoveRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.promises.Promise;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -10,6 +10,7 @@ import custody.api.SinkJob;
 import custody.client.worker.Step;
 import custody.lineage.Hashes;
 import custody.lineage.Succession;
+import custody.promises.Promise;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -7,6 +7,7 @@ import custody.api.Caller;
 import custody.api.MoveReply;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.promises.Promise;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -8,6 +8,8 @@ import custody.api.RecordType;
 import custody.lineage.Chain;
 import custody.lineage.HashedRecord;
 import custody.lineage.LineageException;
+import custody.promises.Promise;
+import custody.promises.Violation;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import custody.api.CustodyRecord;
 import custody.api.Start;
+import custody.promises.Promise;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -21,6 +21,8 @@ import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
 import custody.lineage.Rosters;
 import custody.lineage.Succession;
+import custody.promises.Promise;
+import custody.promises.Violation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

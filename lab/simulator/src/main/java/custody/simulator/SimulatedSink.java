@@ -14,6 +14,7 @@ import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.core.sink.StoredLedger;
+import custody.promises.Promise;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

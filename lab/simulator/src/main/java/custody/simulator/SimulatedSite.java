@@ -9,6 +9,7 @@ import custody.api.Request;
 import custody.core.Committed;
 import custody.core.MemoryStore;
 import custody.core.log.Entry;
+import custody.promises.Promise;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

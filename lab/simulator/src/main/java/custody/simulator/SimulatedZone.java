@@ -23,6 +23,7 @@ import custody.lineage.HashedRecord;
 import custody.lineage.NoteSigner;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
+import custody.promises.Promise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -3,6 +3,8 @@ package custody.simulator;
 import custody.api.Shards;
 import custody.core.Leader;
 import custody.core.Setting;
+import custody.promises.Promise;
+import custody.promises.Violation;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;

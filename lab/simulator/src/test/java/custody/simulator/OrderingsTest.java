@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.MoveReply;
 import custody.api.Request;
 import custody.api.Shards;
+import custody.promises.Violation;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;

@@ -86,11 +86,12 @@ public final class Checker {
     if (Succession.opensEpoch(head.getType())) {
       findings.heldByZone.merge(head.getZone(), 1L, Long::sum);
     }
+    PaymentChecks.checkSeen(facts, findings);
     Chain chain = Chain.check(facts, findings);
     if (chain != null) {
-      var history = new History(facts, creator, chain, new Ledger(facts.getPaymentsList()));
+      var history = History.of(facts, creator, chain);
       List<MoveAttempts> moves = MoveAttempts.of(history);
-      new PaymentChecks(findings).check(history);
+      new PaymentChecks(timeline, findings).check(history);
       new ReplyChecks(timeline, findings).check(history, moves);
       new SettlementChecks(timeline, findings).check(history, moves);
       new MoveTally(timeline, findings).count(history, moves);

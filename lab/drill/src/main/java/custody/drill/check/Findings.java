@@ -57,6 +57,7 @@ final class Findings {
   final LongAdder accepted = new LongAdder();
   final LongAdder doubled = new LongAdder();
   final LongAdder lost = new LongAdder();
+  final LongAdder early = new LongAdder();
   final LongAdder done = new LongAdder();
   final LongAdder returned = new LongAdder();
   final LongAdder unsettled = new LongAdder();
@@ -68,6 +69,7 @@ final class Findings {
   final Map<String, Long> heldByZone = new ConcurrentHashMap<>();
   final Queue<Handoff> handoffs = new ConcurrentLinkedQueue<>();
   final Samples blackouts = new Samples();
+  final Samples firstPayments = new Samples();
   final Samples settlementsAfterHeal = new Samples();
   final Samples refusals = new Samples();
   final Samples sendLags = new Samples();
@@ -80,8 +82,7 @@ final class Findings {
       Check check, String job, @FormatString String evidence, Object... arguments) {
     if (violationCount++ < MAX_VIOLATIONS_KEPT) {
       violations.add(
-          new Report.Violation(
-              check.promise().number(), check, job, evidence.formatted(arguments)));
+          new Report.Violation(check.promise(), check, job, evidence.formatted(arguments)));
     }
   }
 

@@ -1,11 +1,43 @@
 package custody.drill.check;
 
+import custody.api.Payment;
 import custody.drill.record.JobFacts;
+import custody.drill.record.Started;
 import custody.drill.scenario.Op;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
-/** All that is known of one job whose records form a chain. */
-record History(JobFacts facts, Op.Create creator, Chain chain, Ledger ledger) {
+/**
+ * All that is known of one job whose records form a chain.
+ *
+ * @param startedUs when a worker might first step it, by epoch
+ */
+record History(
+    JobFacts facts,
+    Op.Create creator,
+    Chain chain,
+    Ledger ledger,
+    Pace pace,
+    NavigableMap<Long, Long> startedUs) {
+  static History of(JobFacts facts, Op.Create creator, Chain chain) {
+    var startedUs = new TreeMap<Long, Long>();
+    for (Started start : facts.getStartsList()) {
+      startedUs.merge(start.getEpoch(), start.getTimeUs(), Math::min);
+    }
+    var ledger = new Ledger(facts.getPaymentsList());
+    return new History(facts, creator, chain, ledger, Pace.of(facts.getJob(), creator), startedUs);
+  }
+
   String job() {
     return facts.getJob();
+  }
+
+  /** When the first step that is left to this epoch was due, at the latest. */
+  long dueUs(long epoch) {
+    Payment last = ledger.lastUpTo(epoch - 1);
+    return last == null
+        ? 0
+        : Math.min(last.getTimeMs() + pace.delayAfterMs(last.getStep()), Long.MAX_VALUE / 2000)
+            * 1000;
   }
 }

@@ -1,5 +1,7 @@
 package custody.drill.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Payment;
@@ -7,24 +9,53 @@ import custody.api.Written;
 import custody.client.worker.Step;
 import custody.drill.job.SettlementJob;
 import custody.drill.record.Call;
+import custody.drill.record.JobFacts;
 import custody.lineage.Hashes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
-/** Promise 1: each step is paid once, as the job's state dictates, by whoever held the epoch. */
-record PaymentChecks(Findings findings) {
+/** Promise 1: each step is paid once, when and as the job's state dictates, by its holder. */
+record PaymentChecks(Timeline timeline, Findings findings) {
   private static final SettlementJob JOB = new SettlementJob();
+
+  /** How far the clocks of a shard's replicas may differ, when they are not one machine's. */
+  private static final long CLOCKS_AGREE_MS = 1000;
 
   void check(History history) {
     checkPayers(history);
     checkProbes(history);
     if (checkSteps(history)) {
       replay(history);
+      checkTimes(history);
     }
+  }
+
+  /** A sink that was rolled back pays the lost steps again, and so ends with no gap. */
+  static void checkSeen(JobFacts facts, Findings findings) {
+    for (Payment seen : facts.getSeenList()) {
+      if (!facts.getPaymentsList().contains(seen)) {
+        findings.violation(
+            Check.SEEN_PAYMENT_STAYS, facts.getJob(), "%s has left the ledger", show(seen));
+      }
+    }
+  }
+
+  private void checkTimes(History history) {
+    List<Payment> payments = history.ledger().payments();
+    long slackMs = timeline.sharedClock() ? 0 : CLOCKS_AGREE_MS;
+    ToLongFunction<Payment> earlyMs =
+        payment ->
+            payments.getFirst().getTimeMs()
+                + history.pace().sinceFirstMs(payment.getStep())
+                - payment.getTimeMs();
+    List<Payment> early =
+        payments.stream().filter(it -> earlyMs.applyAsLong(it) > slackMs).toList();
+    findings.early.add(early.size());
   }
 
   /** Returns whether the steps run 1, 2, 3 and so on. */
@@ -102,7 +133,7 @@ record PaymentChecks(Findings findings) {
             history.job(), history.creator().stateBytes(), history.creator().stepMs());
     Map<Long, ByteString> stateHashes = new HashMap<>();
     if (sealedSteps.contains(0L)) {
-      stateHashes.put(0L, Hashes.sha256(state));
+      stateHashes.put(0L, requireNonNull(history.chain().opening(1)).getStateHash());
     }
     for (Payment payment : history.ledger().payments()) {
       Step.Continue step = JOB.step(state, payment.getStep());
@@ -116,7 +147,9 @@ record PaymentChecks(Findings findings) {
       }
       state = step.state();
       if (sealedSteps.contains(payment.getStep())) {
-        stateHashes.put(payment.getStep(), Hashes.sha256(state));
+        // A salt is secret, so its hash is known only from the ledger. The next payment proves it.
+        ByteString salted = payment.getStateHash();
+        stateHashes.put(payment.getStep(), salted.isEmpty() ? Hashes.sha256(state) : salted);
       }
     }
     history.chain().transfers().forEach(transfer -> checkSeal(history, transfer, stateHashes));

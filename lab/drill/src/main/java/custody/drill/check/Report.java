@@ -2,6 +2,7 @@ package custody.drill.check;
 
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.GsonBuilder;
+import custody.promises.Promise;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public record Report(
     Spread handoffMs,
     Spread overheadMs,
     Spread blackoutMs,
+    Spread firstPaymentMs,
     Map<String, Spread> byPrefix,
     List<Drain> drains,
     long peakUnsettled,
@@ -38,7 +40,7 @@ public record Report(
     List<Second> bySecond) {
 
   /** A broken promise. The job is empty if it is not about one. */
-  public record Violation(int promise, Check check, String job, String evidence) {}
+  public record Violation(Promise promise, Check check, String job, String evidence) {}
 
   /** How the {@code move} lines ended. {@code failures} splits {@code failed} by reason. */
   public record Moves(
@@ -57,7 +59,7 @@ public record Report(
   public record Caught(Spread settleAfterHealMs, long admittedBeforeHeal, long returned) {}
 
   /** What the ledger shows. The probes' writes are left out of {@code staleRejected}. */
-  public record Payments(long accepted, long staleRejected, long doubled, long lost) {}
+  public record Payments(long accepted, long staleRejected, long doubled, long lost, long early) {}
 
   /** How the {@code audit} lines ended. */
   public record Audits(long verified, long failed) {}

@@ -15,13 +15,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Promise 4: every transfer ends with its job paying again, soon after any fault. */
+/**
+ * Promise 4: every transfer ends with its job running, and paying when due, soon after any fault.
+ */
 record SettlementChecks(Timeline timeline, Findings findings) {
   private static final long PROMISED_US = 30_000_000;
 
   void check(History history, List<MoveAttempts> moves) {
-    checkPaysNow(history);
+    checkRunsNow(history);
     Map<Long, Long> heardUsByEpoch = new HashMap<>();
     for (MoveAttempts move : moves) {
       Call ending = move.ending();
@@ -35,51 +38,93 @@ record SettlementChecks(Timeline timeline, Findings findings) {
       Transfer next = i + 1 < transfers.size() ? transfers.get(i + 1) : null;
       long epoch = transfer.seal().getEpoch();
       long heardUs = heardUsByEpoch.getOrDefault(epoch, 0L);
-      Payment resumed = history.ledger().firstFrom(epoch + 1);
       if (transfer.opening() == null) {
         findings.violation(
             Check.TRANSFER_SETTLES, history.job(), "%s was never admitted or returned", transfer);
-      } else if (resumed != null
-          && (next == null || resumed.getEpoch() <= next.seal().getEpoch())) {
-        measureBlackout(transfer, resumed);
-        checkStall(history, transfer, Math.max(heardUs, resumed.getTimeMs() * 1000));
-      } else if (next != null) {
-        // It was moved on before it could pay.
-        checkStall(history, transfer, Math.max(heardUs, next.sealedUs()));
+      } else {
+        checkResumes(history, transfer, next, heardUs);
       }
     }
   }
 
-  private void checkPaysNow(History history) {
+  private void checkRunsNow(History history) {
     Head head = history.facts().getAtSink().getHead();
-    if (Succession.opensEpoch(head.getType())
-        && history.ledger().firstFrom(head.getEpoch()) == null) {
+    long epoch = head.getEpoch();
+    if (!Succession.opensEpoch(head.getType())) {
+      return;
+    }
+    // Only the drill's own cluster is sure to leave its logs in the record.
+    if (timeline.sharedClock() && epoch > 1 && history.startedUs().ceilingKey(epoch) == null) {
+      findings.violation(
+          Check.HELD_JOB_STARTS,
+          history.job(),
+          "%s holds it in epoch %d, which no worker started",
+          head.getZone(),
+          epoch);
+    }
+    boolean owes =
+        history.creator().paysSoon()
+            || history.dueUs(epoch) + PROMISED_US
+                < timeline.lastCountUs(timeline.shardOf(history.job()));
+    if (owes && history.ledger().firstFrom(epoch) == null) {
       findings.violation(
           Check.HELD_JOB_PAYS,
           history.job(),
           "%s holds it in epoch %d, which never paid",
           head.getZone(),
-          head.getEpoch());
+          epoch);
     }
   }
 
-  private void measureBlackout(Transfer transfer, Payment resumed) {
-    // Times in records are cut to whole milliseconds.
-    if (transfer.endedIn(RecordType.ADMIT)
-        && transfer.seal().getTimeMs() >= timeline.measuredFromUs() / 1000) {
-      findings.blackouts.add(resumed.getTimeMs() * 1000 - transfer.sealedUs());
+  /** A job that is due has resumed once it pays. Any other has once it may step. */
+  private void checkResumes(
+      History history, Transfer transfer, @Nullable Transfer next, long heardUs) {
+    long epoch = transfer.seal().getEpoch() + 1;
+    long lastEpoch = next == null ? Long.MAX_VALUE : next.seal().getEpoch();
+    Payment paid = history.ledger().firstFrom(epoch);
+    boolean pays = paid != null && paid.getEpoch() <= lastEpoch;
+    // It may have been moved on before it could pay.
+    long endUs =
+        pays ? requireNonNull(paid).getTimeMs() * 1000 : next == null ? 0 : next.sealedUs();
+    Map.Entry<Long, Long> start =
+        history.startedUs().subMap(epoch, true, lastEpoch, true).firstEntry();
+    long startedUs = start == null ? endUs : start.getValue();
+    long dueUs = history.dueUs(epoch);
+    boolean wasDue = dueUs <= startedUs;
+    if (start != null && isMeasured(transfer)) {
+      findings.blackouts.add(startedUs - transfer.sealedUs());
+      if (pays && wasDue) {
+        findings.firstPayments.add(endUs - transfer.sealedUs());
+      }
+    }
+    long settledUs = Math.max(Math.max(heardUs, startedUs), wasDue ? endUs : 0);
+    long linkHealedUs = checkStall(history, transfer, transfer.sealedUs(), settledUs);
+    if (linkHealedUs > 0) {
+      measureCaught(transfer, linkHealedUs, settledUs);
+    }
+    if (!wasDue && dueUs < endUs) {
+      var _ = checkStall(history, transfer, dueUs, endUs);
     }
   }
 
-  /** Judges each stretch that follows a fault in the transfer's way and has no other. */
-  private void checkStall(History history, Transfer transfer, long settledUs) {
+  /** Times in records are cut to whole milliseconds. */
+  private boolean isMeasured(Transfer transfer) {
+    return transfer.endedIn(RecordType.ADMIT)
+        && transfer.seal().getTimeMs() >= timeline.measuredFromUs() / 1000;
+  }
+
+  /**
+   * Judges each stretch of a wait that follows a fault in the transfer's way and has no other.
+   * Returns when the last cut among those faults healed, or 0.
+   */
+  private long checkStall(History history, Transfer transfer, long fromUs, long settledUs) {
     long healedUs = 0;
     long linkHealedUs = 0;
     long longestUs = 0;
     for (Outage outage : timeline.outages) {
       Op fault = timeline.scenario.op(outage.getLine());
       long endUs = endUs(outage, fault);
-      if (outage.getBeginUs() >= settledUs || endUs <= transfer.sealedUs()) {
+      if (outage.getBeginUs() >= settledUs || endUs <= fromUs) {
         continue;
       }
       if (isInTheWay(outage, fault, transfer.seal())) {
@@ -89,9 +134,6 @@ record SettlementChecks(Timeline timeline, Findings findings) {
           linkHealedUs = Math.max(linkHealedUs, endUs);
         }
       }
-    }
-    if (linkHealedUs > 0) {
-      measureCaught(transfer, linkHealedUs, settledUs);
     }
     longestUs = healedUs == 0 ? 0 : Math.max(longestUs, settledUs - healedUs);
     findings.longestStallUs.accumulate(longestUs);
@@ -103,6 +145,7 @@ record SettlementChecks(Timeline timeline, Findings findings) {
           transfer,
           longestUs / 1000);
     }
+    return linkHealedUs;
   }
 
   /** A killed process's outage lasts until it listens, but its start counts against the promise. */

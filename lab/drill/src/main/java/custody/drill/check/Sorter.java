@@ -17,11 +17,14 @@ import custody.drill.record.Event;
 import custody.drill.record.JobFacts;
 import custody.drill.record.MessageFile;
 import custody.drill.record.RecordFiles;
+import custody.drill.record.WorkerLogs;
 import custody.lineage.HashedRecord;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
 import custody.lineage.Rosters;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,7 +37,7 @@ record Sorter(RecordFiles files, Timeline timeline, Shuffle shuffle, Findings fi
   private static final int PAGES_AT_ONCE = 8;
 
   /** One for each file. They may run at once. */
-  List<Runnable> tasks(Federation federation, List<ShardChecks> shards) {
+  List<Runnable> tasks(Federation federation, List<ShardChecks> shards) throws IOException {
     var rosters = new Rosters(federation);
     var tasks = new ArrayList<Runnable>();
     tasks.add(this::sortEvents);
@@ -43,7 +46,12 @@ record Sorter(RecordFiles files, Timeline timeline, Shuffle shuffle, Findings fi
     federation
         .getZonesList()
         .forEach(zone -> tasks.add(() -> sortRecords(zone.getName(), rosters)));
+    WorkerLogs.in(files.logs()).forEach(log -> tasks.add(() -> sortStarts(log)));
     return tasks;
+  }
+
+  private void sortStarts(Path log) {
+    WorkerLogs.forEachStart(log, (job, start) -> shuffle.add(about(job).addStarts(start).build()));
   }
 
   private void sortEvents() {
@@ -68,6 +76,9 @@ record Sorter(RecordFiles files, Timeline timeline, Shuffle shuffle, Findings fi
       shuffle.add(about(request.getCreateJob().getJob()).addCalls(call).build());
     } else if (request.hasWrite()) {
       shuffle.add(about(request.getWrite().getWrites(0).getJob()).addCalls(call).build());
+    }
+    for (Payment seen : call.getReply().getListPayments().getPaymentsList()) {
+      shuffle.add(about(seen.getJob()).addSeen(seen).build());
     }
     for (DrainedJob job : call.getReply().getWatchDrain().getDoneList()) {
       var drained =

@@ -103,6 +103,11 @@ final class Timeline {
     return later == null ? Long.MAX_VALUE : later.getValue().getPayments();
   }
 
+  /** When the drill last asked the shard for its count, which was before it copied the ledger. */
+  long lastCountUs(String shard) {
+    return countsOf(shard).isEmpty() ? 0 : countsOf(shard).lastKey();
+  }
+
   long mostPaymentsCounted(String shard) {
     return countsOf(shard).values().stream().mapToLong(SinkInfo::getPayments).max().orElse(0);
   }

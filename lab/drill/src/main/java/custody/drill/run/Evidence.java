@@ -18,6 +18,7 @@ import custody.drill.Parallel;
 import custody.drill.record.MessageFile;
 import custody.drill.record.RecordFiles;
 import custody.drill.scenario.JobNames;
+import custody.drill.scenario.Op;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -71,11 +72,11 @@ final class Evidence {
     }
   }
 
-  /** Returns the sum of the last epochs in which the scenario's jobs paid. */
   private long copyLedger(String shard, MessageFile<ListPaymentsReply> file, long openEpochs) {
     var ledger = new LedgerCopy(callerOf(shard), jobs, file::append);
-    // The two sums meet once every job has paid in its newest epoch, which may take a moment.
-    return Await.poll(PATIENCE, POLL_INTERVAL, ledger::catchUp, paid -> paid >= openEpochs);
+    // The two sums meet once every job has paid in its newest epoch, which may take a whole step.
+    return Await.poll(
+        PATIENCE.plus(Op.Create.SOON), POLL_INTERVAL, ledger::catchUp, paid -> paid >= openEpochs);
   }
 
   /** Returns the size of the tree. */

@@ -40,7 +40,7 @@ record HeadsCopy(
     }
   }
 
-  /** Returns the sum of the scenario's jobs' epochs. */
+  /** Returns the sum of the epochs of the scenario's jobs that pay soon. */
   long copy() {
     var epochs = new LongAdder();
     Parallel.forEach(ranges(), range -> epochs.add(copy(range)));
@@ -57,7 +57,7 @@ record HeadsCopy(
           page.getJobsList().stream().takeWhile(job -> !range.endsBefore(job.getJob())).toList();
       pages.accept(HeadsReply.newBuilder().addAllJobs(within).build());
       for (SinkJob job : within) {
-        epochs += jobs.creator(job.getJob()) == null ? 0 : job.getHead().getEpoch();
+        epochs += jobs.paysSoon(job.getJob()) ? job.getHead().getEpoch() : 0;
       }
       list.setAfter(within.size() < page.getJobsCount() ? "" : page.getNext());
     } while (!list.getAfter().isEmpty());

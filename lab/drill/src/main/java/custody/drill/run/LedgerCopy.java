@@ -40,7 +40,7 @@ final class LedgerCopy {
     this.pages = pages;
   }
 
-  /** Returns the sum of the last epochs in which the scenario's jobs paid. */
+  /** Returns the sum of the last epochs with a payment, over the scenario's jobs that pay soon. */
   long catchUp() {
     // Jobs may pay faster than the ledger can be read, so the copy ends at the present count.
     var info = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
@@ -76,7 +76,7 @@ final class LedgerCopy {
   private void countEpochs(Payment payment) {
     boolean first = payment.getStep() == 1;
     long epoch = payment.getEpoch();
-    if ((first || epoch > 1) && jobs.creator(payment.getJob()) != null) {
+    if ((first || epoch > 1) && jobs.paysSoon(payment.getJob())) {
       paidEpochs += epoch - lastEpochs.getOrDefault(payment.getJob(), first ? 0L : 1L);
       if (epoch > 1) {
         lastEpochs.put(payment.getJob(), epoch);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import custody.api.GetSinkRequest;
 import custody.api.GetZoneRequest;
+import custody.api.ListPaymentsRequest;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ZoneInfo;
@@ -49,13 +50,24 @@ final class Lookout implements AutoCloseable {
     for (String shard : shards) {
       var _ =
           timer.scheduleWithFixedDelay(
-              () -> countPayments(shard), 0, SINK_INTERVAL_MS, MILLISECONDS);
+              () -> glimpseLedger(shard), 0, SINK_INTERVAL_MS, MILLISECONDS);
     }
   }
 
   /** How many payments the sink has accepted, without those of a shard that does not say. */
   long countPayments() {
     return shards.stream().mapToLong(this::countPayments).sum();
+  }
+
+  /** Records the shard's newest payment, which the final ledger must still hold. */
+  private void glimpseLedger(String shard) {
+    long count = countPayments(shard);
+    if (count > 0) {
+      var newest = ListPaymentsRequest.newBuilder().setAfter(count - 1).setLimit(1);
+      var request = Request.newBuilder().setListPayments(newest).build();
+      var _ =
+          recorder.call(Cue.now(0), shard, request, it -> client.call(shard, it, PATIENCE)).join();
+    }
   }
 
   private long countPayments(String shard) {

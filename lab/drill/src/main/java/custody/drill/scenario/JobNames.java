@@ -25,6 +25,12 @@ public final class JobNames {
     return null;
   }
 
+  /** Whether the job is the scenario's, and the drill waits to see it pay where it ends. */
+  public boolean paysSoon(String job) {
+    Op.Create create = creator(job);
+    return create != null && create.paysSoon();
+  }
+
   private static boolean isDigit(char c) {
     return c >= '0' && c <= '9';
   }

@@ -2,6 +2,7 @@ package custody.drill.scenario;
 
 import custody.api.Shards;
 import custody.drill.ClusterPlan;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -83,6 +84,13 @@ public sealed interface Op {
       Map<String, String> labels,
       int hops)
       implements Op {
+    /** The longest that a drill waits for a moved job's next payment to fall due. */
+    public static final Duration SOON = Duration.ofMinutes(1);
+
+    public boolean paysSoon() {
+      return stepMs <= SOON.toMillis();
+    }
+
     public String job(int index) {
       return prefix + index;
     }

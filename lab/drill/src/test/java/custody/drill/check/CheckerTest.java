@@ -15,6 +15,7 @@ import custody.api.MoveReply.Outcome;
 import custody.api.Shards;
 import custody.api.Written;
 import custody.drill.DrillException;
+import custody.drill.job.SettlementJob;
 import custody.drill.record.Call;
 import custody.drill.record.Outage;
 import custody.drill.record.RecordFiles;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A flawless record passes, and every check fails on a record with the flaw that it looks for. */
 class CheckerTest {
   private static final Shards THREE = new Shards(3);
+  private static final int DAY_MS = 86_400_000;
   private static final Map<String, Notary> SITES = new HashMap<>();
 
   @TempDir Path directory;
@@ -149,6 +151,25 @@ class CheckerTest {
             "a payment from another state",
             s -> s.ledger.get(1).getEffectsBuilder(0).setAmount(-1)),
         new Flaw(
+            Check.EFFECTS_FOLLOW_STATE,
+            "a payment after a replay by other code",
+            s -> {
+              s.state = new SettlementJob().step(s.state, 99).state();
+              s.pay(3, "z01", 61_060);
+            }),
+        new Flaw(
+            Check.SEEN_PAYMENT_STAYS,
+            "a sink that was rolled back, and paid the lost step again",
+            s -> {
+              Call.Builder glimpse = Story.call(0, s.own, 2200, 2201);
+              glimpse
+                  .getReplyBuilder()
+                  .getListPaymentsBuilder()
+                  .addPayments(s.ledger.get(1).build());
+              s.moreCalls.add(glimpse);
+              s.ledger.get(1).setTimeMs(Story.ms(5000));
+            }),
+        new Flaw(
             Check.PAID_BY_HOLDER,
             "the sender pays in the new epoch",
             s -> s.ledger.get(1).setZone("z01")),
@@ -251,6 +272,7 @@ class CheckerTest {
               s.outages.add(Story.outage(6, 1500, 22_500));
               s.ledger.get(1).setTimeMs(Story.ms(33_500));
             }),
+        new Flaw(Check.HELD_JOB_STARTS, "no worker took it", s -> s.starts.remove(3L)),
         new Flaw(Check.HELD_JOB_PAYS, "admitted and never run", s -> s.ledger.removeLast()),
         new Flaw(
             Check.DRAIN_ENDS, "an endless drain", s -> s.drain().setState(DrainInfo.State.RUNNING)),
@@ -274,13 +296,53 @@ class CheckerTest {
     assertThat(report.moves().done()).isEqualTo(1);
     assertThat(report.handoffMs().max()).isEqualTo(1050);
     assertThat(report.overheadMs().max()).isEqualTo(1010);
-    assertThat(report.blackoutMs()).isEqualTo(new Spread(2, 59, 1099, 1099, 1099));
+    assertThat(report.blackoutMs()).isEqualTo(new Spread(2, 39, 1069, 1069, 1069));
+    assertThat(report.firstPaymentMs()).isEqualTo(new Spread(2, 59, 1099, 1099, 1099));
     assertThat(report.settleAfterHealMs()).isEqualTo(100);
     assertThat(report.drains())
         .containsExactly(new Report.Drain("z02", 1, 0, 0.05, new Spread(1, 50, 50, 50, 50)));
-    assertThat(report.payments()).isEqualTo(new Report.Payments(3, 0, 0, 0));
+    assertThat(report.payments()).isEqualTo(new Report.Payments(3, 0, 0, 0, 0));
     assertThat(report.checked()).isEqualTo(new Report.Checked(1, 5, 1));
     assertThat(new RecordFiles(directory).report()).content().contains("\"peak_unsettled\"");
+  }
+
+  @Test
+  void aJobThatIsNotDueHasSettledOnceItMayStep() throws IOException {
+    Report report = check(new Story(Shards.ONE, DAY_MS));
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.blackoutMs().count()).isEqualTo(2);
+    assertThat(report.firstPaymentMs().count()).isZero();
+    assertThat(report.settleAfterHealMs()).isEqualTo(70);
+  }
+
+  @Test
+  void aJobThatIsNotDueMustStillStartInTimeAndMayNotPayOnArrival() throws IOException {
+    var story = new Story(Shards.ONE, DAY_MS);
+    story.starts.put(2L, 33_000L);
+    story.pay(3, "z01", 60_060);
+
+    Report report = check(story);
+
+    assertThat(report.violations())
+        .extracting(Report.Violation::check)
+        .containsExactly(Check.SETTLES_WITHIN_30_S);
+    assertThat(report.payments().early()).isEqualTo(1);
+  }
+
+  @Test
+  void aJobWithALongStepMustPayOnceItIsDue() throws IOException {
+    var story = new Story(Shards.ONE, DAY_MS);
+    story.moreCalls.add(countOf(story.own, firstDelayMs(DAY_MS) + 30_000, 1));
+
+    assertThat(check(story).violations())
+        .extracting(Report.Violation::check)
+        .containsExactly(Check.HELD_JOB_PAYS);
+  }
+
+  private static long firstDelayMs(int stepMs) {
+    var state = SettlementJob.initialState(Story.JOB, 256, stepMs);
+    return new SettlementJob().step(state, 1).delay().toMillis();
   }
 
   @Test

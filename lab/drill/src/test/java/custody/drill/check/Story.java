@@ -19,6 +19,7 @@ import custody.api.RecordType;
 import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Written;
+import custody.client.worker.Starts;
 import custody.client.worker.Step;
 import custody.drill.job.SettlementJob;
 import custody.drill.record.Audit;
@@ -35,15 +36,19 @@ import custody.lineage.Succession;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * The raw record of a flawless drill, for tests to spoil. One job moves from z01 to z02 through a
- * cut, and is drained back. It pays once in each of its three epochs.
+ * cut, and is drained back. It pays once in each of its three epochs, and is due on each arrival.
  */
 final class Story {
   static final String JOB = "j0";
@@ -52,7 +57,7 @@ final class Story {
   private static final String SCENARIO =
       """
       {"op":"cluster","zones":2}
-      {"op":"create","zone":"z01","prefix":"j","count":1}
+      {"op":"create","zone":"z01","prefix":"j","count":1,"step_ms":STEP_MS}
       {"op":"link","a":["z01"],"b":["z02"],"rtt_ms":40}
       {"at_ms":0,"op":"cut","a":["z01"],"b":["z02"],"for_ms":2000}
       {"at_ms":1000,"op":"move","job":"j0","to":"z02"}
@@ -88,15 +93,27 @@ final class Story {
   int signatures = 2;
   String moreLines = "";
 
+  /** When a worker might step the job, by epoch. */
+  final Map<Long, Long> starts = new HashMap<>(Map.of(2L, 2070L, 3L, 60_040L));
+
   /** What the other shard holds. */
   final ListPaymentsReply.Builder otherLedger = ListPaymentsReply.newBuilder();
 
   final HeadsReply.Builder otherHeads = HeadsReply.newBuilder();
 
-  private ByteString state = SettlementJob.initialState(JOB, 256, 60_000);
+  ByteString state;
+
+  private final int stepMs;
 
   Story(Shards shards) {
+    this(shards, 1000);
+  }
+
+  /** With a long step the job is never due again, and so pays only once. */
+  Story(Shards shards, int stepMs) {
     this.shards = shards;
+    this.stepMs = stepMs;
+    state = SettlementJob.initialState(JOB, 256, stepMs);
     own = shards.siteOf(JOB);
     other = shards.site((shards.indexOf(JOB) + 1) % shards.count());
     probe = call(0, own, 2051, 2052);
@@ -105,10 +122,10 @@ final class Story {
     pay(1, "z01", -700);
     record(SEAL, 1, "z01", "z02", 1001).setRequestId("move");
     record(ADMIT, 2, "z02", "z01", 2020);
-    pay(2, "z02", 2100);
+    payIfDue(2, "z02", 2100);
     record(SEAL, 2, "z02", "z01", 60_001);
     record(ADMIT, 3, "z01", "z02", 60_020);
-    pay(3, "z01", 60_060);
+    payIfDue(3, "z01", 60_060);
 
     create.getRequestBuilder().getCreateJobBuilder().setJob(JOB);
     create.getReplyBuilder().getCreateJobBuilder().setCreated(true);
@@ -157,6 +174,12 @@ final class Story {
     return record;
   }
 
+  private void payIfDue(long epoch, String zone, long atMs) {
+    if (stepMs <= atMs) {
+      pay(epoch, zone, atMs);
+    }
+  }
+
   Payment.Builder pay(long epoch, String zone, long atMs) {
     int number = ledger.size() + 1;
     Step.Continue step = new SettlementJob().step(state, number);
@@ -175,7 +198,8 @@ final class Story {
   void write(Path directory, List<Notary> sites) throws IOException {
     var files = new RecordFiles(directory);
     try (OutputStream scenario = MessageFile.gzip(files.scenario())) {
-      scenario.write((SCENARIO + moreLines).getBytes(UTF_8));
+      scenario.write(
+          (SCENARIO.replace("STEP_MS", Integer.toString(stepMs)) + moreLines).getBytes(UTF_8));
     }
     FederationFile.write(
         files.federation(), FederationFile.of(sites.stream().map(Notary::site).toList()));
@@ -188,6 +212,14 @@ final class Story {
     ledger.forEach(payments::addPayments);
     save(files.ledger(own), List.of(payments.build()));
     writeChain(files, sites);
+    Files.write(
+        Files.createDirectories(files.logs()).resolve("z01-worker-1.log"),
+        starts.entrySet().stream().map(it -> logLine(it.getKey(), it.getValue())).toList());
+  }
+
+  private static String logLine(long epoch, long atMs) {
+    return "{\"time\":\"%s\",\"logger\":\"%s\",\"message\":\"Job %s may step in epoch %d\"}"
+        .formatted(Instant.ofEpochMilli(ms(atMs)), Starts.class.getName(), JOB, epoch);
   }
 
   private Stream<Event.Builder> events() {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.protobuf.ByteString;
 import custody.api.Limits;
-import custody.client.worker.Job;
 import custody.client.worker.Jobs;
 import custody.client.worker.Step;
 import java.util.List;
@@ -55,7 +54,7 @@ class SettlementJobTest {
   }
 
   @Test
-  void workersFindItOnTheClassPath() {
-    assertThat(Jobs.load(List.of())).extracting(Job::kind).contains(SettlementJob.KIND);
+  void noWorkerHasItUnasked() {
+    assertThat(Jobs.load(List.of())).isEmpty();
   }
 }

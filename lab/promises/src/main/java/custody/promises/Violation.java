@@ -1,4 +1,4 @@
-package custody.simulator;
+package custody.promises;
 
 import org.jspecify.annotations.Nullable;
 
@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class Violation extends RuntimeException {
   private final Promise promise;
 
-  Violation(Promise promise, String detail, @Nullable Throwable cause) {
+  public Violation(Promise promise, String detail, @Nullable Throwable cause) {
     super(promise + ": " + detail, cause);
     this.promise = promise;
   }

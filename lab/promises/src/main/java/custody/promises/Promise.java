@@ -1,9 +1,9 @@
-package custody.simulator;
+package custody.promises;
 
 import com.google.errorprone.annotations.FormatMethod;
 import org.jspecify.annotations.Nullable;
 
-/** What the simulator checks. A failure names one of these. */
+/** What the simulator and the drill check. A failure names one of these. */
 public enum Promise {
   /** Promise 1 and R7: an epoch is given to one worker, in the zone that opened it. */
   ONE_RUNNER,
@@ -13,6 +13,10 @@ public enum Promise {
   STALE_REJECTED,
   /** Each step is paid once, in order, with the effects that an unmoved job would have had. */
   PAID_ONCE,
+  /** R12: no step is paid before the job's first payment plus the delays since. */
+  NEVER_EARLY,
+  /** R14: a payment that anybody has seen stays in the ledger, in its place. */
+  LEDGER_ONLY_GROWS,
   /** Promise 2: "done" means that the receiver has committed the Admit. */
   DONE_IS_DURABLE,
   /** R6: nobody hears "done", "returned" or "retired" before the sink has ended the epoch. */
@@ -39,7 +43,7 @@ public enum Promise {
   NO_CRASH;
 
   @FormatMethod
-  void require(boolean kept, String format, @Nullable Object... arguments) {
+  public void require(boolean kept, String format, @Nullable Object... arguments) {
     if (!kept) {
       throw new Violation(this, format.formatted(arguments), null);
     }
