@@ -40,6 +40,36 @@ Both were losses of progress during a change of members, and neither lost data.
 The second showed in a test run and not in a loop over the same seed. Protobuf's hash codes differ between JVM
 runs, and the library keeps followers in a hash map. Members now hash by number, and seeds replay.
 
+## Learners
+
+The second fix went too far: it stopped asking learners at all, and 0.2.0 could lose a commit to one wiped disk. A
+promotes D, which is elected before B or C stores the promotion. A acknowledges D's entry, is wiped, and surveys only B
+and C. D commits with C; A and B overwrite it. A model with changes of members found this, and the real code did the
+same when scripted (`aDiskThatIsWipedDuringAPromotionLosesNoCommit`). A survey now waits for learners and takes their
+terms, but still takes positions only from voters. If D really is a voter, its own log says so and is the longest.
+
+The simulation had missed it partly because it hardly lost disks during changes: a wiped replica that was no member
+never caught up, and so used up the minority for the rest of the run. It now loses only members' disks, and must
+reach a loss while there is a learner.
+
+## Who is a member
+
+0.2.0 let any replica certificate of the site speak as any member and copy every row, removed or not.
+
+| Option | Why not, or why |
+| --- | --- |
+| Heed only the members in one's own log | One that was away while a newcomer joined would never follow that newcomer |
+| Refuse a list of removed numbers | Removals by 0.2.0 are on no list, nor is a learner that was given up |
+| Admit numbers above the highest known | The removed replica may be the highest |
+| **One's own log, a member's longer log, or the site's description** | Each is a present member's word or the root key's |
+
+Copies of the rows go only to members in the server's own log, since the leader always knows its learners. The number is
+checked against the certificate in both directions: a dialler that took any replica of the site would send its
+entries to whoever sat at the address.
+
+A data directory stores its site's root key, since another installation's log matches this one's by term and index.
+Data of 0.2.0 has none, and is recognised once by the root keys in its rows or its first entries.
+
 ## Can the tests fail?
 
 Each of these was taken out in turn.

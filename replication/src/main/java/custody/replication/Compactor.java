@@ -3,18 +3,17 @@ package custody.replication;
 import custody.replication.disk.SegmentLog;
 import custody.replication.rows.RowStore;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /**
  * Keeps the log short. The rows are the snapshot: once they are flushed, the entries in them can
- * go. One round's worth is kept, so that a replica that was briefly away needs no copy of the rows.
+ * go. Those that a member lacks stay while the disk has room, since a copy of all the rows costs
+ * far more, and must itself be followed by the entries made meanwhile.
  */
 final class Compactor {
-  /** A follower that is catching up holds the log back until it has grown this big. */
-  private static final long HOLD_BYTES = 1L << 30;
-
   /** A start holds a stub of every entry after the rows, so their number is bounded too. */
   private static final long ROUND_ENTRIES = 32_768;
 
@@ -60,9 +59,10 @@ final class Compactor {
   }
 
   private void flush() {
+    long applied = applier.appliedIndex();
     log.roll();
     if (log.bytes() == 0) {
-      threads.onRaft(() -> discard(log.base().getIndex()));
+      threads.onRaft(() -> discard(applied));
     } else {
       applier.flush(index -> threads.onRaft(() -> discard(index)));
     }
@@ -73,8 +73,10 @@ final class Compactor {
   }
 
   private void discard(long nowFlushed) {
-    long spare = log.bytes() > HOLD_BYTES ? Long.MAX_VALUE : spareThrough.getAsLong();
-    threads.background().execute(log.discardThrough(Math.min(flushedIndex, spare)));
+    log.onFlushed(flushedIndex);
+    // The log holds erased values too, so it is kept no longer than the rows keep them.
+    Instant oldest = Instant.now().minus(retention.purgeAge());
+    threads.background().execute(log.discard(spareThrough.getAsLong(), oldest));
     flushedIndex = nowFlushed;
     busy = false;
   }

@@ -4,14 +4,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import custody.replication.disk.CorruptionException;
 import custody.replication.disk.SegmentLog;
 import custody.replication.link.Mesh;
+import custody.replication.link.Peers;
 import custody.replication.proto.CopyRequest;
 import custody.replication.proto.FilePart;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Member;
+import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
 import custody.replication.proto.ReplicationGrpc;
+import custody.replication.proto.ScrubReply;
+import custody.replication.proto.ScrubRequest;
 import custody.replication.proto.Snapshot;
 import custody.replication.raft.Host;
 import custody.replication.raft.Raft;
@@ -29,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,11 +44,17 @@ final class RaftReplica<E> implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
 
   /** What other threads may know of Raft. */
-  private record View(@Nullable Member leader, long term, String waitingFor, List<Member> voters) {}
+  private record View(
+      @Nullable Member leader,
+      long term,
+      String waitingFor,
+      List<Member> voters,
+      Membership newest) {}
 
   private final Member self;
   private final Duration electionTimeout;
   private final StateMachine<E> machine;
+  private final Peers peers;
   private final Storage storage;
   private final SegmentLog log;
   private final Threads threads;
@@ -59,6 +71,7 @@ final class RaftReplica<E> implements Replica {
   RaftReplica(ReplicaConfig config, StateMachine<E> machine, Storage storage, Retention retention) {
     this.machine = machine;
     this.storage = storage;
+    peers = config.peers();
     log = storage.disk().log();
     electionTimeout = config.electionTimeout();
     Set<Member> members = toMembers(config.members());
@@ -72,12 +85,13 @@ final class RaftReplica<E> implements Replica {
               config.onFailure().accept(cause);
             });
     applier = new Applier<>(machine, log, storage.rows(), threads);
-    copier = new RowCopier(storage.rows(), applier, threads, config.dialer(), this::onAdopted);
-    mesh = new Mesh(self, config.dialer(), this::step, new Inputs());
+    copier = new RowCopier(storage.rows(), applier, threads, peers, this::onAdopted);
+    mesh = new Mesh(self, peers, this::step, new Inputs());
     int electionTicks = (int) electionTimeout.dividedBy(Mesh.TICK);
     raft = new Raft(self, members, storage.disk(), new Outputs(), electionTicks, new Random());
     compactor = new Compactor(storage, applier, threads, retention, raft::spareThrough);
     view = look();
+    storage.rows().onDamage(this::onDamage);
   }
 
   @Override
@@ -90,7 +104,18 @@ final class RaftReplica<E> implements Replica {
 
       @Override
       public void copy(CopyRequest request, StreamObserver<FilePart> parts) {
-        copier.serve((ServerCallStreamObserver<FilePart>) parts);
+        if (admits(parts)) {
+          copier.serve((ServerCallStreamObserver<FilePart>) parts);
+        }
+      }
+
+      @Override
+      public void scrub(ScrubRequest request, StreamObserver<ScrubReply> reply) {
+        if (admits(reply)) {
+          copier.scrub();
+          reply.onNext(ScrubReply.getDefaultInstance());
+          reply.onCompleted();
+        }
       }
     }.bindService();
   }
@@ -186,6 +211,23 @@ final class RaftReplica<E> implements Replica {
     }
   }
 
+  /** R16. Ends the call unless a present member made it. One that waits cannot tell who is. */
+  private boolean admits(StreamObserver<?> call) {
+    View now = view;
+    boolean admitted =
+        now.waitingFor.isEmpty()
+            && Stream.concat(
+                    now.newest.getVotersList().stream(), now.newest.getLearnersList().stream())
+                .anyMatch(member -> peers.isCaller(member.getNumber()));
+    if (!admitted) {
+      call.onError(
+          io.grpc.Status.PERMISSION_DENIED
+              .withDescription("this replica does not know the caller as a present member")
+              .asException());
+    }
+    return admitted;
+  }
+
   private void step(Runnable event) {
     threads.onRaft(() -> {
       event.run();
@@ -214,11 +256,18 @@ final class RaftReplica<E> implements Replica {
   }
 
   private View look() {
-    return new View(raft.leader(), raft.term(), raft.waitingFor(), raft.voters());
+    return new View(
+        raft.leader(), raft.term(), raft.waitingFor(), raft.voters(), raft.membership());
   }
 
   private void onAdopted(Snapshot snapshot) {
     step(() -> raft.restore(snapshot));
+  }
+
+  /** The data is condemned even if the replica is already stopping. */
+  private void onDamage(CorruptionException damage) {
+    storage.onFailure(damage);
+    threads.fail(damage);
   }
 
   /** Hanging up tells the others to elect a new leader at once. */
@@ -243,7 +292,7 @@ final class RaftReplica<E> implements Replica {
 
     @Override
     public void onTold(Member from, ByteString message) {
-      if (view.waitingFor.isEmpty()) {
+      if (view.waitingFor.isEmpty() && view.voters.contains(from)) {
         threads.loop().execute(() -> machine.onMessage(from.getNumber(), message));
       }
     }
@@ -273,6 +322,11 @@ final class RaftReplica<E> implements Replica {
     @Override
     public void reply(Member to, Message message) {
       mesh.reply(to, Frame.newBuilder().setRaft(message).build());
+    }
+
+    @Override
+    public boolean isListed(Member member) {
+      return peers.isListed(member.getNumber(), member.getAddress());
     }
 
     @Override

@@ -15,7 +15,7 @@ public interface Replica extends AutoCloseable {
    */
   record Status(boolean leading, String leader, long term, long appliedIndex, String waitingFor) {}
 
-  /** The service that the other replicas call. The host must let nobody else reach it. */
+  /** The service that the other replicas call. The host must let in only its own site. */
   ServerServiceDefinition service();
 
   /** Joins the group. Call once the service is being served. */

@@ -1,18 +1,17 @@
 package custody.replication;
 
-import io.grpc.ManagedChannel;
+import custody.replication.link.Peers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * How to run one replica.
  *
  * @param members each replica's address by its number, used until the log says otherwise
- * @param dialer opens a new authenticated channel to an address
+ * @param owner the site's root key, to which the directory belongs from its first start with one
  * @param loop the one thread that owns the state machine
  * @param cacheBytes the memory that the database may use for rows that it has read
  * @param purge whether to rewrite the rows' files daily, so that deleted values leave the disk
@@ -23,7 +22,8 @@ public record ReplicaConfig(
     int number,
     Map<Integer, String> members,
     Path directory,
-    Function<String, ManagedChannel> dialer,
+    String owner,
+    Peers peers,
     Executor loop,
     Duration electionTimeout,
     long cacheBytes,

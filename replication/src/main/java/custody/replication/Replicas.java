@@ -10,9 +10,10 @@ public final class Replicas {
   private Replicas() {}
 
   /**
-   * Opens the data directory. The state machine is not called until {@link Replica#start}.
+   * Opens the data directory. The state machine is not loaded until {@link Replica#start}.
    *
    * @throws UncheckedIOException if the directory is in use, unreadable or of another format
+   * @throws IllegalArgumentException if its data has another owner
    */
   public static <E> Replica open(ReplicaConfig config, StateMachine<E> machine) {
     return open(config, machine, config.purge() ? Retention.DEFAULT : Retention.WITHOUT_PURGE);
@@ -28,7 +29,7 @@ public final class Replicas {
         config.electionTimeout().toMillis() >= 300,
         "the election timeout must be at least 300 ms, which is three heartbeats");
     try {
-      Storage storage = Storage.open(config.directory(), config.cacheBytes());
+      Storage storage = Storage.open(config, machine);
       return new RaftReplica<>(config, machine, storage, retention);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open " + config.directory() + ": " + e, e);

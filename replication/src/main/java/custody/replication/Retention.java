@@ -14,5 +14,5 @@ record Retention(long logBytes, Duration logAge, Duration purgeAge) {
   static final Retention DEFAULT =
       new Retention(32 << 20, Duration.ofMinutes(1), Duration.ofDays(1));
   static final Retention WITHOUT_PURGE =
-      new Retention(DEFAULT.logBytes, DEFAULT.logAge, ChronoUnit.FOREVER.getDuration());
+      new Retention(DEFAULT.logBytes, DEFAULT.logAge, ChronoUnit.MILLENNIA.getDuration());
 }

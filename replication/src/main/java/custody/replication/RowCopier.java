@@ -7,10 +7,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
+import custody.replication.link.Peers;
 import custody.replication.proto.CopyRequest;
 import custody.replication.proto.FilePart;
 import custody.replication.proto.Member;
 import custody.replication.proto.ReplicationGrpc;
+import custody.replication.proto.ScrubRequest;
 import custody.replication.proto.Snapshot;
 import custody.replication.rows.RowStore;
 import io.grpc.ManagedChannel;
@@ -22,13 +24,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,10 +46,15 @@ final class RowCopier {
   private final RowStore rows;
   private final Applier<?> applier;
   private final Threads threads;
-  private final Function<String, ManagedChannel> dialer;
+  private final Peers peers;
   private final Consumer<Snapshot> onAdopted;
   private final Semaphore copiesOut = new Semaphore(MAX_COPIES_OUT);
   private final AtomicBoolean fetching = new AtomicBoolean();
+
+  private final AtomicBoolean scrubbing = new AtomicBoolean();
+
+  /** Those whose copies were damaged. Guarded by {@link #fetching}. */
+  private final Set<Member> suspects = new HashSet<>();
 
   /** Since the last copy that was of use. Guarded by {@link #fetching}. */
   private int attempts;
@@ -55,13 +63,13 @@ final class RowCopier {
       RowStore rows,
       Applier<?> applier,
       Threads threads,
-      Function<String, ManagedChannel> dialer,
+      Peers peers,
       Consumer<Snapshot> onAdopted) {
     this.onAdopted = onAdopted;
     this.rows = rows;
     this.applier = applier;
     this.threads = threads;
-    this.dialer = dialer;
+    this.peers = peers;
   }
 
   /** Streams a checkpoint no faster than the caller reads it. */
@@ -84,6 +92,22 @@ final class RowCopier {
             copiesOut.release();
           }
         });
+  }
+
+  /** Checks this replica's rows, since another found its copy of them damaged. */
+  void scrub() {
+    if (scrubbing.compareAndSet(false, true)) {
+      threads
+          .background()
+          .execute(() -> {
+            try {
+              rows.scrub();
+              scrubbing.set(false);
+            } catch (IOException e) {
+              throw new UncheckedIOException("cannot check the rows", e);
+            }
+          });
+    }
   }
 
   /** Begins to replace the rows with another replica's, unless that is under way. It may fail. */
@@ -134,7 +158,7 @@ final class RowCopier {
   }
 
   private void fetchInto(Path copy, Member source) {
-    ManagedChannel channel = dialer.apply(source.getAddress());
+    ManagedChannel channel = peers.dial(source.getNumber(), source.getAddress());
     try {
       receive(channel, copy);
       Snapshot snapshot = rows.verify(copy);
@@ -145,15 +169,38 @@ final class RowCopier {
             if (adopted) {
               attempts = 0;
               onAdopted.accept(snapshot);
+              // Only now, since a replica that finds damage gives up what may be the last copies.
+              suspects.forEach(this::warn);
+              suspects.clear();
             }
             finish(copy);
           };
       var _ = applier.adopt(copy, index).thenAcceptAsync(conclude, threads.background());
     } catch (StatusException | TimeoutException | InterruptedException | CorruptionException e) {
       LOG.warn("will try again to copy replica {}'s rows: {}", source.getNumber(), e.toString());
+      if (e instanceof CorruptionException) {
+        suspects.add(source);
+      }
       finish(copy);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot store a copy of the rows", e);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private void warn(Member source) {
+    ManagedChannel channel = peers.dial(source.getNumber(), source.getAddress());
+    try {
+      var _ =
+          ReplicationGrpc.newBlockingV2Stub(channel)
+              .withDeadlineAfter(STALL)
+              .scrub(ScrubRequest.getDefaultInstance());
+    } catch (StatusException e) {
+      LOG.warn(
+          "cannot tell replica {} that its rows may be damaged: {}",
+          source.getNumber(),
+          e.toString());
     } finally {
       channel.shutdownNow();
     }

@@ -1,15 +1,25 @@
 package custody.replication;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 
 /**
- * What a {@link Replica} replicates. Every method but {@link #decode} is called on the loop.
+ * What a {@link Replica} replicates. Methods are called on the loop, unless they say otherwise.
  *
  * @param <E> a decoded log entry
  */
 public interface StateMachine<E> {
   /** Does the work on a committed entry that needs no state. Called off the loop, on any thread. */
   E decode(ByteString entry);
+
+  /**
+   * Whether data that names no owner is this site's. Called while the replica is being opened.
+   *
+   * @param firstEntries the first few of the log, if the rows do not have them yet
+   */
+  default boolean recognises(Database rows, List<ByteString> firstEntries) {
+    return true;
+  }
 
   /** Drops everything held in memory and reads the state anew: at start, and after a snapshot. */
   void load(Database database);

@@ -1,13 +1,19 @@
 package custody.replication;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.DataDirectory;
 import custody.replication.disk.Disk;
 import custody.replication.proto.HardState;
+import custody.replication.proto.LogRecord;
 import custody.replication.rows.RowStore;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,18 +21,20 @@ import org.slf4j.LoggerFactory;
 record Storage(DataDirectory directory, Disk disk, RowStore rows) implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
-  static Storage open(Path root, long cacheBytes) throws IOException {
-    var directory = new DataDirectory(root);
+  private static final int FIRST_ENTRIES = 256;
+
+  static Storage open(ReplicaConfig config, StateMachine<?> machine) throws IOException {
+    var directory = new DataDirectory(config.directory());
     try {
       try {
-        return read(directory, cacheBytes);
+        return read(directory, config, machine);
       } catch (CorruptionException e) {
         LOG.error(
             "{}; moving the data to {} and rebuilding it from the other replicas",
             e.getMessage(),
             directory.damaged());
         directory.setAside();
-        return read(directory, cacheBytes);
+        return read(directory, config, machine);
       }
     } catch (IOException | RuntimeException e) {
       directory.close();
@@ -54,18 +62,47 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
     }
   }
 
-  private static Storage read(DataDirectory directory, long cacheBytes) throws IOException {
+  private static Storage read(
+      DataDirectory directory, ReplicaConfig config, StateMachine<?> machine) throws IOException {
     if (directory.isCondemned()) {
       throw new CorruptionException("the last run found " + directory.replica() + " damaged");
     }
     HardState state = Disk.load(directory);
-    var rows = new RowStore(directory.replica(), cacheBytes);
+    checkOwner(state.getOwner().isEmpty() || state.getOwner().equals(config.owner()), config);
+    var rows = new RowStore(directory.replica(), config.cacheBytes());
     try {
       var disk = new Disk(directory, state, rows.snapshot().getPosition());
+      try {
+        if (state.getOwner().isEmpty() && disk.log().last().getIndex() > 0) {
+          checkOwner(
+              machine.recognises(rows.view(Runnable::run), firstEntries(disk, rows)), config);
+        }
+        disk.claim(config.owner());
+      } catch (RuntimeException e) {
+        disk.close();
+        throw e;
+      }
       return new Storage(directory, disk, rows);
     } catch (IOException | RuntimeException e) {
       rows.close();
       throw e;
     }
+  }
+
+  private static List<ByteString> firstEntries(Disk disk, RowStore rows) {
+    return LongStream.rangeClosed(rows.snapshot().getPosition().getIndex() + 1, FIRST_ENTRIES)
+        .mapToObj(disk.log()::read)
+        .filter(Objects::nonNull)
+        .filter(LogRecord::hasCommand)
+        .map(LogRecord::getCommand)
+        .toList();
+  }
+
+  private static void checkOwner(boolean isOwn, ReplicaConfig config) {
+    checkArgument(
+        isOwn,
+        "%s holds the data of another site or installation, whose root key is not this one's;"
+            + " mount this replica's own data, or empty the directory to have it rebuilt",
+        config.directory());
   }
 }

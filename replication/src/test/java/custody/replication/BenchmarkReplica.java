@@ -57,11 +57,12 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
                 number,
                 members,
                 Path.of(args[0]),
-                port ->
+                "",
+                new TrustingPeers(port ->
                     NettyChannelBuilder.forAddress(at(port))
                         .usePlaintext()
                         .directExecutor()
-                        .build(),
+                        .build()),
                 Executors.newSingleThreadExecutor(),
                 Duration.ofMillis(400),
                 32 << 20,

@@ -53,6 +53,9 @@ final class Group implements AutoCloseable {
   /** The notes that a leader has been seen to commit. */
   final List<String> committed = new ArrayList<>();
 
+  /** Of the replicas that start from now on. */
+  String owner = "a root key";
+
   private final Path root;
   private final Retention retention;
   private final Map<Integer, Node> running = new ConcurrentSkipListMap<>();
@@ -117,7 +120,8 @@ final class Group implements AutoCloseable {
             number,
             members,
             directory(number),
-            address -> dial(number, address),
+            owner,
+            new TrustingPeers(address -> dial(number, address)),
             loop,
             ELECTION_TIMEOUT,
             8 << 20,

@@ -2,9 +2,12 @@ package custody.replication;
 
 import static custody.replication.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.replication.Group.Node;
+import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,10 +58,51 @@ class StorageTest {
       int wiped = group.followers().getFirst().number();
       group.stop(wiped);
       group.wipe(wiped);
-      flipABit(group.directory(group.leader().number()).resolve("replica/rows"), ".sst");
+      int damaged = group.leader().number();
+      flipABit(group.directory(damaged).resolve("replica/rows"), ".sst");
       Node rebuilt = group.start(wiped);
-      group.awaitAgreement();
+      await("the leader is told, and stops", () -> !group.failures.isEmpty());
+      assertThat(group.failures.removeFirst()).isInstanceOf(CorruptionException.class);
       assertThat(rebuilt.book().loads).isGreaterThan(1);
+
+      group.stop(damaged);
+      group.start(damaged);
+      group.awaitAgreement();
+      assertThat(group.directory(damaged).resolve("damaged")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aReplicaThatWasAwayNeedsNoCopyThoughTheOthersRestarted(@TempDir Path root)
+      throws IOException {
+    try (var group = new Group(root, 3, Group.BRIEF).startAll()) {
+      group.write(3);
+      group.awaitAgreement();
+      group.stop(3);
+      Path log = group.directory(1).resolve("replica/log");
+      while (requireNonNull(log.toFile().list()).length < 8) {
+        group.write(1, 2000);
+      }
+      group.crash(1);
+      group.crash(2);
+      group.startAll().awaitAgreement();
+      assertThat(group.node(3).book().loads).isEqualTo(1);
+      awaitCompacted(group);
+    }
+  }
+
+  @Test
+  void dataOfAnotherOwnerIsRefusedAndLeftWhole(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 1).startAll()) {
+      group.write(3);
+      group.stop(1);
+      String owner = group.owner;
+      group.owner = "another root key";
+      assertThatThrownBy(() -> group.start(1))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("another site or installation");
+      group.owner = owner;
+      group.startAll().awaitAgreement();
     }
   }
 

@@ -14,9 +14,11 @@ import custody.replication.Replica;
 import custody.replication.ReplicaConfig;
 import custody.replication.Replicas;
 import custody.replication.StateMachine;
+import custody.server.migration.UnownedData;
 import custody.transport.Directory;
 import custody.transport.Listener;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -126,6 +128,13 @@ final class Seat implements StateMachine<Committed>, Siblings {
       committed.toCertify().forEach(known::checkAhead);
     }
     return committed;
+  }
+
+  @Override
+  public boolean recognises(Database rows, List<ByteString> firstEntries) {
+    machine.load(new Rows(rows));
+    return UnownedData.belongsTo(
+        site, directory.federation(), machine.trust().sites(), firstEntries);
   }
 
   @Override

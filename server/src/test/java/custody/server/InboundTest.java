@@ -9,8 +9,11 @@ import custody.core.sink.Shard;
 import custody.keys.SiteKeys;
 import custody.replication.Replica;
 import custody.replication.ReplicaConfig;
+import custody.transport.Credentials;
+import custody.transport.Dialer;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
+import custody.transport.Route;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -67,9 +70,13 @@ class InboundTest {
             1,
             Map.of(1, ADDRESSES.getFirst()),
             home.resolve("data"),
-            address -> {
-              throw new AssertionError("dialled " + address);
-            },
+            "",
+            new CertifiedPeers(
+                "sink",
+                new Dialer(
+                    Credentials.load(home.resolve("sink/replica-1")),
+                    new Directory(federation),
+                    Route.DIRECT)),
             loop,
             Duration.ofSeconds(1),
             1 << 20,

@@ -6,6 +6,7 @@ import static custody.api.RecordType.RETIRE;
 import static custody.api.RecordType.SEAL;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import custody.api.Certificate;
@@ -29,12 +30,14 @@ import custody.core.sink.StoredLedger;
 import custody.core.zone.Changes;
 import custody.core.zone.ZoneState;
 import custody.drill.job.SettlementJob;
+import custody.keys.SiteKeys;
 import custody.lineage.Chain;
 import custody.lineage.ExportVerifier;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
 import custody.lineage.OpenBundle;
 import custody.transport.FederationFile;
+import custody.transport.Route;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -48,6 +51,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -89,6 +93,27 @@ class OldDataTest {
     assertThat(types("drained")).containsExactly(CREATE, SEAL, ADMIT);
     assertThat(types("retired")).containsExactly(CREATE, RETIRE);
     assertThat(chain("rover").records().get(3).record().getReason()).isEqualTo("back home");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z01", "sink"})
+  void anotherInstallationRefusesIt(String site, @TempDir Path other) throws IOException {
+    // Never used: the data is refused before the replica listens or dials.
+    List<String> zone = List.of("z1.invalid:7000", "z2.invalid:7000", "z3.invalid:7000");
+    List<String> sink = List.of("s1.invalid:7000", "s2.invalid:7000", "s3.invalid:7000");
+    Path file = other.resolve("federation.json");
+    FederationFile.write(
+        file,
+        FederationFile.of(
+            List.of(
+                SiteKeys.create(other.resolve("z01"), "z01", zone),
+                SiteKeys.create(other.resolve("sink"), "sink", sink))));
+    Path replica = other.resolve(site, "replica-1");
+    String old = site.equals("sink") ? Shards.sinksIn(federation).getFirst().getName() : site;
+    Files.move(home.resolve(old, "replica-1/data/replica"), replica.resolve("data/replica"));
+
+    assertThatThrownBy(() -> Server.start(new ServerConfig(replica, file, Map.of(), Route.DIRECT)))
+        .hasMessageContaining("another site or installation");
   }
 
   @Test

@@ -12,6 +12,8 @@ import custody.replication.Replica;
 import custody.replication.ReplicaConfig;
 import custody.replication.Replicas;
 import custody.replication.StateMachine;
+import custody.replication.link.Peers;
+import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
@@ -60,11 +62,8 @@ final class RevivedSite<S> implements AutoCloseable {
               member.getKey(),
               members,
               home.resolve(site.getName(), SiteDirectory.replicaName(member.getKey()), "data"),
-              address ->
-                  NettyChannelBuilder.forAddress(
-                          at(Objects.requireNonNull(listeners.get(address)).getPort()))
-                      .usePlaintext()
-                      .build(),
+              site.getRootKey(),
+              new Loopback(),
               loop,
               Duration.ofSeconds(1),
               1 << 20,
@@ -104,6 +103,25 @@ final class RevivedSite<S> implements AutoCloseable {
 
   private static InetSocketAddress at(int port) {
     return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  }
+
+  /** No certificates, so every caller is taken at its word. */
+  private final class Loopback implements Peers {
+    @Override
+    public ManagedChannel dial(int number, String address) {
+      int port = Objects.requireNonNull(listeners.get(address)).getPort();
+      return NettyChannelBuilder.forAddress(at(port)).usePlaintext().build();
+    }
+
+    @Override
+    public boolean isCaller(int number) {
+      return true;
+    }
+
+    @Override
+    public boolean isListed(int number, String address) {
+      return true;
+    }
   }
 
   /** Applies the log, and adds nothing to it even if it leads. */

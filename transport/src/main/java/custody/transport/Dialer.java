@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.MoreExecutors;
-import custody.api.Caller;
 import custody.api.Limits;
 import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.ManagedChannel;
@@ -20,6 +19,7 @@ import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to replicas, as one holder of credentials. Thread-safe. */
@@ -32,6 +32,7 @@ public final class Dialer implements AutoCloseable {
   private final Route route;
   private final Connections connections;
   private final Map<String, SslContext> tlsBySite = new ConcurrentHashMap<>();
+  private final Map<String, SslContext> tlsBySibling = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   public Dialer(Credentials credentials, Directory directory, Route route) {
@@ -46,12 +47,24 @@ public final class Dialer implements AutoCloseable {
    * callbacks run on a network thread and must not block. The caller shuts it down.
    */
   public ManagedChannel dial(String site, String address) {
-    Caller self = credentials.caller();
-    boolean sibling = self.role() == Caller.Role.PEER && self.site().equals(site);
-    return dial(site, address, (sibling ? Network.SIBLINGS : Network.LOOPS).next(), () -> {});
+    return dial(site, address, Network.LOOPS.next(), () -> {});
+  }
+
+  /** The same, for a replica that must reach the one of its own site that has that name. */
+  public ManagedChannel dialSibling(String name, String address) {
+    String site = credentials.caller().site();
+    SslContext tls =
+        tlsBySibling.computeIfAbsent(name, _ -> tls(directory.trust().ofReplica(site, name)));
+    return dial(site, address, tls, Network.SIBLINGS.next(), () -> {});
   }
 
   ManagedChannel dial(String site, String address, EventLoop loop, Runnable onReached) {
+    SslContext tls = tlsBySite.computeIfAbsent(site, _ -> tls(directory.trust().ofReplicas(site)));
+    return dial(site, address, tls, loop, onReached);
+  }
+
+  private ManagedChannel dial(
+      String site, String address, SslContext tls, EventLoop loop, Runnable onReached) {
     var target = Addresses.parse(address);
     var proxy = route.proxyFor(site.equals(credentials.caller().site()));
     var builder =
@@ -60,7 +73,7 @@ public final class Dialer implements AutoCloseable {
             .eventLoopGroup(loop)
             .channelFactory(() -> newSocket(new Reach(proxy != null, onReached)))
             .withOption(ChannelOption.ALLOCATOR, Network.BUFFERS)
-            .sslContext(tlsBySite.computeIfAbsent(site, this::tls))
+            .sslContext(tls)
             .flowControlWindow(Network.WINDOW_BYTES)
             .maxInboundMessageSize(Limits.MESSAGE_BYTES)
             .keepAliveTime(PING_AFTER_SECONDS, SECONDS)
@@ -104,11 +117,9 @@ public final class Dialer implements AutoCloseable {
     return connections.add(socket);
   }
 
-  private SslContext tls(String site) {
+  private SslContext tls(TrustManager trust) {
     return Network.tls(
-        SslContextBuilder.forClient()
-            .keyManager(credentials.keyManager())
-            .trustManager(directory.trust().ofReplicas(site)));
+        SslContextBuilder.forClient().keyManager(credentials.keyManager()).trustManager(trust));
   }
 
   private static @Nullable ProxiedSocketAddress through(

@@ -66,12 +66,17 @@ public final class Trust {
 
   /** For a server: accepts any holder from any known site. */
   public X509ExtendedTrustManager ofClients() {
-    return new Manager(null);
+    return new Manager(null, null);
   }
 
   /** For a client: accepts only that site's replicas, whatever their host names. */
   public X509ExtendedTrustManager ofReplicas(String site) {
-    return new Manager(site);
+    return new Manager(site, null);
+  }
+
+  /** For a client: accepts only the one replica, so that no other can pass for it. */
+  X509ExtendedTrustManager ofReplica(String site, String name) {
+    return new Manager(site, name);
   }
 
   private Caller identify(X509Certificate certificate) throws CertificateException {
@@ -120,8 +125,10 @@ public final class Trust {
 
   private final class Manager extends X509ExtendedTrustManager {
     private final @Nullable String dialled;
+    private final @Nullable String name;
 
-    Manager(@Nullable String dialled) {
+    Manager(@Nullable String dialled, @Nullable String name) {
+      this.name = name;
       this.dialled = dialled;
     }
 
@@ -151,6 +158,11 @@ public final class Trust {
         throw new CertificateException(
             "%s answered, and is not a replica of %s: check the addresses in the federation file"
                 .formatted(server, dialled));
+      }
+      if (name != null && !server.name().equals(name)) {
+        throw new CertificateException(
+            "%s answered at the address of %s: check the addresses in the federation file"
+                .formatted(server, name));
       }
     }
 

@@ -2,10 +2,24 @@ package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
+import custody.replication.proto.CopyRequest;
+import custody.replication.proto.FilePart;
+import custody.replication.proto.Frame;
+import custody.replication.proto.Hello;
+import custody.replication.proto.Member;
+import custody.replication.proto.ReplicationGrpc;
+import custody.transport.Credentials;
+import custody.transport.Dialer;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import custody.transport.Route;
+import io.grpc.ManagedChannel;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -65,7 +79,7 @@ class ReshapeIT {
   }
 
   @Test
-  void aLeaderThatIsRemovedSaysSoAndEnds() {
+  void aLeaderThatIsRemovedSaysSoAndEndsAndItsCertificateCopiesNothing() throws Exception {
     try (var traffic = new Traffic(cluster, "busy")) {
       Node leader = processes.leader("z01");
       cluster.ok("replica", "add", "z01", processes.freeAddress());
@@ -78,6 +92,52 @@ class ReshapeIT {
           .contains("replica " + leader.number() + " was removed")
           .doesNotContain("RemovedException");
       traffic.awaitMore();
+
+      int stayed = leader.number() % 3 + 1;
+      assertThat(copy(stayed, 4).getName()).isNotEmpty();
+      assertThatThrownBy(() -> copy(leader.number(), 4)).hasMessageContaining("present member");
+      assertThatThrownBy(() -> greet(leader.number(), stayed, 4))
+          .hasMessageContaining("certificate is not that of replica " + stayed);
+    }
+  }
+
+  private FilePart copy(int holder, int callee) throws Exception {
+    return call(holder, callee, stub -> stub.copy(CopyRequest.getDefaultInstance()).read());
+  }
+
+  private Frame greet(int holder, int claimed, int callee) throws Exception {
+    var hello = Hello.newBuilder().setVersion(2).setFrom(Member.newBuilder().setNumber(claimed));
+    return call(
+        holder,
+        callee,
+        stub -> {
+          var link = stub.link();
+          link.write(Frame.newBuilder().setHello(hello).build());
+          return link.read();
+        });
+  }
+
+  private interface Call<T> {
+    T make(ReplicationGrpc.ReplicationBlockingV2Stub stub) throws Exception;
+  }
+
+  /** Calls one replica of z01 with another's certificate. */
+  private <T> T call(int holder, int callee, Call<T> call) throws Exception {
+    var directory = new Directory(FederationFile.read(cluster.home().resolve("federation.json")));
+    String address =
+        Objects.requireNonNull(directory.site("z01")).getReplicasList().stream()
+            .filter(it -> it.getNumber() == callee)
+            .findAny()
+            .orElseThrow()
+            .getAddress();
+    var credentials = Credentials.load(cluster.home().resolve("z01/replica-" + holder));
+    try (var dialer = new Dialer(credentials, directory, Route.DIRECT)) {
+      ManagedChannel channel = dialer.dialSibling("replica-" + callee, address);
+      try {
+        return call.make(ReplicationGrpc.newBlockingV2Stub(channel));
+      } finally {
+        channel.shutdownNow();
+      }
     }
   }
 

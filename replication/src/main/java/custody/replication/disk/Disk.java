@@ -14,7 +14,7 @@ import java.util.Arrays;
 /** A replica's log and hard state. */
 public final class Disk implements Store, AutoCloseable {
   /** Covers the log and the rows too. */
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private static final int CHECKSUM_BYTES = 4;
 
@@ -44,6 +44,14 @@ public final class Disk implements Store, AutoCloseable {
     }
     Durable.createDirectory(directory.replica());
     return write(file, HardState.newBuilder().setVersion(VERSION).build());
+  }
+
+  /** Binds the data to its owner, and to this release's format, which earlier releases refuse. */
+  public void claim(String owner) {
+    HardState claimed = state.toBuilder().setVersion(VERSION).setOwner(owner).build();
+    if (!claimed.equals(state)) {
+      save(claimed);
+    }
   }
 
   @Override
@@ -87,9 +95,9 @@ public final class Disk implements Store, AutoCloseable {
       throw new CorruptionException(file + " fails its checksum");
     }
     HardState state = HardState.parseFrom(body);
-    if (state.getVersion() != VERSION) {
+    if (state.getVersion() > VERSION) {
       throw new IOException(
-          "%s has format %d and this release reads format %d; run the release that wrote it"
+          "%s has format %d and this release reads up to %d; run the release that wrote it"
               .formatted(file, state.getVersion(), VERSION));
     }
     return state;

@@ -7,12 +7,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import custody.replication.proto.LogRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
 final class Segment {
   private static final int HEADER_BYTES = 16;
+  private static final int MAX_BODY_BYTES = SegmentLog.MAX_COMMAND_BYTES + 64;
 
   /** Syncing bytes that a file already has needs no journal commit, so files grow in strides. */
   private static final int STRIDE_BYTES = 256 << 10;
@@ -46,9 +49,13 @@ final class Segment {
 
   Segment(Path directory, long first) throws IOException {
     this.first = first;
-    file = directory.resolve("%020d".formatted(first));
+    file = file(directory, first);
     channel = FileChannel.open(file, CREATE, READ, WRITE);
     allocated = channel.size();
+  }
+
+  static Path file(Path directory, long first) {
+    return directory.resolve("%020d".formatted(first));
   }
 
   /** Reads every record, and drops a tail that a crash tore. */
@@ -98,9 +105,14 @@ final class Segment {
     channel.force(false);
   }
 
+  /** In a finished segment that was not recovered, this first walks the headers up to the entry. */
   LogRecord read(long index) throws IOException {
+    while (last() < index) {
+      offsets.add(end);
+      end = end + HEADER_BYTES + lengthAt(end);
+    }
     Framed framed = readAt(offsets.get((int) (index - first)));
-    if (framed == null) {
+    if (framed == null || framed.record.getIndex() != index) {
       throw new CorruptionException(file + " fails its checksum at entry " + index);
     }
     return framed.record;
@@ -130,14 +142,41 @@ final class Segment {
     allocated = end;
   }
 
-  /** Whether a later record shows that the bad one here had been whole: damage, not a tear. */
+  /**
+   * Whether a later record shows that the bad one here had been whole: damage, not a tear. Any
+   * number of headers may be damaged too, so one is looked for at every byte.
+   */
   private boolean wasSynced(long bad) throws IOException {
-    int length = lengthAt(bad);
-    Framed next = length == 0 ? null : readAt(bad + HEADER_BYTES + length);
-    while (next != null && next.synced <= bad) {
-      next = readAt(next.end);
+    byte[] rest = read(bad, Math.toIntExact(allocated - bad));
+    ByteBuffer numbers = ByteBuffer.wrap(rest);
+    for (int at = extentOfFirst(rest); at < rest.length - HEADER_BYTES; at++) {
+      long synced = numbers.getLong(at + 8);
+      Framed later = synced > 0 && synced <= bad + at ? readAt(bad + at) : null;
+      if (later != null && later.synced > bad) {
+        return true;
+      }
+      at = later == null ? at : (int) (later.end - bad) - 1;
     }
-    return next != null;
+    return false;
+  }
+
+  /**
+   * How far the bad record reaches, if its header and its body agree on that; otherwise 0. Its
+   * command must not be searched, since a job's state may hold what looks like a record.
+   */
+  private static int extentOfFirst(byte[] rest) {
+    int length = rest.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(rest).getInt(4);
+    if (length <= 0 || length > MAX_BODY_BYTES) {
+      return 0;
+    }
+    try {
+      byte[] body = Arrays.copyOfRange(rest, HEADER_BYTES, HEADER_BYTES + length);
+      return LogRecord.parseFrom(body).getUnknownFields().asMap().isEmpty()
+          ? HEADER_BYTES + length
+          : 0;
+    } catch (InvalidProtocolBufferException _) {
+      return 0;
+    }
   }
 
   private @Nullable Framed readAt(long offset) throws IOException {
@@ -157,7 +196,7 @@ final class Segment {
 
   /** The length that the header here claims, or 0 if it cannot be true. */
   private int lengthAt(long offset) throws IOException {
-    long room = Math.min(allocated - offset - HEADER_BYTES, SegmentLog.MAX_COMMAND_BYTES + 64);
+    long room = Math.min(allocated - offset - HEADER_BYTES, MAX_BODY_BYTES);
     int length = room > 0 ? ByteBuffer.wrap(read(offset, HEADER_BYTES)).getInt(4) : 0;
     return length > 0 && length <= room ? length : 0;
   }

@@ -1,6 +1,7 @@
 package custody.replication.disk;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Membership;
@@ -10,10 +11,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The log in segment files. Appending touches only memory; {@link #sync} does the writing. */
@@ -28,9 +32,16 @@ public final class SegmentLog implements Log, AutoCloseable {
 
   private final Path directory;
   private final List<Segment> segments = new ArrayList<>();
+  private final OldSegments old;
+
+  /** Files to delete, oldest first, so that a crash leaves no gap. Guarded by its own lock. */
+  private final Queue<Path> discarded = new ConcurrentLinkedQueue<>();
+
   private final NavigableMap<Long, LogRecord> recent = new TreeMap<>();
 
-  /** Each term, by the first index that has it. */
+  /**
+   * Each term, by the first index that has it. It leaves out the old segments of earlier starts.
+   */
   private final NavigableMap<Long, Long> terms = new TreeMap<>();
 
   private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
@@ -43,6 +54,7 @@ public final class SegmentLog implements Log, AutoCloseable {
   /** Opens the log, and empties it unless it holds the rows' last entry or follows straight on. */
   SegmentLog(Path directory, Position applied) throws IOException {
     this.directory = directory;
+    old = new OldSegments(directory);
     base = applied;
     last = applied;
     Durable.createDirectory(directory);
@@ -74,8 +86,11 @@ public final class SegmentLog implements Log, AutoCloseable {
     if (index <= base.getIndex()) {
       return index == base.getIndex() ? base.getTerm() : 0;
     }
+    if (index > last.getIndex()) {
+      return 0;
+    }
     var term = terms.floorEntry(index);
-    return term == null || index > last.getIndex() ? 0 : term.getValue();
+    return term == null ? requireNonNull(read(index)).getTerm() : term.getValue();
   }
 
   @Override
@@ -85,11 +100,11 @@ public final class SegmentLog implements Log, AutoCloseable {
       return record;
     }
     int at = segments.size() - 1;
-    while (segments.get(at).first() > index) {
+    while (at >= 0 && segments.get(at).first() > index) {
       at--;
     }
     try {
-      return segments.get(at).read(index);
+      return at < 0 ? old.read(index) : segments.get(at).read(index);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + directory, e);
     }
@@ -118,6 +133,7 @@ public final class SegmentLog implements Log, AutoCloseable {
     return segments.getLast().bytes();
   }
 
+  /** Of the segments that the rows may still need. */
   public synchronized long bytes() {
     return segments.stream().mapToLong(Segment::bytes).sum();
   }
@@ -170,6 +186,8 @@ public final class SegmentLog implements Log, AutoCloseable {
         while (!segments.isEmpty()) {
           segments.removeLast().delete();
         }
+        discarded.addAll(old.removeThrough(Long.MAX_VALUE));
+        deleteDiscarded();
         forgetAfter(Position.getDefaultInstance());
         base = newBase;
         last = newBase;
@@ -188,36 +206,58 @@ public final class SegmentLog implements Log, AutoCloseable {
     });
   }
 
-  /** Drops the finished segments up to the index. Returns the slow part: deleting their files. */
-  public synchronized Runnable discardThrough(long index) {
-    var dropped = new ArrayList<Segment>();
-    while (segments.size() > 1 && segments.getFirst().last() <= index) {
-      dropped.add(segments.removeFirst());
-      base = positionAt(dropped.getLast().last());
-    }
+  /** Says that the rows on disk hold the entries up to the index. */
+  public synchronized void onFlushed(long index) {
+    attempt(() -> {
+      while (segments.size() > 1 && segments.getFirst().last() <= index) {
+        Segment passed = segments.removeFirst();
+        passed.close();
+        old.add(passed.first(), passed.last());
+      }
+    });
+  }
+
+  /**
+   * Drops the flushed segments that are spare, were written before that time, or take more than a
+   * quarter of the room that the disk has for them. Returns the slow part: deleting their files.
+   */
+  public synchronized Runnable discard(long spareThrough, Instant oldest) {
+    attempt(() -> {
+      long room = directory.toFile().getUsableSpace() + old.bytes();
+      long index = old.lastToGo(spareThrough, oldest, room / 4);
+      if (index > 0) {
+        base = positionAt(index);
+        discarded.addAll(old.removeThrough(index));
+      }
+    });
     memberships.headMap(base.getIndex(), true).clear();
-    Long oldest = terms.floorKey(base.getIndex());
-    terms.headMap(oldest == null ? 0 : oldest).clear();
-    return () ->
-        attempt(() -> {
-          for (Segment segment : dropped) {
-            segment.delete();
-          }
-        });
+    Long oldestTerm = terms.floorKey(base.getIndex());
+    terms.headMap(oldestTerm == null ? 0 : oldestTerm).clear();
+    return () -> attempt(this::deleteDiscarded);
   }
 
   @Override
   public synchronized void close() throws IOException {
+    old.close();
     for (Segment segment : segments) {
       segment.close();
     }
   }
 
-  /** Reads only the segments that the rows still need, so a start never replays history. */
+  private void deleteDiscarded() throws IOException {
+    synchronized (discarded) {
+      for (Path file; (file = discarded.poll()) != null; ) {
+        Durable.delete(file);
+      }
+    }
+  }
+
+  /** Reads through only the segments that the rows still need, so a start never replays history. */
   private void recover(Position applied) throws IOException {
     List<Long> firsts = listSegments();
+    long oldest = firsts.isEmpty() ? 0 : firsts.getFirst();
     while (firsts.size() > 1 && firsts.get(1) <= applied.getIndex() + 1) {
-      new Segment(directory, firsts.removeFirst()).delete();
+      old.add(firsts.removeFirst(), firsts.getFirst() - 1);
     }
     long next = applied.getIndex() + 1;
     for (long first : firsts) {
@@ -228,12 +268,19 @@ public final class SegmentLog implements Log, AutoCloseable {
       segments.getLast().recover(this::note);
       next = segments.getLast().last() + 1;
     }
-    if (!terms.isEmpty() && terms.firstKey() <= applied.getIndex()) {
-      var oldest = terms.firstEntry();
-      base = Position.newBuilder().setTerm(oldest.getValue()).setIndex(oldest.getKey()).build();
-    }
     synced = last.getIndex();
-    if (segments.isEmpty() || next <= applied.getIndex() || !holds(applied)) {
+    if (segments.isEmpty() || next <= applied.getIndex()) {
+      restartAfter(applied);
+      return;
+    }
+    if (oldest <= applied.getIndex()) {
+      // No file has the term of the entry before the oldest, so the oldest becomes the base.
+      base = Position.getDefaultInstance();
+      base = positionAt(oldest);
+    }
+    if (holds(applied)) {
+      terms.putIfAbsent(applied.getIndex(), applied.getTerm());
+    } else {
       restartAfter(applied);
     }
   }

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ public final class Mesh {
   /** How often {@link #tick} must be called. */
   public static final Duration TICK = Duration.ofMillis(50);
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** A leader keeps resending to a replica whose disk has stalled. Beyond this, that is dropped. */
   private static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -50,7 +49,7 @@ public final class Mesh {
 
   private final Member self;
   private final long startId = new SecureRandom().nextLong();
-  private final Function<String, ManagedChannel> dialer;
+  private final Peers peers;
   private final Executor raftThread;
   private final Listener listener;
   private final Map<Member, Link> links = new ConcurrentHashMap<>();
@@ -58,13 +57,9 @@ public final class Mesh {
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile boolean open;
 
-  public Mesh(
-      Member self,
-      Function<String, ManagedChannel> dialer,
-      Executor raftThread,
-      Listener listener) {
+  public Mesh(Member self, Peers peers, Executor raftThread, Listener listener) {
     this.self = self;
-    this.dialer = dialer;
+    this.peers = peers;
     this.raftThread = raftThread;
     this.listener = listener;
   }
@@ -119,7 +114,7 @@ public final class Mesh {
   }
 
   ManagedChannel dial(Member member) {
-    return dialer.apply(member.getAddress());
+    return peers.dial(member.getNumber(), member.getAddress());
   }
 
   Frame hello(Member to) {
@@ -175,6 +170,9 @@ public final class Mesh {
     if (hello.getVersion() != VERSION) {
       return "this replica speaks version %d, not %d; run the same release on both"
           .formatted(VERSION, hello.getVersion());
+    }
+    if (!peers.isCaller(hello.getFrom().getNumber())) {
+      return "the caller's certificate is not that of replica " + hello.getFrom().getNumber();
     }
     if (!hello.getTo().equals(self)) {
       return "this is replica %d at %s; correct the list of members"

@@ -243,6 +243,7 @@ final class Engine {
   private void sendAppend(Member to, Append.Builder append) {
     append.setCommitted(library.state().commitIndex());
     append.setTermStart(requireNonNull(leadership).termStart);
+    append.setSpareThrough(leadership.spareThrough());
     if (feed(to).takeIfNeeded(append)) {
       node.host.request(to, node.message().setAppend(append).build());
     }

@@ -11,6 +11,9 @@ public interface Host {
   /** Sends a reply, which may be lost, to the start of that member that was last heard from. */
   void reply(Member to, Message message);
 
+  /** Whether the site's own description lists the member. The log may lag behind it. */
+  boolean isListed(Member member);
+
   /** The entries up to the index are to be applied. */
   void onCommitted(long index);
 

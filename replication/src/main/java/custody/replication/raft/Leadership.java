@@ -11,6 +11,7 @@ import io.microraft.QueryPolicy;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +38,7 @@ final class Leadership {
   private boolean leaving;
   private boolean invited;
   private int leavingTicks;
+  private long spareThrough;
 
   Leadership(Node node, RaftNodeImpl library, Timers timers, int electionTicks) {
     this.node = node;
@@ -85,6 +87,11 @@ final class Leadership {
     return feed == null ? node.log.last().getIndex() : feed.stored();
   }
 
+  /** How much of the log every member had at the last tick. */
+  long spareThrough() {
+    return spareThrough;
+  }
+
   void propose(ByteString command) {
     if (!leaving) {
       orStepDown(library.replicate(new Payload(command)), () -> {});
@@ -113,7 +120,8 @@ final class Leadership {
 
   void tick() {
     feeds.values().forEach(Feed::tick);
-    if (leaving && ++leavingTicks > electionTicks) {
+    spareThrough = Entries.all(node.membership()).stream().mapToLong(this::stored).min().orElse(0);
+    if (!hearsAMajority() || (leaving && ++leavingTicks > electionTicks)) {
       library.toFollower(library.state().term());
     }
   }
@@ -152,6 +160,12 @@ final class Leadership {
     if (leaving) {
       inviteHeir();
     }
+  }
+
+  /** The library's own check counts learners too. */
+  private boolean hearsAMajority() {
+    List<Member> voters = node.membership().getVotersList();
+    return 2 * voters.stream().filter(this::isInTouch).count() > voters.size();
   }
 
   private void inviteHeir() {

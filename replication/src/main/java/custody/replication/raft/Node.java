@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica knows, whether or not the library is running. */
@@ -59,6 +60,11 @@ final class Node {
 
   Message.Builder message() {
     return Message.newBuilder().setTerm(term());
+  }
+
+  /** Asks for the member's standing. No survey has round 0, so the gate ignores the answer. */
+  void probe(Member member) {
+    host.request(member, message().setSurvey(0).build());
   }
 
   long committed() {
@@ -115,11 +121,9 @@ final class Node {
     return unsettled.isEmpty() ? settled() : unsettled.getLast();
   }
 
-  /** All whose vote may still count. */
+  /** The voters and learners of the settled membership and of every later one. */
   Set<Member> everyone() {
-    var everyone = new LinkedHashSet<>(settled().getVotersList());
-    unsettled().forEach(membership -> everyone.addAll(membership.getVotersList()));
-    return everyone;
+    return collect(Entries::all);
   }
 
   /** The last index at which this log could agree with one that holds the position. */
@@ -141,9 +145,16 @@ final class Node {
         .setLast(log.last())
         .setBlank(isBlank())
         .setSettledIndex(settled().getIndex())
-        .addAllMembers(everyone())
+        .addAllVoters(collect(Membership::getVotersList))
+        .addAllAwaited(everyone())
         .setFounders(founders())
         .build();
+  }
+
+  private Set<Member> collect(Function<Membership, List<Member>> part) {
+    var members = new LinkedHashSet<>(part.apply(settled()));
+    unsettled().forEach(membership -> members.addAll(part.apply(membership)));
+    return members;
   }
 
   private List<Membership> unsettled() {

@@ -2,6 +2,7 @@ package custody.replication.raft;
 
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Member;
+import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
 import custody.replication.proto.Snapshot;
 import java.util.List;
@@ -18,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class Raft {
   private final Node node;
   private final Gate gate;
-  private final Removal removal;
+  private final MemberWatch watch;
   private final Patience patience;
   private final Random random;
   private @Nullable Engine engine;
+  private long spareThrough;
   private boolean retired;
 
   /**
@@ -39,7 +41,7 @@ public final class Raft {
       Random random) {
     node = new Node(self, configured, store, host);
     gate = new Gate(node, this::restartEngine);
-    removal = new Removal(node);
+    watch = new MemberWatch(node);
     patience = new Patience(electionTicks);
     this.random = random;
   }
@@ -63,6 +65,11 @@ public final class Raft {
     return node.settled().getVotersList();
   }
 
+  /** The newest membership in the log, committed or not. */
+  public Membership membership() {
+    return node.membership();
+  }
+
   /** The election timeout as it now stands. */
   public int timeoutTicks() {
     return patience.ticks();
@@ -71,7 +78,7 @@ public final class Raft {
   /** All to whom it may send requests. */
   public Set<Member> contacts() {
     Set<Member> contacts = node.everyone();
-    contacts.addAll(node.membership().getLearnersList());
+    contacts.addAll(watch.reported());
     contacts.addAll(gate.surveyed());
     return contacts;
   }
@@ -86,22 +93,16 @@ public final class Raft {
         : "the leader to add it to the group, of which it is not a member";
   }
 
-  /** The log may be discarded up to here without making a working follower copy the rows. */
+  /** Every member, absent ones too, is known to have the log up to here. */
   public long spareThrough() {
     Leadership leadership = leadership();
-    return leadership == null
-        ? Long.MAX_VALUE
-        : Entries.all(node.membership()).stream()
-            .filter(leadership::isInTouch)
-            .mapToLong(leadership::stored)
-            .min()
-            .orElse(Long.MAX_VALUE);
+    return leadership == null ? spareThrough : leadership.spareThrough();
   }
 
   public void tick() {
     patience.tick();
     gate.tick(leader() == null);
-    removal.tick(leader() == null);
+    watch.tick(leader() == null);
     drive(Engine::tick);
   }
 
@@ -160,13 +161,17 @@ public final class Raft {
 
   /** Takes a message from the start of a member that drew that id. */
   public void receive(Member from, long startId, Message message) {
+    // R16. Anyone may ask for a standing, which is how a removed replica finds out.
+    if (!message.hasSurvey() && !isMember(from)) {
+      return;
+    }
     switch (message.getKindCase()) {
       case SURVEY -> {
         var standing = node.standing().toBuilder().setRound(message.getSurvey());
         node.host.reply(from, node.message().setStanding(standing).build());
       }
       case STANDING -> {
-        removal.onStanding(message.getStanding());
+        watch.onStanding(message.getStanding());
         gate.onStanding(from, startId, message.getStanding());
       }
       case WAITING -> ifLeading(message.getTerm(), leadership -> leadership.onWaiting(from));
@@ -179,7 +184,12 @@ public final class Raft {
     }
   }
 
+  private boolean isMember(Member member) {
+    return voters().contains(member) || contacts().contains(member) || node.host.isListed(member);
+  }
+
   private void onAppend(Member leader, Message message) {
+    spareThrough = message.getAppend().getSpareThrough();
     if (message.getAppend().hasFresh()) {
       gate.onFreshEntry(message.getAppend().getFresh());
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -17,10 +18,11 @@ import java.util.stream.Stream;
  * Way 1 to a floor: every other replica's standing, twice, with no restart between its answers.
  *
  * <p>This replica's own idea of who the others are may be as old as its disk, so it takes the
- * members from the longest log that it has heard of.
+ * members from the longest log that it has heard of. It waits for learners too: one may have been
+ * promoted and elected by entries that only this replica's lost disk shared with it.
  */
 final class Survey {
-  private static final Comparator<Standing> BY_LOG =
+  static final Comparator<Standing> BY_LOG =
       Comparator.comparing(Standing::getLast, Node.POSITIONS)
           .thenComparingLong(Standing::getSettledIndex);
 
@@ -29,7 +31,6 @@ final class Survey {
   private final Member self;
   private final Standing own;
   private Standing longest;
-  private Set<Member> members;
   private long round;
   private long highestTerm;
   private Map<Member, Answer> first = Map.of();
@@ -41,32 +42,37 @@ final class Survey {
     this.own = own;
     this.round = round;
     longest = own;
-    members = new LinkedHashSet<>(own.getMembersList());
   }
 
   long round() {
     return round;
   }
 
-  Set<Member> members() {
+  /** The voters and learners that a standing names. */
+  static Set<Member> named(Standing standing) {
+    var members = new LinkedHashSet<>(standing.getVotersList());
+    members.addAll(standing.getAwaitedList());
     return members;
+  }
+
+  Set<Member> members() {
+    return named(longest);
   }
 
   /** Those who have yet to answer this round. When there are none, the survey is over. */
   List<Member> missing() {
-    return members.stream().filter(m -> !m.equals(self) && !answers.containsKey(m)).toList();
+    return longest.getAwaitedList().stream().filter(this::isSilent).toList();
   }
 
   void onAnswer(Member from, long start, Standing standing) {
-    if (standing.getRound() != round || !members.contains(from)) {
+    if (standing.getRound() != round || !members().contains(from)) {
       return;
     }
     highestTerm = Math.max(highestTerm, standing.getTerm());
     if (BY_LOG.compare(standing, longest) > 0) {
+      boolean namesOthers = !namesTheSame(standing, longest);
       longest = standing;
-      var named = new LinkedHashSet<>(standing.getMembersList());
-      if (!named.equals(members)) {
-        members = named;
+      if (namesOthers) {
         beginRound(Map.of());
         return;
       }
@@ -84,21 +90,38 @@ final class Survey {
 
   /** Whether more than a minority have no data, so that no floor could protect what they held. */
   boolean mostAreBlank() {
-    long blank = answers.values().stream().filter(answer -> answer.standing.getBlank()).count();
-    return 2 * (blank + (own.getBlank() && members.contains(self) ? 1 : 0)) > members.size();
+    List<Member> voters = longest.getVotersList();
+    long blank = ofVoters(answers).filter(Standing::getBlank).count();
+    return 2 * (blank + (own.getBlank() && voters.contains(self) ? 1 : 0)) > voters.size();
   }
 
   /** The highest that the voters have answered so far. A learner's log could elect nobody. */
   Floor floor() {
     Position highest =
-        Stream.concat(first.values().stream(), answers.values().stream())
-            .map(answer -> answer.standing.getLast())
+        Stream.concat(ofVoters(first), ofVoters(answers))
+            .map(Standing::getLast)
             .reduce(own.getLast(), BinaryOperator.maxBy(Node.POSITIONS));
     return Floor.newBuilder()
         .setTerm(highestTerm)
         .setPosition(highest)
         .setFounders(longest.getFounders())
         .build();
+  }
+
+  private boolean isSilent(Member member) {
+    return !member.equals(self) && !answers.containsKey(member);
+  }
+
+  private Stream<Standing> ofVoters(Map<Member, Answer> given) {
+    return longest.getVotersList().stream()
+        .map(given::get)
+        .filter(Objects::nonNull)
+        .map(Answer::standing);
+  }
+
+  private static boolean namesTheSame(Standing a, Standing b) {
+    return Set.copyOf(a.getVotersList()).equals(Set.copyOf(b.getVotersList()))
+        && Set.copyOf(a.getAwaitedList()).equals(Set.copyOf(b.getAwaitedList()));
   }
 
   private void beginRound(Map<Member, Answer> completedFirst) {

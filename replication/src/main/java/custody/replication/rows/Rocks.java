@@ -40,6 +40,9 @@ final class Rocks implements AutoCloseable {
   /** Less than a batch, so that each batch goes into an empty memtable and becomes one file. */
   private static final long MEMTABLE_BYTES = 4 << 20;
 
+  /** RocksDB takes a newer format for damage, so its default must not decide what is written. */
+  private static final int TABLE_FORMAT = 7;
+
   private interface Call<T extends @Nullable Object> {
     T call() throws RocksDBException;
   }
@@ -51,15 +54,18 @@ final class Rocks implements AutoCloseable {
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final ReadWriteLock open = new ReentrantReadWriteLock();
   private final Path directory;
+  private final Consumer<CorruptionException> onDamage;
   private final WriteOptions unlogged;
   private final CompactRangeOptions rewriteAll;
   private final RocksDB db;
   private boolean closed;
 
-  Rocks(Path directory, long cacheBytes) throws IOException {
+  Rocks(Path directory, long cacheBytes, Consumer<CorruptionException> onDamage)
+      throws IOException {
     RocksLibrary.load();
     String path = nativePath(directory.toAbsolutePath().toString());
     this.directory = directory;
+    this.onDamage = onDamage;
     unlogged = own(new WriteOptions().setDisableWAL(true));
     rewriteAll =
         own(new CompactRangeOptions())
@@ -175,6 +181,7 @@ final class Rocks implements AutoCloseable {
     // Filters and indexes are partitioned and cached, so that memory does not grow with history.
     var tables =
         new BlockBasedTableConfig()
+            .setFormatVersion(TABLE_FORMAT)
             .setBlockCache(own(new LRUCache(cacheBytes, 2, false, 0.7)))
             .setBlockSize(16 << 10)
             .setFilterPolicy(own(new BloomFilter(10)))
@@ -234,9 +241,12 @@ final class Rocks implements AutoCloseable {
 
   private RuntimeException translate(RocksDBException e) {
     String message = directory + ": " + e.getMessage();
-    return e.getStatus() != null && showsDamage(e.getStatus())
-        ? new CorruptionException(message, e)
-        : new UncheckedIOException(message, new IOException(e));
+    if (e.getStatus() == null || !showsDamage(e.getStatus())) {
+      return new UncheckedIOException(message, new IOException(e));
+    }
+    var damage = new CorruptionException(message, e);
+    onDamage.accept(damage);
+    return damage;
   }
 
   /** A missing file is an I/O error, with the only subcode that the Java binding cannot name. */

@@ -1,5 +1,6 @@
 package custody.replication.rows;
 
+import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
 import custody.replication.proto.Snapshot;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** The rows' directories: the live database, copies on their way out and one on its way in. */
 public final class RowStore implements AutoCloseable {
@@ -22,6 +24,7 @@ public final class RowStore implements AutoCloseable {
   private final long cacheBytes;
   private final AtomicInteger scratchNames = new AtomicInteger();
   private volatile Rocks rocks;
+  private volatile Consumer<CorruptionException> onDamage = _ -> {};
   private boolean closed;
 
   public RowStore(Path directory, long cacheBytes) throws IOException {
@@ -44,6 +47,11 @@ public final class RowStore implements AutoCloseable {
       rocks.close();
       throw e;
     }
+  }
+
+  /** Tells the listener of damage to the live rows, whoever finds it and whatever they then do. */
+  public void onDamage(Consumer<CorruptionException> listener) {
+    onDamage = listener;
   }
 
   /** How far the stored rows have got. */
@@ -70,9 +78,24 @@ public final class RowStore implements AutoCloseable {
 
   /** Checks every byte of a copy, and says how far it has got. */
   public Snapshot verify(Path copy) throws IOException {
-    try (var candidate = new Rocks(copy, 1 << 20)) {
+    try (var candidate = new Rocks(copy, 1 << 20, _ -> {})) {
       candidate.verify();
       return WriteBehind.stored(candidate);
+    }
+  }
+
+  /** Checks every byte of the live rows, through hard links so that closing need not wait. Slow. */
+  public void scrub() throws IOException {
+    Rocks scrubbing = rocks;
+    Path links = checkpoint();
+    try {
+      var _ = verify(links);
+    } catch (CorruptionException e) {
+      if (isLive(scrubbing)) {
+        onDamage.accept(e);
+      }
+    } finally {
+      Durable.delete(links);
     }
   }
 
@@ -119,6 +142,6 @@ public final class RowStore implements AutoCloseable {
       Durable.rename(next, live);
     }
     Durable.createDirectory(live);
-    return new Rocks(live, cacheBytes);
+    return new Rocks(live, cacheBytes, damage -> onDamage.accept(damage));
   }
 }

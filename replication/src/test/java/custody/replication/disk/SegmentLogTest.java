@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -41,7 +43,8 @@ class SegmentLogTest {
         case 4 -> {
           applied = log.positionAt(somewhere);
           log.release(somewhere);
-          log.discardThrough(somewhere).run();
+          log.onFlushed(somewhere);
+          log.discard(somewhere - random.nextInt(60), Instant.EPOCH).run();
         }
         case 5 -> {
           model.subList((int) Math.max(log.synced(), applied.getIndex()), model.size()).clear();
@@ -79,7 +82,7 @@ class SegmentLogTest {
     }
   }
 
-  /** Damage that looks like a torn tail shortens the log, which R11 treats as an old disk. */
+  /** Only damage to the last batch looks like a torn tail, which R11 treats as an old disk. */
   @Test
   void neverReturnsADamagedEntry(@TempDir Path directory) throws IOException {
     long[] ends = writeThree(directory);
@@ -95,7 +98,74 @@ class SegmentLogTest {
         refused++;
       }
     }
-    assertThat(refused).as("all but the lengths").isEqualTo(ends[1] - 2 * Integer.BYTES);
+    assertThat(refused).isEqualTo(ends[1]);
+  }
+
+  @Test
+  void aRunOfZerosOverManyEntriesIsNotTakenForATear(@TempDir Path directory) throws IOException {
+    try (var log = new SegmentLog(directory, START)) {
+      for (int index = 1; index <= 100; index++) {
+        log.append(record(index, 1, 200));
+        log.sync();
+      }
+    }
+    byte[] whole = Files.readAllBytes(directory.resolve(FIRST));
+    for (int at = 0; at < 16_000; at += 97) {
+      byte[] damaged = whole.clone();
+      Arrays.fill(damaged, at, at + 4096, (byte) 0);
+      Files.write(directory.resolve(FIRST), damaged);
+      assertThatThrownBy(() -> new SegmentLog(directory, START))
+          .isInstanceOf(CorruptionException.class);
+    }
+  }
+
+  @Test
+  void aTornEntryThatHoldsACopyOfALogIsStillATear(@TempDir Path root) throws IOException {
+    writeThree(root.resolve("inner"));
+    byte[] inner = Arrays.copyOf(Files.readAllBytes(root.resolve("inner").resolve(FIRST)), 1000);
+    Path directory = root.resolve("outer");
+    try (var log = new SegmentLog(directory, START)) {
+      log.append(record(1, 1, 0).toBuilder().setCommand(ByteString.copyFrom(inner)).build());
+      log.sync();
+    }
+    try (var file = FileChannel.open(directory.resolve(FIRST), WRITE)) {
+      file.truncate(500);
+    }
+    try (var log = new SegmentLog(directory, START)) {
+      assertThat(log.last()).isEqualTo(START);
+    }
+  }
+
+  @Test
+  void keepsFlushedEntriesAcrossStartsUntilTheyAreSpareOrTooOld(@TempDir Path directory)
+      throws IOException {
+    try (var log = new SegmentLog(directory, START)) {
+      for (int index = 1; index <= 20; index++) {
+        log.append(record(index, index, 10));
+        log.sync();
+        log.roll();
+      }
+    }
+    try (var log =
+        new SegmentLog(directory, Position.newBuilder().setTerm(20).setIndex(20).build())) {
+      log.discard(5, Instant.EPOCH).run();
+      assertThat(log.base()).isEqualTo(Position.newBuilder().setTerm(5).setIndex(5).build());
+      assertThat(log.read(6)).isEqualTo(record(6, 6, 10));
+      assertThat(directory.resolve(FIRST)).doesNotExist();
+      log.discard(5, Instant.MAX).run();
+      assertThat(log.base().getIndex()).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void theOldestSegmentsGoUntilTheRestFitTheBudget(@TempDir Path directory) throws IOException {
+    var old = new OldSegments(directory);
+    for (int first = 1; first < 40; first += 10) {
+      Files.write(Segment.file(directory, first), new byte[100]);
+      old.add(first, first + 9);
+    }
+    assertThat(old.lastToGo(0, Instant.EPOCH, 400)).isZero();
+    assertThat(old.lastToGo(0, Instant.EPOCH, 299)).isEqualTo(20);
   }
 
   @Test

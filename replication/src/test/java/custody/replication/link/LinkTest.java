@@ -3,6 +3,7 @@ package custody.replication.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.replication.TrustingPeers;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import io.grpc.ManagedChannel;
@@ -26,7 +27,9 @@ class LinkTest implements Mesh.Listener {
   private final BlockingQueue<Runnable> raftTasks = new LinkedBlockingQueue<>();
   private final List<ManagedChannel> dials = new ArrayList<>();
 
-  @AutoClose private final Mesh mesh = new Mesh(member(1), _ -> dial(), raftTasks::add, this);
+  @AutoClose
+  private final Mesh mesh =
+      new Mesh(member(1), new TrustingPeers(_ -> dial()), raftTasks::add, this);
 
   LinkTest() throws IOException {
     mesh.open();

@@ -34,6 +34,7 @@ class RaftSimulationTest {
     }
     assertThat(seen).contains("copy", "fresh entry", "gap", "handover", "read", "wipe", "rollback");
     assertThat(seen.contains("change")).isEqualTo(changesMembers);
+    assertThat(seen.contains("loss during a change")).isEqualTo(changesMembers);
     assertThat(seen.contains("removal")).isEqualTo(changesMembers);
   }
 
@@ -110,7 +111,10 @@ class RaftSimulationTest {
 
     private void disturb(Run run) {
       int number = run.number;
-      boolean mayLose = lost.contains(number) || lost.size() < minority;
+      // One that is no member would never catch up, and so would use up the minority for good.
+      boolean mayLose =
+          lost.contains(number)
+              || (lost.size() < minority && Entries.all(world.membership()).contains(run.self));
       switch (random.nextInt(14)) {
         case 0 -> world.crash(number);
         case 1 -> {
@@ -150,6 +154,9 @@ class RaftSimulationTest {
       world.replaceDisk(number, disk);
       lost.add(number);
       world.seen.add(how);
+      if (world.membership().getLearnersCount() > 0) {
+        world.seen.add("loss during a change");
+      }
     }
 
     /** Keeps one founder, since a replica with an empty disk knows only them. */
@@ -164,12 +171,17 @@ class RaftSimulationTest {
           var done = new CompletableFuture<Void>();
           run.raft.changeMembers(target, done);
           var _ = done.thenRun(() -> world.seen.add("change"));
+          // Stops part of the way through, where the next faults find it.
+          world.runs().forEach(run::link);
+          IntStream.range(0, random.nextInt(60)).forEach(_ -> deliver());
         }
       }
     }
 
     private void recover() {
       world.heal();
+      // An operator hands out the newest description, for those that know no present member.
+      world.listed = Set.copyOf(Entries.all(world.membership()));
       IntStream.rangeClosed(1, replicas).filter(n -> world.find(n) == null).forEach(world::start);
       world.pass(4 * World.ELECTION_TICKS);
       world.write();

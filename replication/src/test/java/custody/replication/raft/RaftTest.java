@@ -4,6 +4,7 @@ import static custody.replication.raft.World.ELECTION_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import custody.replication.proto.Append;
 import custody.replication.proto.Canvass;
 import custody.replication.proto.LogRecord;
@@ -96,6 +97,107 @@ class RaftTest {
     world.isolate(leader.number);
     world.pass(2 * ELECTION_TICKS + 2);
     assertThat(leader.leads()).isFalse();
+  }
+
+  @Test
+  void aLeaderThatHearsOnlyALearnerStepsDown() {
+    Run leader = world.awaitLeader();
+    world.write();
+    leader.compact();
+    world.copiesFinish = false;
+    Set<Run> pair = Set.of(leader, world.start(4));
+    leader.raft.changeMembers(World.members(IntStream.of(1, 2, 3, 4)), new CompletableFuture<>());
+    world.await("it learns", () -> world.membership().getLearnersCount() == 1);
+    world.pass(ELECTION_TICKS);
+    world.cut = packet -> pair.contains(packet.from()) != pair.contains(packet.to());
+    world.pass(2 * ELECTION_TICKS + 2);
+    assertThat(leader.leads()).isFalse();
+  }
+
+  @Test
+  void aDiskThatIsWipedDuringAPromotionLosesNoCommit() {
+    Run a = world.awaitLeader();
+    Run b = world.followers().getFirst();
+    Run c = world.followers().getLast();
+    Run d = world.start(4);
+
+    // D's promotion reaches only D, which is then elected. Only A stores D's entries.
+    world.cut =
+        it ->
+            (it.message().hasAppend()
+                    && List.of(b, c).contains(it.to())
+                    && a.raft.membership().getVotersCount() == 4)
+                || (it.message().hasCanvass() && !it.from().equals(d));
+    a.raft.changeMembers(World.members(IntStream.of(1, 2, 3, 4)), new CompletableFuture<>());
+    world.await("D is elected", () -> d.self.equals(d.raft.leader()));
+    d.raft.propose(d.raft.term(), ByteString.copyFromUtf8("a payment"));
+    world.pass(2);
+
+    // A is wiped, and hears from B and C, who know D only as a learner.
+    world.wipe(a.number);
+    Run blank = world.start(a.number);
+    List.of(b, c).forEach(blank::link);
+    world.settle();
+
+    // D commits, on itself, on C and on A's lost disk.
+    world.cut = it -> List.of(c, d).contains(it.from()) != List.of(c, d).contains(it.to());
+    for (int ticks = 0; ticks < ELECTION_TICKS && !d.leads(); ticks++) {
+      d.raft.tick();
+      world.settle();
+    }
+    assertThat(world.committed.getLast().getCommand().toStringUtf8()).isEqualTo("a payment");
+
+    // A and B are a majority of the three that B knows, and must elect nobody.
+    world.pass(20 * ELECTION_TICKS);
+    assertThat(world.hasLeader()).isFalse();
+    assertThat(blank.raft.waitingFor()).contains("replica 4");
+    world.heal();
+    world.write();
+  }
+
+  @Test
+  void aRemovedReplicaIsNotHeeded() {
+    Run removed = world.followers().getFirst();
+    world.start(4);
+    var members = World.members(IntStream.of(1, 2, 3, 4).filter(n -> n != removed.number));
+    world.awaitLeader().raft.changeMembers(members, new CompletableFuture<>());
+    world.await("it is removed", () -> removed.knowsItIsRemoved);
+    Run leader = world.awaitLeader();
+    long term = leader.raft.term();
+    var append = Append.newBuilder().setPrevious(leader.disk.last()).setTermStart(100);
+    var usurping = Message.newBuilder().setTerm(term + 1).setAppend(append).build();
+    world.runs().stream()
+        .filter(run -> !run.equals(removed))
+        .forEach(run -> world.deliver(new Packet(removed, run, usurping)));
+    assertThat(world.packets).isEmpty();
+    assertThat(leader.raft.term()).isEqualTo(term);
+  }
+
+  @Test
+  void aReplicaThatMissedANewcomersArrivalFollowsItOnAMembersWord() {
+    Run first = world.awaitLeader();
+    Run away = world.followers().getFirst();
+    world.isolate(away.number);
+    Run newcomer = world.start(4);
+    first.raft.changeMembers(World.members(IntStream.of(1, 2, 3, 4)), new CompletableFuture<>());
+    world.await("it votes", () -> world.membership().getVotersCount() == 4);
+    world.runs().stream().filter(run -> !run.equals(newcomer)).forEach(run -> run.raft.retire());
+    world.await("the newcomer leads", newcomer::leads);
+    world.heal();
+    world.await("it has caught up", () -> away.appliedIndex() == world.committed.size());
+  }
+
+  @Test
+  void everyReplicaKeepsTheLogThatAnAbsentOneLacks() {
+    int absent = world.followers().getFirst().number;
+    int stored = world.committed.size();
+    world.crash(absent);
+    world.write();
+    world.pass(10 * ELECTION_TICKS);
+    assertThat(world.runs()).allMatch(run -> run.raft.spareThrough() == stored);
+    world.start(absent);
+    world.pass(2 * ELECTION_TICKS);
+    assertThat(world.runs()).allMatch(run -> run.raft.spareThrough() == world.committed.size());
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import custody.replication.proto.HardState;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Member;
+import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
 import custody.replication.proto.Snapshot;
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ final class World {
 
   /** The rare things that have happened, so that a test can show that it reached them. */
   final Set<String> seen = new HashSet<>();
+
+  /** What the site's description lists, in the copy that every replica has. */
+  Set<Member> listed = Set.of();
 
   boolean copiesFinish = true;
   Predicate<Packet> cut = _ -> false;
@@ -113,6 +117,15 @@ final class World {
 
   Run run(int number) {
     return requireNonNull(find(number));
+  }
+
+  /** The newest that is committed. */
+  Membership membership() {
+    return committed.reversed().stream()
+        .filter(LogRecord::hasMembership)
+        .map(LogRecord::getMembership)
+        .findFirst()
+        .orElse(Membership.newBuilder().addAllVoters(founders).build());
   }
 
   boolean hasLeader() {
@@ -319,6 +332,11 @@ final class World {
         assertVoteIsStored(message.getTerm(), to);
       }
       send(callers.get(to), message);
+    }
+
+    @Override
+    public boolean isListed(Member member) {
+      return listed.contains(member);
     }
 
     @Override

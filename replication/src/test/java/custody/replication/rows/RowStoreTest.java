@@ -9,6 +9,8 @@ import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
 import custody.replication.proto.LogRecord;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -58,6 +60,31 @@ class RowStoreTest {
       }
     }
     assertThat(corrupt).isPositive();
+  }
+
+  @Test
+  void damageIsReportedEvenIfTheReaderSwallowsIt(@TempDir Path root) throws IOException {
+    var reported = new ArrayList<CorruptionException>();
+    try (var store = new RowStore(root, 1 << 20)) {
+      store.onDamage(reported::add);
+      WriteBehind rows = store.view(Runnable::run);
+      write(rows);
+      for (Path table : tables(root)) {
+        spoil(table, Damage.FLIP_A_BIT, 0);
+      }
+      assertThatThrownBy(() -> assertWhole(rows)).isIn(reported);
+    }
+  }
+
+  /** The version is in each table's footer, before the magic number. */
+  @Test
+  void tablesHaveTheFormatThatEveryReleaseReads(@TempDir Path root) throws IOException {
+    try (var store = new RowStore(root, 1 << 20)) {
+      write(store.view(Runnable::run));
+    }
+    byte[] table = Files.readAllBytes(tables(root).getFirst());
+    assertThat(ByteBuffer.wrap(table).order(ByteOrder.LITTLE_ENDIAN).getInt(table.length - 12))
+        .isEqualTo(7);
   }
 
   @Test
@@ -119,6 +146,10 @@ class RowStoreTest {
 
   private static ByteString key(long index) {
     return ByteString.copyFromUtf8("row %05d".formatted(index));
+  }
+
+  private static List<Path> tables(Path directory) throws IOException {
+    return files(directory).stream().filter(file -> file.toString().endsWith(".sst")).toList();
   }
 
   private static List<Path> files(Path directory) throws IOException {
