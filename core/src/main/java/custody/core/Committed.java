@@ -3,6 +3,7 @@ package custody.core;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Bundle;
+import custody.api.Envelopes;
 import custody.core.log.Command;
 import custody.core.log.Entry;
 import custody.lineage.LineageException;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A log entry, with the work on it that needs no state already done, so any thread can do that. */
 public final class Committed {
-  static final int FORMAT = 1;
+  /** The newest format of entry that this release can apply. */
+  public static final int FORMAT = 2;
 
   private final Entry entry;
   private @Nullable ByteString bytes;
@@ -24,17 +26,20 @@ public final class Committed {
   private final List<OpenBundle> toCertify = new ArrayList<>();
 
   public Committed(Entry entry) {
-    if (entry.getFormat() != FORMAT) {
+    if (entry.getFormat() < 1 || entry.getFormat() > FORMAT) {
       throw new IllegalStateException(
           "the log has an entry of format " + entry.getFormat() + "; run a newer release");
     }
     this.entry = entry;
     for (Command command : entry.getCommandsList()) {
       if (command.hasReceive()) {
-        openToCertify(command.getReceive().getSeals());
-        command.getReceive().getUnconfirmedList().forEach(this::open);
+        open(command.getReceive().getEnvelopes());
+      } else if (command.hasUndecidedReceive()) {
+        open(command.getUndecidedReceive());
       } else if (command.hasSettle()) {
-        openToCertify(command.getSettle());
+        openToCertify(command.getSettle().getVerdicts());
+      } else if (command.hasUndecidedSettle()) {
+        openToCertify(command.getUndecidedSettle());
       } else if (command.hasSinkCall()) {
         command
             .getSinkCall()
@@ -75,6 +80,10 @@ public final class Committed {
     return bytes == null ? entry.toByteString() : bytes;
   }
 
+  public int format() {
+    return entry.getFormat();
+  }
+
   public long timeMs() {
     return entry.getTimeMs();
   }
@@ -91,6 +100,11 @@ public final class Committed {
   /** The bundles whose certificates applying the entry will check. */
   public List<OpenBundle> toCertify() {
     return toCertify;
+  }
+
+  private void open(Envelopes envelopes) {
+    openToCertify(envelopes.getSeals());
+    envelopes.getUnconfirmedList().forEach(this::open);
   }
 
   private void openToCertify(Bundle bundle) {

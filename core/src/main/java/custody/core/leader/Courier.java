@@ -125,7 +125,7 @@ final class Courier {
     for (Outgoing outgoing : batch.values()) {
       Transfer transfer = outgoing.transfer;
       envelopes.addParcels(
-          outgoing.reclaiming
+          outgoing.reclaiming || state.routing().isRefusedBy(zone, transfer.getSeal())
               ? Parcel.getDefaultInstance()
               : Parcel.newBuilder().setState(state.jobs().state(transfer.getStay())).build());
     }

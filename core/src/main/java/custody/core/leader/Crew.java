@@ -12,7 +12,6 @@ import custody.api.Start;
 import custody.api.Stop;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
-import custody.core.log.AssignJob;
 import custody.core.log.Command;
 import custody.core.log.RetireJob;
 import custody.core.log.StoreCheckpoint;
@@ -254,10 +253,7 @@ final class Crew {
   }
 
   private void assign(String job, long epoch, boolean fenced) {
-    decide(
-        job,
-        Command.newBuilder()
-            .setAssign(AssignJob.newBuilder().setJob(job).setEpoch(epoch).setFenced(fenced)));
+    decide(job, term.decide().assign(job, epoch, fenced));
   }
 
   private void decide(String job, Command.Builder command) {

@@ -58,7 +58,7 @@ final class DrainDesk {
       throw Refused.invalid(
           "ids that begin with policy- are kept for a policy's evictions; choose another");
     }
-    var drain = DrainInfo.newBuilder().setPlan(plan).setRequestedBy(caller.toString());
+    var drain = term.decide().drain(plan, caller.toString());
     term.commit(
         Command.newBuilder().setStartDrain(drain),
         answer,

@@ -16,6 +16,7 @@ import custody.api.SetSiteReply;
 import custody.api.SetSiteRequest;
 import custody.core.Answer;
 import custody.core.Inputs;
+import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.rows.Transfer;
 import custody.core.zone.Governance;
@@ -24,7 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Answers operators' requests to change the zone itself, and to abort a transfer. */
-record GovernanceDesk(Term term, Links links, DrainDesk drains) {
+record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrivals) {
   private static final int MAX_SITE_BYTES = 64 << 10;
 
   /** Logs what the replica's configuration says and the log does not, and then opens the zone. */
@@ -55,6 +56,10 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains) {
   }
 
   void setPolicy(Caller caller, SetPolicyRequest request, Answer answer) {
+    if (!request.hasPolicy()) {
+      throw Refused.invalid(
+          "the request has no policy; send all three rules, each empty to allow every job");
+    }
     Policy asked = request.getPolicy().toBuilder().setRequestedBy(caller.toString()).build();
     Rules.check("enter", asked.getEnter());
     Rules.check("leave", asked.getLeave());
@@ -63,17 +68,42 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains) {
       term.barriers().read(answer, () -> Reply.newBuilder().setSetPolicy(preview(asked)));
       return;
     }
-    term.commit(
-        Command.newBuilder().setSetPolicy(request.toBuilder().setPolicy(asked)),
-        answer,
-        () -> {
-          Policy policy = term.state().policy();
-          String eviction = Governance.eviction(policy).getId();
-          var reply = SetPolicyReply.newBuilder().setPolicy(policy);
-          return Reply.newBuilder()
-              .setSetPolicy(
-                  term.state().drains().find(eviction) == null ? reply : reply.setDrain(eviction));
-        });
+    SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
+    arrivals.whileHeld(resume -> {
+      var held =
+          new Answer(
+              answer.id(),
+              reply -> {
+                resume.run();
+                answer.caller().accept(reply);
+              });
+      held.attempt(() -> adopt(change, held));
+    });
+  }
+
+  /** An entry has just been applied, so the policy in force is the one that this leader sees. */
+  private void adopt(SetPolicyRequest request, Answer answer) {
+    Policy old = term.state().policy();
+    Policy asked = request.getPolicy();
+    if (asked.getEnter().equals(old.getEnter())
+        && asked.getLeave().equals(old.getLeave())
+        && asked.getStay().equals(old.getStay())) {
+      answer.send(policyInForce());
+    } else if (request.hasIfVersion() && request.getIfVersion() != old.getVersion()) {
+      throw Refused.notNow(
+          "the policy is now version " + old.getVersion() + "; read it and try again");
+    } else {
+      term.commit(term.decide().policy(request), answer, this::policyInForce);
+    }
+  }
+
+  private Reply.Builder policyInForce() {
+    Policy policy = term.state().policy();
+    String eviction = Governance.eviction(policy).getId();
+    var reply = SetPolicyReply.newBuilder().setPolicy(policy);
+    return Reply.newBuilder()
+        .setSetPolicy(
+            term.state().drains().find(eviction) == null ? reply : reply.setDrain(eviction));
   }
 
   private SetPolicyReply.Builder preview(Policy asked) {

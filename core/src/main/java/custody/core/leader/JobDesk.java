@@ -98,7 +98,9 @@ final class JobDesk {
     reservationsOf(command.getJob()).release(command.getJob(), () -> answer.send(refused.reply()));
   }
 
+  /** Call at the moment when the policy is seen to allow the job. */
   private void reserve(CreateJob command, Answer answer) {
+    long policyVersion = term.state().policy().getVersion();
     reservationsOf(command.getJob())
         .reserve(
             command.getJob(),
@@ -106,7 +108,7 @@ final class JobDesk {
               if (owner.zone().equals(term.state().name())) {
                 term.proposals()
                     .submitBulk(
-                        Command.newBuilder().setCreate(command),
+                        term.decide().create(command, policyVersion),
                         applied -> onApplied(command, answer, applied));
               } else {
                 reservationsOf(command.getJob()).onUsed(command.getJob());
@@ -129,7 +131,12 @@ final class JobDesk {
     String requestId = command.getRequestId();
     reservationsOf(job).onUsed(job);
     if (applied.refusal() != null) {
-      refuse(command, answer, applied.refusal());
+      Refused refused = applied.isOutdated() ? refusal(command) : applied.refusal();
+      if (refused == null) {
+        reserve(command, answer);
+      } else {
+        refuse(command, answer, refused);
+      }
       return;
     }
     boolean ours =

@@ -1,6 +1,5 @@
 package custody.core.leader;
 
-import custody.api.Bundle;
 import custody.api.Pong;
 import custody.api.RecordType;
 import custody.core.Setting;
@@ -132,13 +131,13 @@ final class Link {
       }
     }
     if (!decided.isEmpty()) {
-      settle(verdicts.bundle(), decided);
+      settle(verdicts, decided);
       decided.forEach(outgoing -> term.jobs().onChanged(outgoing.job()));
     }
   }
 
-  private void settle(Bundle verdicts, List<Outgoing> decided) {
-    Command.Builder command = Command.newBuilder().setSettle(verdicts);
+  private void settle(OpenBundle verdicts, List<Outgoing> decided) {
+    Command.Builder command = term.decide().settle(verdicts);
     Consumer<Applied> applied = _ -> decided.forEach(this::askAgainIfUnsettled);
     if (decided.stream().allMatch(outgoing -> outgoing.verdict == RecordType.ADMIT)) {
       term.proposals().submitUnhurried(command, applied);

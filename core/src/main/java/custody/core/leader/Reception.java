@@ -1,9 +1,6 @@
 package custody.core.leader;
 
-import custody.api.AdvanceReply;
 import custody.api.Bundle;
-import custody.api.Envelopes;
-import custody.api.Limits;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Ping;
@@ -11,19 +8,12 @@ import custody.api.Pong;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
-import custody.core.Proposals;
-import custody.core.log.Command;
-import custody.core.zone.Applied;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Answers what other zones' leaders send. */
 final class Reception {
-  private static final int URGENT_BYTES = 96 << 10;
-
-  private static final int MAX_AWAITING_CERTIFICATE = 10_000;
   private static final int MAX_RELAYED_IN_FLIGHT = 40_000;
 
   private record Listener(Ping ping, Consumer<PeerAnswer> reply) {}
@@ -31,6 +21,7 @@ final class Reception {
   private final Term term;
   private final SinkLinks sink;
   private final Evidence evidence;
+  private final Arrivals arrivals;
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
 
@@ -38,6 +29,11 @@ final class Reception {
     this.term = term;
     this.sink = sink;
     this.evidence = evidence;
+    this.arrivals = new Arrivals(term);
+  }
+
+  Arrivals arrivals() {
+    return arrivals;
   }
 
   /** What cannot be taken now is dropped: the peer sends it again. */
@@ -48,10 +44,10 @@ final class Reception {
         listeners.put(zone, listener);
         pong(listener);
         if (call.getPing().getFence()) {
-          fence(call.getPing(), reply);
+          arrivals.fence(call.getPing(), reply);
         }
       }
-      case ENVELOPES -> receive(zone, call.getEnvelopes(), reply);
+      case ENVELOPES -> arrivals.receive(zone, call.getEnvelopes(), reply);
       case RELAY -> {
         if (sink.has(call.getShard())) {
           relay(call.getRelay(), sink.get(call.getShard()), reply);
@@ -89,54 +85,6 @@ final class Reception {
       pong.setAdvert(term.state().advert());
     }
     listener.reply().accept(PeerAnswer.newBuilder().setPong(pong).build());
-  }
-
-  /** Follows the envelopes through both of the log's queues, and the signing. */
-  private void fence(Ping ping, Consumer<PeerAnswer> reply) {
-    Proposals<Applied> proposals = term.proposals();
-    if (proposals.isBacklogged() || term.certifier().waiting() > MAX_AWAITING_CERTIFICATE) {
-      return;
-    }
-    var nothing = Command.newBuilder().setConfirm(AdvanceReply.getDefaultInstance());
-    PeerAnswer answer =
-        PeerAnswer.newBuilder()
-            .setPong(Pong.newBuilder().setSentMs(ping.getSentMs()).setFence(true))
-            .build();
-    proposals.submit(
-        nothing,
-        _ ->
-            proposals.submitBulk(
-                nothing, _ -> term.certifier().whenCertified(_ -> reply.accept(answer))));
-  }
-
-  private void receive(String zone, Envelopes envelopes, Consumer<PeerAnswer> reply) {
-    int bytes = envelopes.getSerializedSize();
-    Proposals<Applied> proposals = term.proposals();
-    boolean urgent = bytes <= URGENT_BYTES;
-    if (!envelopes.getSeals().getCertificate().getZone().equals(zone)
-        || bytes > Limits.REQUEST_BYTES
-        || term.certifier().waiting() > MAX_AWAITING_CERTIFICATE
-        || (urgent ? proposals.isBacklogged() : proposals.isBulkBacklogged())) {
-      return;
-    }
-    Command.Builder command = Command.newBuilder().setReceive(envelopes);
-    if (urgent) {
-      proposals.submit(command, applied -> answer(applied.leaves(), reply));
-    } else {
-      proposals.submitBulk(command, applied -> answer(applied.leaves(), reply));
-    }
-  }
-
-  private void answer(List<Long> verdicts, Consumer<PeerAnswer> reply) {
-    long[] leaves = verdicts.stream().mapToLong(Long::longValue).sorted().distinct().toArray();
-    if (leaves.length > 0) {
-      term.certifier()
-          .whenCertified(certificate ->
-              reply.accept(
-                  PeerAnswer.newBuilder()
-                      .setVerdicts(term.state().archive().prove(certificate, leaves))
-                      .build()));
-    }
   }
 
   /** Only an advance is passed on: it carries its own proof, whoever brings it. */

@@ -41,6 +41,7 @@ final class Sealer {
     /** Told once whether the Seal was written. */
     final Consumer<Boolean> onEnd;
 
+    private Decisions.Basis basis = new Decisions.Basis(0, 0);
     private long stopByMs;
     private int bigBytes;
     private boolean proposed;
@@ -131,6 +132,7 @@ final class Sealer {
 
   private void stop(Move move, JobRow row) {
     move.bigBytes = Lane.isBig(row.getStay()) ? row.getStay().getStateBytes() : 0;
+    move.basis = term.decide().basis(move.seal.getTo());
     count(move, 1);
     term.state().jobs().keepAtHand(move.seal.getJob());
     move.seal.setStoppedMs(term.host().wallMs());
@@ -154,13 +156,14 @@ final class Sealer {
       return;
     }
     move.proposed = true;
-    Command.Builder command = Command.newBuilder().setSeal(move.seal);
+    Command.Builder command = term.decide().seal(move.seal, move.basis);
     move.seal.clearState();
     Consumer<Applied> onApplied =
         applied -> {
+          boolean sealed = !applied.leaves().isEmpty();
           count(move, -1);
-          crew.release(move.seal.getJob(), applied.refusal() == null);
-          end(move, applied.refusal() == null);
+          crew.release(move.seal.getJob(), sealed);
+          end(move, sealed);
         };
     if (move.bigBytes == 0 && move.seal.getDrain().isEmpty()) {
       term.proposals().submit(command, onApplied);

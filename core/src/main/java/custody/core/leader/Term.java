@@ -35,6 +35,10 @@ record Term(
         new JobView(state.jobs()));
   }
 
+  Decisions decide() {
+    return new Decisions(state);
+  }
+
   long nowMs() {
     return host.monotonicMs();
   }

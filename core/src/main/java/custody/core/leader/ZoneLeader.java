@@ -76,7 +76,7 @@ public final class ZoneLeader implements Leader {
     moves = new MoveDesk(term, links, sink, sealer, latencies);
     jobs = new JobDesk(term, sink, catalogue);
     drains = new DrainDesk(term, links, sealer, sink);
-    governance = new GovernanceDesk(term, links, drains);
+    governance = new GovernanceDesk(term, links, drains, reception.arrivals());
     governance.found(
         federation,
         foundingRoster,

@@ -144,7 +144,9 @@ final class PatternCost {
     return taken;
   }
 
-  /** Exact only beyond the first few hundred code points, which are all that other escapes reach. */
+  /**
+   * Exact only beyond the first few hundred code points, which are all that other escapes reach.
+   */
   private static int codePoint(String character) {
     if (!character.startsWith("\\x{")) {
       return character.codePointBefore(character.length());

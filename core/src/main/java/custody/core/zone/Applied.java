@@ -8,10 +8,21 @@ import org.jspecify.annotations.Nullable;
  * The result of one command.
  *
  * @param refusal why it changed nothing, if it was refused
- * @param leaves of the verdicts on envelopes, new or stored; or of a Create, if it is new
+ * @param leaves of the verdicts on envelopes, new or stored; or of new Creates or Seals
  */
 public record Applied(@Nullable Refused refusal, List<Long> leaves) {
   static final Applied OK = new Applied(null, List.of());
+
+  private static final String OUTDATED = "the zone's policy has changed; try again";
+
+  static Refused outdated() {
+    return Refused.notNow(OUTDATED);
+  }
+
+  /** Whether the leader decided it by something that has since changed, and must decide again. */
+  public boolean isOutdated() {
+    return refusal != null && refusal.reason().equals(OUTDATED);
+  }
 
   /** Throws the refusal, if there is one. */
   public void check() {

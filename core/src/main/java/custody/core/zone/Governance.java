@@ -4,22 +4,17 @@ import com.google.protobuf.StringValue;
 import custody.api.Advert;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
-import custody.api.Head;
 import custody.api.Limits;
 import custody.api.Policy;
-import custody.api.SetPolicyRequest;
 import custody.api.Site;
 import custody.api.UpdateDrainRequest;
 import custody.core.Key;
 import custody.core.Refused;
-import custody.core.rows.JobRow;
+import custody.core.log.AdoptPolicy;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /** What operators and peers change about a zone: its policy, drains, keys and neighbours. */
 public record Governance(ZoneState zone, long timeMs) {
-  private static final int DEFAULT_EVICTIONS_PER_MINUTE = 6000;
-
   /** The drain that would enforce a policy's {@code stay} rule. */
   public static DrainPlan.Builder eviction(Policy policy) {
     String reason = "policy " + policy.getVersion() + ", stay: " + policy.getStay();
@@ -30,41 +25,20 @@ public record Governance(ZoneState zone, long timeMs) {
         .setReason(reason.substring(0, reason.offsetByCodePoints(0, length)));
   }
 
-  void setPolicy(SetPolicyRequest request) {
-    Policy old = zone.policy();
-    Policy asked = request.getPolicy();
-    if (asked.toBuilder()
-        .setVersion(old.getVersion())
-        .setRequestedBy(old.getRequestedBy())
-        .build()
-        .equals(old)) {
-      return;
+  void adopt(AdoptPolicy command) {
+    Policy policy = command.getPolicy();
+    zone.checkDecidedBy(policy.getVersion() - 1, true);
+    if (command.hasEviction()) {
+      startDrain(command.getEviction());
     }
-    if (request.hasIfVersion() && request.getIfVersion() != old.getVersion()) {
-      throw Refused.notNow(
-          "the policy is now version " + old.getVersion() + "; read it and try again");
-    }
-    Policy policy = asked.toBuilder().setVersion(old.getVersion() + 1).build();
-    if (!policy.getStay().equals(old.getStay())) {
-      if (!policy.getStay().isEmpty()) {
-        int pace =
-            request.getEvictPerMinute() == 0
-                ? DEFAULT_EVICTIONS_PER_MINUTE
-                : request.getEvictPerMinute();
-        startDrain(
-            DrainInfo.newBuilder()
-                .setPlan(eviction(policy).setPerMinute(pace))
-                .setRequestedBy(policy.getRequestedBy())
-                .build());
-      }
-      cancelEvictionsBefore(policy);
+    if (!policy.getStay().equals(zone.policy().getStay())) {
+      cancelEvictionsExcept(command.getEviction().getPlan().getId());
     }
     zone.readvertise().setPolicy(policy);
   }
 
   /** A rule that has been replaced moves no more jobs. */
-  private void cancelEvictionsBefore(Policy policy) {
-    String current = eviction(policy).getId();
+  private void cancelEvictionsExcept(String current) {
     for (DrainInfo drain : zone.drains().unfinished().toList()) {
       String id = drain.getPlan().getId();
       if (isEviction(id) && !id.equals(current)) {
@@ -83,6 +57,7 @@ public record Governance(ZoneState zone, long timeMs) {
     return drain.startsWith("policy-");
   }
 
+  /** The leader has counted the jobs that it selects, unless it takes them all. */
   void startDrain(DrainInfo asked) {
     DrainPlan plan = asked.getPlan();
     if (zone.drains().find(plan.getId()) != null) {
@@ -90,15 +65,7 @@ public record Governance(ZoneState zone, long timeMs) {
     }
     zone.drains().checkRoom();
     zone.routing().destinations(plan);
-    Predicate<Head> selector = zone.routing().selector(plan);
-    long total =
-        Drains.takesEverything(plan)
-            ? zone.jobs().countHeld()
-            : zone.jobs()
-                .active()
-                .filter(row ->
-                    row.getStanding() == JobRow.Standing.HELD && selector.test(row.getHead()))
-                .count();
+    long total = Drains.takesEverything(plan) ? zone.jobs().countHeld() : asked.getTotal();
     zone.drains()
         .start(
             asked.toBuilder().setTotal(total).setStartedMs(timeMs), zone.archive().tree().size());

@@ -24,7 +24,7 @@ record Holder(ZoneState zone, Scribe scribe) {
     if (known.hasHead()) {
       return List.of();
     }
-    zone.routing().checkMayCreate(command);
+    zone.checkDecidedBy(command.getPolicyVersion(), !zone.isClosed());
     ByteString hash = Hashes.sha256(command.getState());
     var row = JobRow.newBuilder().setJudgedEpoch(known.getJudgedEpoch());
     Inscribed create =
@@ -38,12 +38,13 @@ record Holder(ZoneState zone, Scribe scribe) {
                 .setStateHash(hash)
                 .setRequestedBy(command.getRequestedBy())
                 .setRequestId(command.getRequestId())
-                .setPolicyVersion(zone.policy().getVersion()));
+                .setPolicyVersion(command.getPolicyVersion()));
     zone.archive().putEnding(job, 0, Episode.newBuilder().addRecords(create.place()));
     scribe.open(
         row,
         create.head(),
-        zone.jobs().putState(create.place().getIndex(), command.getState(), hash, 0));
+        zone.jobs().putState(create.place().getIndex(), command.getState(), hash, 0),
+        command.getWorker());
     return List.of(create.place().getIndex());
   }
 
@@ -56,17 +57,17 @@ record Holder(ZoneState zone, Scribe scribe) {
   /** R7: only an epoch that no worker ever had can be given to one without a Reassign. */
   void assign(AssignJob command) {
     JobRow row = zone.held(command.getJob(), command.getEpoch());
-    String chosen = zone.workers().choose(row.getHead());
-    if (chosen.isEmpty() || (zone.workers().isLive(row.getWorker()) && !command.getFenced())) {
+    String chosen = command.getWorker();
+    if (!zone.workers().isLive(chosen)
+        || (zone.workers().isLive(row.getWorker()) && !command.getFenced())) {
       return;
     }
     var next = row.toBuilder();
     if (row.getWorker().isEmpty()) {
       scribe.save(command.getJob(), next.setWorker(chosen));
     } else if (Confirmations.hasRoom(row)) {
-      String reason =
-          "worker " + row.getWorker() + (command.getFenced() ? " was fenced" : " went silent");
-      scribe.open(next, end(next, RecordType.REASSIGN, zone.name(), reason), row.getStay());
+      Head reassign = end(next, RecordType.REASSIGN, zone.name(), command.getReason());
+      scribe.open(next, reassign, row.getStay(), chosen);
     }
   }
 

@@ -3,18 +3,17 @@ package custody.core.zone;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
-import custody.api.Limits;
 import custody.api.Parcel;
 import custody.api.RecordType;
 import custody.core.Inputs;
 import custody.core.Refused;
+import custody.core.log.ReceiveJobs;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
-import custody.lineage.Hashes;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.ArrayDeque;
@@ -29,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class Receiver {
   /** Abort and Return come on top of the sender's limit on unconfirmed records. */
   private static final int MAX_CARRIED = Confirmations.MAX_UNCONFIRMED + 2;
-
-  private static final String OTHER_BRANCH = "this zone has another branch of the job's chain";
 
   /** A peer's record in the envelopes. */
   private record Foreign(HashedRecord record, Archive.Copy copy, int offset) {}
@@ -49,11 +46,14 @@ final class Receiver {
   }
 
   /** Returns the leaves of the verdicts. */
-  List<Long> receive(OpenBundle seals, List<Parcel> parcels) {
-    if (parcels.size() != seals.records().size()) {
+  List<Long> receive(OpenBundle seals, ReceiveJobs run) {
+    int count = seals.records().size();
+    if (run.getEnvelopes().getParcelsCount() != count) {
       throw Refused.invalid("each seal needs one parcel");
     }
-    var verdicts = new ArrayList<Long>(parcels.size());
+    zone.checkDecidedBy(
+        run.getPolicyVersion(), !zone.isClosed() || !run.getRefusalsList().contains(""));
+    var verdicts = new ArrayList<Long>(count);
     for (Foreign seal : foreign(seals)) {
       CustodyRecord record = seal.record().record();
       if (record.getType() == RecordType.SEAL
@@ -61,28 +61,29 @@ final class Receiver {
           && Inputs.isName(record.getJob())
           && isCountable(record.getPosition())
           && isCountable(record.getEpoch())) {
-        verdicts.add(verdictOn(seal, parcels.get(seal.offset())).getIndex());
+        verdicts.add(verdictOn(seal, run).getIndex());
       }
     }
     return verdicts;
   }
 
-  private Place verdictOn(Foreign seal, Parcel parcel) {
+  private Place verdictOn(Foreign seal, ReceiveJobs run) {
     CustodyRecord sealed = seal.record().record();
     JobRow row = zone.jobs().get(sealed.getJob());
     // The usual case, which needs no read from the disk.
     if (sealed.getEpoch() > row.getJudgedEpoch()) {
-      return decide(seal, parcel, row.toBuilder().setJudgedEpoch(sealed.getEpoch()).build());
+      return judge(seal, run, row.toBuilder().setJudgedEpoch(sealed.getEpoch()).build());
     }
     Episode stored = zone.store().get(Keys.verdict(seal.record()), Episode.parser());
-    return stored != null ? stored.getRecords(0) : decide(seal, parcel, row);
+    return stored != null ? stored.getRecords(0) : judge(seal, run, row);
   }
 
-  private Place decide(Foreign seal, Parcel parcel, JobRow row) {
+  private Place judge(Foreign seal, ReceiveJobs run, JobRow row) {
+    Parcel parcel = run.getEnvelopes().getParcels(seal.offset());
     CustodyRecord sealed = seal.record().record();
     Head head = Succession.headAfter(null, seal.record());
     boolean follows = follows(row, sealed);
-    String objection = follows ? objection(head, sealed, parcel) : OTHER_BRANCH;
+    String objection = follows ? objection(seal, parcel, run) : run.getIfOtherBranch();
     Place sealPlace = seal.copy().place(seal.offset());
     // The sink is told of a refusal too, unless that would displace the branch that this zone has.
     var next = follows ? row.toBuilder() : JobRow.newBuilder();
@@ -99,7 +100,7 @@ final class Receiver {
                     objection == null ? RecordType.ADMIT : RecordType.ABORT, sealed.getJob(), head)
                 .setPeer(sealed.getZone())
                 .setReason(Objects.requireNonNullElse(objection, ""))
-                .setPolicyVersion(zone.policy().getVersion()));
+                .setPolicyVersion(run.getPolicyVersion()));
     zone.store()
         .put(
             Keys.verdict(seal.record()),
@@ -112,7 +113,7 @@ final class Receiver {
                   parcel.getState(),
                   sealed.getStateHash(),
                   sealed.getStep());
-      scribe.open(next, verdict.head(), stay);
+      scribe.open(next, verdict.head(), stay, run.getWorkers(seal.offset()));
     } else if (follows) {
       scribe.save(sealed.getJob(), next);
     } else {
@@ -133,15 +134,12 @@ final class Receiver {
         };
   }
 
-  private @Nullable String objection(Head head, CustodyRecord seal, Parcel parcel) {
-    if (!parcel.hasState()) {
-      return Routing.reclaimedMessage(seal.getZone());
+  private static @Nullable String objection(Foreign seal, Parcel parcel, ReceiveJobs run) {
+    String refusal = run.getRefusals(seal.offset());
+    if (!refusal.isEmpty()) {
+      return refusal;
     }
-    if (parcel.getState().size() > Limits.STATE_BYTES
-        || !Hashes.sha256(parcel.getState()).equals(seal.getStateHash())) {
-      return "the state does not match its seal";
-    }
-    return zone.routing().objectionToArrival(head, seal.getZone());
+    return Parcels.matches(parcel, seal.record().record()) ? null : run.getIfWrongState();
   }
 
   /**

@@ -9,13 +9,19 @@ import custody.core.Inputs;
 import custody.core.Lru;
 import custody.core.Refused;
 import custody.core.log.CreateJob;
+import custody.core.policy.Ruling;
+import custody.core.rows.JobRow;
 import custody.lineage.Labels;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Where jobs may be and go, by the zone's policy and its peers' adverts. It changes no state. */
+/**
+ * Where jobs may be and go, by the zone's policy and its peers' adverts. It changes no state, and
+ * only the leader asks it about rules (R15).
+ */
 public final class Routing {
   private final ZoneState zone;
   private final Rules rules = new Rules();
@@ -49,10 +55,20 @@ public final class Routing {
   }
 
   /** Why this zone would not admit the job from that one, or null if it would. */
-  @Nullable String objectionToArrival(Head job, String from) {
-    return zone.isClosed()
-        ? closedMessage(zone.name())
-        : rules.objectionToEntry(zone.policy(), job, from, zone.name());
+  public @Nullable String objectionToArrival(Head job, String from, boolean reclaimed) {
+    String objection = rules.objectionToEntry(zone.policy(), job, from, zone.name());
+    if (objection != null) {
+      return objection;
+    } else if (reclaimed) {
+      return reclaimedMessage(from);
+    }
+    return zone.isClosed() ? closedMessage(zone.name()) : null;
+  }
+
+  /** Whether that zone's newest known policy refuses the job, so that its state must stay here. */
+  public boolean isRefusedBy(String to, Head job) {
+    Policy theirs = zone.peers().get(to).getAdvert().getPolicy();
+    return rules.objectionToEntry(theirs, job, zone.name(), to) != null;
   }
 
   /** Throws {@link Refused} if the zone would not hold this new job. */
@@ -88,13 +104,28 @@ public final class Routing {
         : plan.getToList().stream().distinct().toList();
   }
 
-  /** Which jobs a drain takes. */
+  /** Which jobs a drain takes. It takes none on which its {@code unless} rule fails. */
   public Predicate<Head> selector(DrainPlan plan) {
     Predicate<Head> labelled = labelled(plan.getLabelsMap());
-    return job ->
-        labelled.test(job)
-            && (plan.getUnless().isEmpty()
-                || !rules.allows(plan.getUnless(), job, zone.name(), zone.name()));
+    return job -> labelled.test(job) && (plan.getUnless().isEmpty() || unless(plan, job).forbids());
+  }
+
+  /** Why a drain cannot tell whether to take a job, or null if it can. */
+  public Function<Head, @Nullable String> failures(DrainPlan plan) {
+    Predicate<Head> labelled = labelled(plan.getLabelsMap());
+    return job -> labelled.test(job) ? unless(plan, job).failure() : null;
+  }
+
+  /** How many held jobs pass a test. */
+  public long countHeld(Predicate<Head> test) {
+    return zone.jobs()
+        .active()
+        .filter(row -> row.getStanding() == JobRow.Standing.HELD && test.test(row.getHead()))
+        .count();
+  }
+
+  private Ruling unless(DrainPlan plan, Head job) {
+    return rules.judge(plan.getUnless(), job, zone.name(), zone.name());
   }
 
   /** Which jobs carry all of these labels. */

@@ -71,7 +71,9 @@ public final class Rules {
 
   private Ruling evaluate(Question asked) {
     return compiled
-        .get(asked.rule(), rule -> new Compiled(Condition.of(rule), rule.length() + CHARS_BESIDE_RULE))
+        .get(
+            asked.rule(),
+            rule -> new Compiled(Condition.of(rule), rule.length() + CHARS_BESIDE_RULE))
         .condition()
         .evaluate(asked.kind(), asked.labels(), asked.from(), asked.to());
   }

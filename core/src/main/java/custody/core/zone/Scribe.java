@@ -49,14 +49,14 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
   }
 
   /** Makes the zone the job's holder, from a record that opens an epoch. */
-  void open(JobRow.Builder row, Head opening, Stay stay) {
+  void open(JobRow.Builder row, Head opening, Stay stay, String worker) {
     if (row.getStanding() == JobRow.Standing.DISPUTED) {
       eraseUnlessNeeded(opening.getJob(), row.getStay(), stay);
     }
     row.setStanding(JobRow.Standing.HELD)
         .setHead(opening)
         .setStay(stay)
-        .setWorker(zone.workers().choose(opening));
+        .setWorker(zone.workers().isLive(worker) ? worker : "");
     save(opening.getJob(), row);
   }
 

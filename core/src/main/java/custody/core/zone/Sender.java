@@ -1,9 +1,11 @@
 package custody.core.zone;
 
+import custody.api.Advert;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.core.Refused;
-import custody.core.log.SealJob;
+import custody.core.log.Checkpoint;
+import custody.core.log.SealJobs;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
@@ -16,24 +18,37 @@ import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The sending end of a move: seal, then settle by the receiver's verdict and nothing else (R2). */
 record Sender(ZoneState zone, Scribe scribe) {
-  void seal(SealJob command) {
-    String job = command.getJob();
-    JobRow row = zone.held(job, command.getEpoch());
-    if (zone.routing().obstacle(row.getHead(), command.getTo()) != null
-        || !Confirmations.hasRoom(row)
-        || zone.transfers().get(job, command.getEpoch()) != null
-        || !(command.getDrain().isEmpty() || zone.drains().isRunning(command.getDrain()))) {
-      throw Refused.notNow("the job may no longer go to " + command.getTo());
+  /** Returns the leaves of the Seals, which are neighbours. */
+  List<Long> seal(SealJobs run) {
+    Advert advert = zone.peers().get(run.getTo()).getAdvert();
+    zone.checkDecidedBy(
+        run.getPolicyVersion(),
+        advert.getPolicy().getVersion() == run.getPeerPolicyVersion() && !advert.getClosed());
+    if (run.getTo().equals(zone.name())
+        || !(run.getDrain().isEmpty() || zone.drains().isRunning(run.getDrain()))) {
+      throw Refused.notNow("the jobs may no longer go to " + run.getTo());
     }
+    var leaves = new ArrayList<Long>(run.getJobsCount());
+    for (int i = 0; i < run.getJobsCount(); i++) {
+      JobRow row = zone.jobs().get(run.getJobs(i));
+      if (ZoneState.holds(row, run.getEpochs(i))
+          && Confirmations.hasRoom(row)
+          && zone.transfers().get(run.getJobs(i), run.getEpochs(i)) == null) {
+        leaves.add(seal(run, row, run.getCheckpoints(i)));
+      }
+    }
+    return leaves;
+  }
+
+  private long seal(SealJobs run, JobRow row, Checkpoint checkpoint) {
     Head head = row.getHead();
-    Stay stay =
-        command.hasState()
-            ? zone.newerStay(row.getStay(), command.getState(), command.getStep())
-            : row.getStay();
+    String job = head.getJob();
+    Stay stay = zone.newerStay(row.getStay(), checkpoint.getState(), checkpoint.getStep());
     var next = row.toBuilder();
     Inscribed seal =
         scribe.write(
@@ -41,28 +56,29 @@ record Sender(ZoneState zone, Scribe scribe) {
             head,
             scribe
                 .draft(RecordType.SEAL, job, head)
-                .setTimeMs(command.getStoppedMs())
-                .setPeer(command.getTo())
+                .setTimeMs(run.getStoppedMs())
+                .setPeer(run.getTo())
                 .setKind(head.getKind())
                 .setLabels(head.getLabels())
                 .setStateHash(stay.getStateHash())
                 .setStep(stay.getStep())
-                .setRequestedBy(command.getRequestedBy())
-                .setReason(command.getReason())
-                .setRequestId(command.getRequestId())
-                .setPolicyVersion(zone.policy().getVersion()));
+                .setRequestedBy(run.getRequestedBy())
+                .setReason(run.getReason())
+                .setRequestId(run.getRequestId())
+                .setPolicyVersion(run.getPolicyVersion()));
     Transfer transfer =
         Transfer.newBuilder()
             .setSeal(seal.head())
             .setLeaf(seal.place().getIndex())
             .setStay(stay)
             .setSealedMs(scribe.timeMs())
-            .setDrain(command.getDrain())
+            .setDrain(run.getDrain())
             .build();
     zone.transfers().add(transfer);
     scribe.save(
         job, next.setStanding(Standing.SEALED).setHead(seal.head()).setStay(stay).clearWorker());
     scribe.changes().onSealed(transfer);
+    return transfer.getLeaf();
   }
 
   void reclaim(String job) {
@@ -73,7 +89,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   }
 
   /** A verdict with no unsettled transfer is a repeat, and changes nothing. */
-  void settle(OpenBundle verdicts) {
+  void settle(OpenBundle verdicts, Map<Integer, String> workers) {
     Archive.Copy copy = zone.archive().new Copy(verdicts);
     var settled = new ArrayList<Transfer>();
     var admitted = new ArrayList<Transfer>();
@@ -89,7 +105,7 @@ record Sender(ZoneState zone, Scribe scribe) {
         depart(transfer, row, stillAway, copy.place(offset));
         admitted.add(transfer);
       } else if (row.getStanding() == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
-        bringBack(transfer, row, verdict, copy.place(offset));
+        bringBack(transfer, row, verdict, copy.place(offset), workers.getOrDefault(offset, ""));
       } else if (stillAway || row.getUnconfirmedCount() == 0) {
         // Somebody lied, and the sink has said which branch it took. Until then this waits.
         zone.jobs().eraseState(transfer.getStay());
@@ -120,7 +136,8 @@ record Sender(ZoneState zone, Scribe scribe) {
     close(transfer, RecordType.ADMIT, admit);
   }
 
-  private void bringBack(Transfer transfer, JobRow row, HashedRecord abort, Place abortPlace) {
+  private void bringBack(
+      Transfer transfer, JobRow row, HashedRecord abort, Place abortPlace, String worker) {
     Head seal = transfer.getSeal();
     var next = row.toBuilder();
     if (row.getStanding() == Standing.DISPUTED) {
@@ -133,7 +150,7 @@ record Sender(ZoneState zone, Scribe scribe) {
             next,
             aborted,
             scribe.draft(RecordType.RETURN, seal.getJob(), aborted).setPeer(seal.getPeer()));
-    scribe.open(next, back.head(), transfer.getStay());
+    scribe.open(next, back.head(), transfer.getStay(), worker);
     close(transfer, RecordType.RETURN, abortPlace, back.place());
   }
 

@@ -28,8 +28,13 @@ public final class Workforce {
 
   /** A live worker that has the job's kind, or "" if there is none. */
   public String choose(Head job) {
-    List<String> able = idsByKind.get(job.getKind());
-    return able == null ? "" : able.get(Math.floorMod(job.getJob().hashCode(), able.size()));
+    List<String> able = having(job.getKind());
+    return able.isEmpty() ? "" : able.get(Math.floorMod(job.getJob().hashCode(), able.size()));
+  }
+
+  /** The live workers that have this kind of job, in order of id. */
+  public List<String> having(String kind) {
+    return idsByKind.getOrDefault(kind, List.of());
   }
 
   void join(WorkerInfo worker) {

@@ -15,6 +15,7 @@ import custody.core.Refused;
 import custody.core.Store;
 import custody.core.Trust;
 import custody.core.log.Command;
+import custody.core.migration.Format1;
 import custody.core.rows.JobRow;
 import custody.core.rows.Stay;
 import custody.core.rows.TrustRow;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A zone's state machine. Every replica applies the same entries and so writes the same records.
- * Each command is validated here, whatever its proposer checked, and so is foreign evidence (R9).
+ * The leader has made each decision (R15). What is checked here is epochs, standing, the versions
+ * that it decided by, and foreign evidence (R9).
  */
 public final class ZoneState {
   private final String name;
@@ -44,6 +46,7 @@ public final class ZoneState {
   private final Peers peers;
   private final Drains drains;
   private final Routing routing = new Routing(this);
+  private final Format1 format1 = new Format1(this);
 
   public ZoneState(String name, Store store) {
     this(name, store, CachedRows.TINY_BYTES);
@@ -74,7 +77,8 @@ public final class ZoneState {
     var results = new ArrayList<Applied>(entry.commands().size());
     for (Command command : entry.commands()) {
       try {
-        results.add(apply(command, entry, scribe));
+        Command decided = entry.format() == 1 ? format1.decide(command, entry) : command;
+        results.add(decided == null ? Applied.OK : apply(decided, entry, scribe));
       } catch (Refused refused) {
         results.add(new Applied(refused, List.of()));
       }
@@ -104,7 +108,7 @@ public final class ZoneState {
     var governance = new Governance(this, entry.timeMs());
     switch (command.getCommandCase()) {
       case RECEIVE -> {
-        Envelopes envelopes = command.getReceive();
+        Envelopes envelopes = command.getReceive().getEnvelopes();
         governance.learnRoster(
             envelopes.getSeals().getCertificate().getZone(), envelopes.getRoster());
         OpenBundle seals = certified(entry.opened(envelopes.getSeals()));
@@ -113,13 +117,18 @@ public final class ZoneState {
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
                 .toList();
         return new Applied(
-            null, new Receiver(this, scribe, carried).receive(seals, envelopes.getParcelsList()));
+            null, new Receiver(this, scribe, carried).receive(seals, command.getReceive()));
       }
       case CREATE -> {
         return new Applied(null, holder.create(command.getCreate()));
       }
-      case SEAL -> sender.seal(command.getSeal());
-      case SETTLE -> sender.settle(certified(entry.opened(command.getSettle())));
+      case SEAL -> {
+        return new Applied(null, sender.seal(command.getSeal()));
+      }
+      case SETTLE ->
+          sender.settle(
+              certified(entry.opened(command.getSettle().getVerdicts())),
+              command.getSettle().getWorkersMap());
       case RECLAIM -> sender.reclaim(command.getReclaim());
       case CONFIRM -> command.getConfirm().getJobsList().forEach(this::confirm);
       case ASSIGN -> holder.assign(command.getAssign());
@@ -127,7 +136,7 @@ public final class ZoneState {
       case RETIRE -> holder.retire(command.getRetire());
       case JOIN_WORKER -> workers.join(command.getJoinWorker());
       case DROP_WORKER -> workers.drop(command.getDropWorker());
-      case SET_POLICY -> governance.setPolicy(command.getSetPolicy());
+      case ADOPT_POLICY -> governance.adopt(command.getAdoptPolicy());
       case START_DRAIN -> governance.startDrain(command.getStartDrain());
       case UPDATE_DRAIN -> drains.update(command.getUpdateDrain(), entry.timeMs());
       case LEAVE_BEHIND -> drains.leaveBehind(command.getLeaveBehind(), entry.timeMs());
@@ -141,7 +150,16 @@ public final class ZoneState {
         }
       }
       case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
-      case SINK_CALL, LEDGER_MARK, COPY_ROWS, START_MARKS, JUDGE_MARK, COMMAND_NOT_SET ->
+      case SINK_CALL,
+          LEDGER_MARK,
+          COPY_ROWS,
+          START_MARKS,
+          JUDGE_MARK,
+          UNDECIDED_SEAL,
+          UNDECIDED_RECEIVE,
+          UNDECIDED_SETTLE,
+          UNDECIDED_POLICY,
+          COMMAND_NOT_SET ->
           throw new IllegalStateException(
               "the zone's log holds an unknown command; run a newer release");
     }
@@ -254,12 +272,23 @@ public final class ZoneState {
     return row.setAdvertVersion(row.getAdvertVersion() + 1);
   }
 
+  /** Refuses a command unless what the leader decided it by still holds. */
+  void checkDecidedBy(long policyVersion, boolean restHolds) {
+    if (policyVersion != policy().getVersion() || !restHolds) {
+      throw Applied.outdated();
+    }
+  }
+
   JobRow held(String job, long epoch) {
     JobRow held = jobs.get(job);
-    if (held.getStanding() != JobRow.Standing.HELD || held.getHead().getEpoch() != epoch) {
+    if (!holds(held, epoch)) {
       throw Refused.notNow("the zone does not hold that epoch");
     }
     return held;
+  }
+
+  static boolean holds(JobRow row, long epoch) {
+    return row.getStanding() == JobRow.Standing.HELD && row.getHead().getEpoch() == epoch;
   }
 
   /** Stores a worker's state, unless the stored one is as far along. */

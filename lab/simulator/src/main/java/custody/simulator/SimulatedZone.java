@@ -125,7 +125,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     for (Command command : entry.commands()) {
       world.trace.reachIf(command.hasCheckpoint(), Rarity.CHECKPOINT_STORED);
       world.trace.reachIf(command.getRetire().getReason().equals("finished"), Rarity.JOB_FINISHED);
-      Envelopes envelopes = command.getReceive();
+      Envelopes envelopes = command.getReceive().getEnvelopes();
       OpenBundle seals = entry.opened(envelopes.getSeals());
       for (int i = 0;
           seals != null && i < Math.min(seals.records().size(), envelopes.getParcelsCount());

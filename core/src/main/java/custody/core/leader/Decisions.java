@@ -1,0 +1,152 @@
+package custody.core.leader;
+
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.Envelopes;
+import custody.api.Head;
+import custody.api.Parcel;
+import custody.api.Policy;
+import custody.api.RecordType;
+import custody.api.SetPolicyRequest;
+import custody.core.log.AdoptPolicy;
+import custody.core.log.AssignJob;
+import custody.core.log.Checkpoint;
+import custody.core.log.Command;
+import custody.core.log.CreateJob;
+import custody.core.log.ReceiveJobs;
+import custody.core.log.SealJob;
+import custody.core.log.SealJobs;
+import custody.core.log.SettleJobs;
+import custody.core.rows.JobRow;
+import custody.core.rows.Transfer;
+import custody.core.zone.Drains;
+import custody.core.zone.Governance;
+import custody.core.zone.ZoneState;
+import custody.lineage.HashedRecord;
+import custody.lineage.LineageException;
+import custody.lineage.OpenBundle;
+import custody.lineage.Succession;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the commands that hold a decision: a rule's verdict, a worker or a reason (R15). Replicas
+ * only copy these from the log, so a release may change anything here.
+ */
+record Decisions(ZoneState zone) {
+  private static final int DEFAULT_EVICTIONS_PER_MINUTE = 6000;
+
+  /** The versions of the two policies that let a job go to some zone. */
+  record Basis(long policyVersion, long peerPolicyVersion) {}
+
+  Basis basis(String to) {
+    return new Basis(
+        zone.policy().getVersion(), zone.peers().get(to).getAdvert().getPolicy().getVersion());
+  }
+
+  Command.Builder create(CreateJob job, long allowedByVersion) {
+    Head head = Head.newBuilder().setJob(job.getJob()).setKind(job.getKind()).build();
+    return Command.newBuilder()
+        .setCreate(
+            job.toBuilder()
+                .setPolicyVersion(allowedByVersion)
+                .setWorker(zone.workers().choose(head)));
+  }
+
+  /** A run of one. */
+  Command.Builder seal(SealJob.Builder move, Basis allowedBy) {
+    return Command.newBuilder()
+        .setSeal(
+            SealJobs.newBuilder()
+                .setTo(move.getTo())
+                .setRequestedBy(move.getRequestedBy())
+                .setReason(move.getReason())
+                .setRequestId(move.getRequestId())
+                .setDrain(move.getDrain())
+                .setStoppedMs(move.getStoppedMs())
+                .setPolicyVersion(allowedBy.policyVersion())
+                .setPeerPolicyVersion(allowedBy.peerPolicyVersion())
+                .addJobs(move.getJob())
+                .addEpochs(move.getEpoch())
+                .addCheckpoints(
+                    Checkpoint.newBuilder().setState(move.getState()).setStep(move.getStep())));
+  }
+
+  /** Null if the envelopes are malformed. Each replica checks that they are certified. */
+  Command.@Nullable Builder receive(Envelopes envelopes) {
+    if (envelopes.getParcelsCount() != envelopes.getSeals().getRecordsCount()) {
+      return null;
+    }
+    var run =
+        ReceiveJobs.newBuilder()
+            .setEnvelopes(envelopes)
+            .setPolicyVersion(zone.policy().getVersion())
+            .setIfOtherBranch("this zone has another branch of the job's chain")
+            .setIfWrongState("the state does not match its seal");
+    try {
+      envelopes.getSeals().getRecordsList().forEach(seal -> judge(seal, run));
+    } catch (LineageException _) {
+      return null;
+    }
+    return Command.newBuilder().setReceive(run);
+  }
+
+  private void judge(ByteString seal, ReceiveJobs.Builder run) {
+    int offset = run.getRefusalsCount();
+    Head job = Succession.headAfter(null, HashedRecord.parse(seal));
+    boolean reclaimed = !run.getEnvelopesOrBuilder().getParcels(offset).hasState();
+    String refusal = zone.routing().objectionToArrival(job, job.getZone(), reclaimed);
+    run.addRefusals(Objects.requireNonNullElse(refusal, ""))
+        .addWorkers(refusal == null ? zone.workers().choose(job) : "");
+    if (refusal != null) {
+      run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
+    }
+  }
+
+  Command.Builder settle(OpenBundle verdicts) {
+    var run = SettleJobs.newBuilder().setVerdicts(verdicts.bundle());
+    for (int offset = 0; offset < verdicts.records().size(); offset++) {
+      CustodyRecord verdict = verdicts.records().get(offset).record();
+      if (verdict.getType() == RecordType.ABORT) {
+        Transfer transfer = zone.transfers().get(verdict.getJob(), verdict.getEpoch());
+        run.putWorkers(offset, transfer == null ? "" : zone.workers().choose(transfer.getSeal()));
+      }
+    }
+    return Command.newBuilder().setSettle(run);
+  }
+
+  Command.Builder assign(String job, long epoch, boolean fenced) {
+    JobRow row = zone.jobs().getActive(job);
+    return Command.newBuilder()
+        .setAssign(
+            AssignJob.newBuilder()
+                .setJob(job)
+                .setEpoch(epoch)
+                .setFenced(fenced)
+                .setWorker(zone.workers().choose(row.getHead()))
+                .setReason(
+                    "worker " + row.getWorker() + (fenced ? " was fenced" : " went silent")));
+  }
+
+  Command.Builder policy(SetPolicyRequest request) {
+    Policy old = zone.policy();
+    Policy policy = request.getPolicy().toBuilder().setVersion(old.getVersion() + 1).build();
+    var adopt = AdoptPolicy.newBuilder().setPolicy(policy);
+    if (!policy.getStay().isEmpty() && !policy.getStay().equals(old.getStay())) {
+      int pace = request.getEvictPerMinute();
+      DrainPlan.Builder plan =
+          Governance.eviction(policy).setPerMinute(pace == 0 ? DEFAULT_EVICTIONS_PER_MINUTE : pace);
+      adopt.setEviction(drain(plan.build(), policy.getRequestedBy()));
+    }
+    return Command.newBuilder().setAdoptPolicy(adopt);
+  }
+
+  DrainInfo.Builder drain(DrainPlan plan, String requestedBy) {
+    var drain = DrainInfo.newBuilder().setPlan(plan).setRequestedBy(requestedBy);
+    return Drains.takesEverything(plan)
+        ? drain
+        : drain.setTotal(zone.routing().countHeld(zone.routing().selector(plan)));
+  }
+}
