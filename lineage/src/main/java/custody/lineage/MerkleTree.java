@@ -84,6 +84,27 @@ public final class MerkleTree {
     }
   }
 
+  /** RFC 6962's proof of one leaf, in the tree of the first {@code size}. */
+  public List<ByteString> proveInclusion(long index, long size) {
+    Objects.checkFromToIndex(index, size, this.size);
+    var downwards = new ArrayList<ByteString>();
+    for (long start = 0, end = size; end - start > 1; ) {
+      long split = Proofs.split(start, end);
+      if (index < split) {
+        downwards.add(hash(split, end));
+        end = split;
+      } else {
+        downwards.add(hash(start, split));
+        start = split;
+      }
+    }
+    return List.copyOf(downwards.reversed());
+  }
+
+  public ByteString leafHash(long index) {
+    return hash(Objects.checkIndex(index, size), index + 1);
+  }
+
   /** RFC 6962's proof that one size extends another. Empty if the old is 0 or they are equal. */
   public List<ByteString> proveConsistency(long oldSize, long size) {
     Objects.checkFromToIndex(oldSize, size, this.size);

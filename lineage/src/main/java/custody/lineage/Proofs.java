@@ -22,6 +22,7 @@ public final class Proofs {
     if (index < 0 || index >= size) {
       throw new LineageException("a tree of " + size + " leaves has no leaf " + index);
     }
+    requireHashes(leafHash, root);
     Iterator<ByteString> downwards = proof.reversed().iterator();
     if (!rootOver(0, size, index, leafHash, downwards).equals(root) || downwards.hasNext()) {
       throw new LineageException("the inclusion proof does not lead to the checkpoint's root");
@@ -50,6 +51,7 @@ public final class Proofs {
     if (oldSize < 0 || oldSize > size) {
       throw new LineageException("a tree of " + size + " cannot extend one of " + oldSize);
     }
+    requireHashes(oldRoot, root);
     Iterator<ByteString> downwards = proof.reversed().iterator();
     Roots proven =
         oldSize == 0
@@ -78,6 +80,12 @@ public final class Proofs {
     }
     Roots right = rootsOver(split, end, oldSize, oldRoot, proof);
     return new Roots(Hashes.node(sibling, right.older()), Hashes.node(sibling, right.newer()));
+  }
+
+  private static void requireHashes(ByteString one, ByteString other) {
+    if (one.size() != Hashes.BYTES || other.size() != Hashes.BYTES) {
+      throw new LineageException("a leaf's hash and a root must each have 32 bytes");
+    }
   }
 
   private static ByteString next(Iterator<ByteString> proof) {

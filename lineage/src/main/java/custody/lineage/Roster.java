@@ -103,6 +103,16 @@ public final class Roster {
     return open(root.signNote(text.toString()).toString(), zone, root.verifierKey()).note();
   }
 
+  /** The zone that a roster claims to be of, unchecked. */
+  public static String zoneOf(String note) {
+    return new Roster(note, SignedNote.parse(note).text()).zone;
+  }
+
+  /** The hash of a roster as a leaf of its zone's tree. */
+  public static ByteString leafHash(String note) {
+    return Hashes.leaf(ByteString.copyFromUtf8(note));
+  }
+
   public String note() {
     return note;
   }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,7 @@ class MerkleTreeTest {
     ByteString root = Rfc6962.root(leaves);
     List<ByteString> proof = Rfc6962.path(index, leaves);
 
+    assertThat(treeOf(leaves).proveInclusion(index, size)).isEqualTo(proof);
     fails(() -> Proofs.checkInclusion(leaves.get(other), index, size, root, proof));
     fails(() -> Proofs.checkInclusion(leaf, other, size, root, proof));
     fails(() -> Proofs.checkInclusion(leaf, -1, size, root, proof));
@@ -131,6 +133,14 @@ class MerkleTreeTest {
       default -> spoilt.set(at, Damage.any(proof.get(at), random));
     }
     return spoilt;
+  }
+
+  @Example
+  void aHashOfAnotherLengthProvesNothing() {
+    ByteString tooShort = ByteString.copyFromUtf8("root");
+    fails(() -> Proofs.checkInclusion(ByteString.EMPTY, 0, 1, ByteString.EMPTY, List.of()));
+    fails(() -> Proofs.checkConsistency(0, Proofs.EMPTY_ROOT, 5, tooShort, List.of()));
+    fails(() -> Proofs.checkConsistency(5, tooShort, 5, tooShort, List.of()));
   }
 
   private static void fails(Runnable check) {

@@ -43,6 +43,19 @@ public final class Timeline {
                 .formatted(job, Text.count(records, "record"), describe(Whereabouts.after(head))));
   }
 
+  /** For a chain whose end may have been cut off. */
+  static String verifiedUpTo(String job, int records, CustodyRecord last) {
+    return Style.GREEN.on("Verified")
+        + Text.printable(
+            " %s: %s in one certified chain, up to %s's %s at %s. There may be later ones: --ask-sink checks"
+                .formatted(
+                    job,
+                    Text.count(records, "record"),
+                    last.getZone(),
+                    event(last),
+                    Text.time(last.getTimeMs())));
+  }
+
   static String describe(Whereabouts at) {
     return switch (at.state()) {
       case NOT_CREATED -> "not yet created";

@@ -2,11 +2,13 @@ package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
 import custody.api.Federation;
+import custody.api.Head;
+import custody.cli.Connection;
 import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
-import custody.cli.Home;
 import custody.cli.output.Output;
+import custody.client.CustodyClient;
 import custody.lineage.Chain;
 import custody.lineage.ExportVerifier;
 import custody.lineage.LineageException;
@@ -17,11 +19,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Needs no cluster and no credentials. */
+/** Needs no cluster and no credentials, unless it is to ask the sink. */
 @Command(
     name = "verify",
     description = "Check exported lineages offline, against the federation file's public keys.")
@@ -32,19 +36,27 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Made by `custody lineage export`. Give - for standard input.")
   List<Path> files = List.of();
 
-  @Mixin Home home = new Home();
+  @Option(
+      names = "--ask-sink",
+      description = "Also check that each lineage's last record is still the sink's head.")
+  boolean askSink;
+
+  @Mixin Connection connection = new Connection();
   @Mixin Output output = new Output();
 
-  record Verified(String job, int records, CustodyRecord head) {}
+  /** Offline, nothing shows that the chain ends at its last record. */
+  record Verified(String job, int records, CustodyRecord head, boolean headConfirmed) {}
 
   @Override
   public Integer call() throws IOException {
-    Federation federation = FederationFile.read(home.federationFile());
-    for (Path file : files) {
-      try (InputStream export = open(file)) {
-        ExportVerifier.verify(export, federation, this::report);
-      } catch (LineageException e) {
-        throw Failure.failed("%s does not verify: %s", file, Errors.messageOf(e));
+    Federation federation = FederationFile.read(connection.home().federationFile());
+    try (CustodyClient client = askSink ? connection.open() : null) {
+      for (Path file : files) {
+        try (InputStream export = open(file)) {
+          ExportVerifier.verify(export, federation, chain -> report(chain, client));
+        } catch (LineageException e) {
+          throw Failure.failed("%s does not verify: %s", file, Errors.messageOf(e));
+        }
       }
     }
     return Exit.OK;
@@ -57,11 +69,27 @@ public final class VerifyCommand implements Callable<Integer> {
     return file.toString().equals("-") ? System.in : Files.newInputStream(file);
   }
 
-  private void report(Chain chain) {
-    var found =
-        new Verified(chain.job(), chain.records().size(), chain.records().getLast().record());
+  private void report(Chain chain, @Nullable CustodyClient client) {
+    if (client != null) {
+      requireHead(chain, client);
+    }
+    int records = chain.records().size();
+    CustodyRecord last = chain.records().getLast().record();
     output.show(
-        found,
-        () -> System.out.println(Timeline.verified(found.job(), found.records(), found.head())));
+        new Verified(chain.job(), records, last, askSink),
+        () ->
+            System.out.println(
+                askSink
+                    ? Timeline.verified(chain.job(), records, last)
+                    : Timeline.verifiedUpTo(chain.job(), records, last)));
+  }
+
+  private static void requireHead(Chain chain, CustodyClient client) {
+    Head head = CustodyClient.await(client.sink().heads(List.of(chain.job()))).getFirst().getHead();
+    if (!head.getHash().equals(chain.head().getHash())) {
+      throw Failure.failed(
+          "the export of %s ends at record %d, which is not the sink's head. See `custody lineage show`",
+          chain.job(), chain.head().getPosition());
+    }
   }
 }

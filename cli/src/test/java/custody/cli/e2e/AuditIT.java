@@ -4,9 +4,12 @@ import static custody.api.JobInfo.Status.RUNNING;
 import static custody.api.JobInfo.Status.WAITING;
 import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import custody.api.Federation;
 import custody.api.JobInfo;
+import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.client.CustodyClient;
 import custody.client.audit.AuditReport;
@@ -16,8 +19,10 @@ import custody.client.audit.Finding.Check;
 import custody.drill.LocalCluster;
 import custody.keys.Rotation;
 import custody.lineage.Hashes;
+import custody.lineage.LineageException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -85,6 +90,31 @@ class AuditIT {
           }
         };
     finds(audit("z03", lie), Check.CHAIN, "rover", "z03 sent false evidence");
+  }
+
+  @Test
+  void departuresNoticeALeafThatIsLeftOut() {
+    List<Consumer<RecordsReply.Builder>> lies =
+        List.of(
+            page -> page.clearBundles(),
+            page -> page.clearRosterLeaves(),
+            page -> page.clearBundles().setSize(1).setNextIndex(1),
+            page -> page.getRosterLeavesBuilder(0).setIndex(1));
+    for (Consumer<RecordsReply.Builder> lie : lies) {
+      Auditor auditor = auditor("z02", reply -> lie.accept(reply.getListRecordsBuilder()));
+      assertThatThrownBy(() -> auditor.departures("z02", Instant.MIN, Instant.MAX, _ -> {}))
+          .isInstanceOf(LineageException.class);
+    }
+  }
+
+  @Test
+  void aFederationFileThatLacksAZoneMakesItIncompleteAndAccusesNobody() {
+    Federation old = operator.directory().federation().toBuilder().removeZones(2).build();
+    var auditor = new Auditor(calls("", _ -> {}), old, Duration.ofSeconds(10));
+
+    assertThat(auditor.lineage("rover").problem()).contains("z03 is not in the federation file");
+    assertThat(auditor.audit(null, (_, _) -> {}).verdict())
+        .isEqualTo(AuditReport.Verdict.INCOMPLETE);
   }
 
   @Test
@@ -215,19 +245,24 @@ class AuditIT {
 
   /** An audit that hears one zone's replies only after they have been changed. */
   private AuditReport audit(String liar, Consumer<Reply.Builder> lie) {
-    Auditor.Calls calls =
-        (site, request) ->
-            operator
-                .exchange(site, request, operator.timeout())
-                .thenApply(reply -> {
-                  Reply.Builder heard = reply.toBuilder();
-                  if (site.equals(liar)) {
-                    lie.accept(heard);
-                  }
-                  return heard.build();
-                });
-    return new Auditor(calls, operator.directory().federation(), Duration.ofSeconds(10))
-        .audit(null, (_, _) -> {});
+    return auditor(liar, lie).audit(null, (_, _) -> {});
+  }
+
+  private Auditor auditor(String liar, Consumer<Reply.Builder> lie) {
+    return new Auditor(calls(liar, lie), operator.directory().federation(), Duration.ofSeconds(10));
+  }
+
+  private Auditor.Calls calls(String liar, Consumer<Reply.Builder> lie) {
+    return (site, request) ->
+        operator
+            .exchange(site, request, operator.timeout())
+            .thenApply(reply -> {
+              Reply.Builder heard = reply.toBuilder();
+              if (site.equals(liar)) {
+                lie.accept(heard);
+              }
+              return heard.build();
+            });
   }
 
   private static void finds(AuditReport report, Check check, String subject, String problem) {

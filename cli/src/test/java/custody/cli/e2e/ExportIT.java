@@ -119,6 +119,20 @@ class ExportIT {
   }
 
   @Test
+  void anEndCutOffWithItsHeaderMendedPassesOnlyOffline() throws IOException {
+    cluster.ok("verify", directory.resolve("genuine.jsonl"), "--ask-sink").says("retired in z01");
+    records.subList(SEAL + 1, records.size()).clear();
+    heading.getFirst().addProperty("head_position", SEAL);
+    heading.getFirst().addProperty("head_hash", Base64Text.encode(hashOf(seal())));
+
+    verify(text()).getFirst().exits(0).says("up to z02's seal to z03", "may be later ones");
+    cluster
+        .run("verify", directory.resolve("export.jsonl"), "--ask-sink")
+        .exits(1)
+        .says("ends at record 3, which is not the sink's head");
+  }
+
+  @Test
   void rejectReorderedRecords() throws IOException {
     Collections.swap(records, SEAL, SEAL + 1);
     rejected(SEAL, "out of order");

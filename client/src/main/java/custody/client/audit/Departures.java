@@ -5,24 +5,31 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
+import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.ListRecordsRequest;
 import custody.api.RecordType;
 import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.RosterLeaf;
 import custody.client.audit.Departure.Outcome;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.HashedRecord;
 import custody.lineage.LineageException;
+import custody.lineage.Proofs;
+import custody.lineage.Roster;
+import custody.lineage.Rosters;
 import custody.lineage.Succession;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Finds a zone's Seals and their verdicts. Clocks can step back, so it reads the whole tree. */
 final class Departures {
@@ -40,17 +47,49 @@ final class Departures {
     for (long index = 0; index < end; ) {
       RecordsReply page = page(index);
       end = Math.min(end, page.getSize());
-      if (page.getNextIndex() <= index && index < end) {
-        throw new LineageException(zone + " withholds its records from leaf " + index + " on");
-      }
+      List<CertifiedRecord> records = ZoneRecords.check(inquiry, zone, page);
+      requireEveryLeaf(index, page, records);
       List<HashedRecord> seals =
-          ZoneRecords.check(inquiry, zone, page).stream()
+          records.stream()
               .map(CertifiedRecord::hashed)
               .filter(hashed -> isSealBetween(hashed.record(), from, until))
               .toList();
       Map<ByteString, HashedRecord> successors = successorsOf(seals);
       seals.forEach(seal -> each.accept(departure(seal, successors)));
       index = page.getNextIndex();
+    }
+  }
+
+  /** A zone could otherwise hide a Seal, or the end of its tree, behind honest proofs. */
+  private void requireEveryLeaf(long from, RecordsReply page, List<CertifiedRecord> records) {
+    var proven = new ArrayList<Long>();
+    for (CertifiedRecord record : records) {
+      requireWholeTree(record.certificate(), page);
+      proven.add(record.index());
+    }
+    for (RosterLeaf leaf : page.getRosterLeavesList()) {
+      Certificate certificate = leaf.getCertificate();
+      requireWholeTree(certificate, page);
+      Rosters.find(ZoneRecords.rosters(inquiry, page), zone, certificate.getRosterVersion())
+          .check(certificate);
+      Proofs.checkInclusion(
+          Roster.leafHash(inquiry.rosters().open(leaf.getRoster()).note()),
+          leaf.getIndex(),
+          certificate.getSize(),
+          certificate.getRoot(),
+          leaf.getProofList());
+      proven.add(leaf.getIndex());
+    }
+    List<Long> due =
+        LongStream.range(from, page.getNextIndex()).limit(proven.size() + 1L).boxed().toList();
+    if (due.isEmpty() || !due.equals(proven.stream().sorted().toList())) {
+      throw new LineageException(zone + " withholds or repeats records, from leaf " + from + " on");
+    }
+  }
+
+  private void requireWholeTree(Certificate certificate, RecordsReply page) {
+    if (!certificate.getZone().equals(zone) || certificate.getSize() != page.getSize()) {
+      throw new LineageException(zone + " lists its records under another tree's certificate");
     }
   }
 

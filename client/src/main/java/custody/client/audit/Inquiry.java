@@ -73,10 +73,19 @@ final class Inquiry {
     }
   }
 
+  /** A site that the federation file lacks counts as unreachable from then on. */
+  boolean knows(String site) {
+    if (zones.contains(site) || shards.sites().contains(site)) {
+      return true;
+    }
+    unreachable.putIfAbsent(site, site + " is not in the federation file; get a newer one");
+    return false;
+  }
+
   /** The site's answer, or null if it is unreachable or refuses. NOT_FOUND counts as an answer. */
   @Nullable Reply ask(String site, Request.Builder request) {
-    if (!zones.contains(site) && !shards.sites().contains(site)) {
-      unreachable.putIfAbsent(site, site + " is not in the federation file");
+    if (!knows(site)) {
+      return null;
     }
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     while (!unreachable.containsKey(site)) {

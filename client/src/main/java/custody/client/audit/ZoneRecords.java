@@ -54,10 +54,13 @@ final class ZoneRecords {
   /** The records in a zone's reply, once its proofs and signatures are checked. */
   static List<CertifiedRecord> check(Inquiry inquiry, String zone, RecordsReply reply) {
     try {
-      List<Roster> rosters = reply.getRostersList().stream().map(inquiry.rosters()::open).toList();
+      List<Roster> rosters = rosters(inquiry, reply);
       var records = new ArrayList<CertifiedRecord>();
       for (Bundle bundle : reply.getBundlesList()) {
         Certificate certificate = bundle.getCertificate();
+        if (!inquiry.knows(certificate.getZone())) {
+          continue;
+        }
         Roster roster =
             Rosters.find(rosters, certificate.getZone(), certificate.getRosterVersion());
         for (CertifiedRecord found : CertifiedRecord.allOf(OpenBundle.open(bundle), roster)) {
@@ -74,5 +77,13 @@ final class ZoneRecords {
     } catch (LineageException e) {
       throw new LineageException(zone + " sent false evidence: " + e.getMessage(), e);
     }
+  }
+
+  /** A zone that is newer than the federation file leaves the answer incomplete, and not false. */
+  static List<Roster> rosters(Inquiry inquiry, RecordsReply reply) {
+    return reply.getRostersList().stream()
+        .filter(note -> inquiry.knows(Roster.zoneOf(note)))
+        .map(inquiry.rosters()::open)
+        .toList();
   }
 }

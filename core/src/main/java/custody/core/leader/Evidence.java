@@ -10,6 +10,7 @@ import custody.api.Limits;
 import custody.api.ListRecordsRequest;
 import custody.api.RecordsReply;
 import custody.api.Reply;
+import custody.api.RosterLeaf;
 import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
@@ -19,7 +20,6 @@ import custody.core.zone.Archive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Gives auditors and peers the zone's records and checkpoints, with proofs. */
@@ -93,12 +93,20 @@ final class Evidence {
                   ? request.getFromIndex()
                   : certificate.getSize();
           long to = Math.min(certificate.getSize(), from + Inputs.pageSize(request.getLimit()));
-          List<Place> places =
-              LongStream.range(from, to)
-                  .filter(leaf -> archive.leaf(leaf) != null)
-                  .mapToObj(leaf -> Place.newBuilder().setIndex(leaf).build())
-                  .toList();
-          return Reply.newBuilder().setListRecords(reply(certificate, places).setNextIndex(to));
+          var places = new ArrayList<Place>();
+          var rosters = new ArrayList<RosterLeaf>();
+          for (long leaf = from; leaf < to; leaf++) {
+            if (archive.leaf(leaf) == null) {
+              rosters.add(archive.proveRoster(certificate, leaf));
+            } else {
+              places.add(Place.newBuilder().setIndex(leaf).build());
+            }
+          }
+          RecordsReply.Builder page = reply(certificate, places).addAllRosterLeaves(rosters);
+          if (places.isEmpty()) {
+            page.addRosters(term.state().roster().note());
+          }
+          return Reply.newBuilder().setListRecords(page.setNextIndex(to));
         });
   }
 

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.StringValue;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
+import custody.api.RosterLeaf;
 import custody.core.Key;
 import custody.core.Lru;
 import custody.core.Store;
@@ -14,7 +16,6 @@ import custody.core.rows.Episode;
 import custody.core.rows.Place;
 import custody.core.rows.ZoneRow;
 import custody.lineage.HashedRecord;
-import custody.lineage.Hashes;
 import custody.lineage.MerkleTree;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
@@ -62,7 +63,7 @@ public final class Archive {
 
   /** A roster is a leaf too, but is kept elsewhere. */
   void append(Roster roster) {
-    tree.append(Hashes.leaf(ByteString.copyFromUtf8(roster.note())));
+    tree.append(Roster.leafHash(roster.note()));
     leaves.append(ByteString.EMPTY);
   }
 
@@ -113,6 +114,20 @@ public final class Archive {
       bundle.addIndexes(leaf).addRecords(requireNonNull(leaf(leaf)));
     }
     return bundle.setProof(tree.prove(certificate.getSize(), ascendingLeaves)).build();
+  }
+
+  /** Certifies the zone's own roster at this leaf. */
+  public RosterLeaf proveRoster(Certificate certificate, long leaf) {
+    var proven = RosterLeaf.newBuilder().setIndex(leaf).setCertificate(certificate);
+    store.forEach(
+        Key.of(Keys.ROSTERS, certificate.getZone()),
+        StringValue.parser(),
+        (_, note) -> {
+          if (Roster.leafHash(note.getValue()).equals(tree.leafHash(leaf))) {
+            proven.setRoster(note.getValue());
+          }
+        });
+    return proven.addAllProof(tree.proveInclusion(leaf, certificate.getSize())).build();
   }
 
   /** Whether {@link #prove} can certify the record there, given this certificate of the zone's. */
