@@ -22,3 +22,26 @@ At d27f02e, 2 million rows went into 8 zones with workers in 62 and 73 s, on 32 
 
 In the run that we stopped, both zones changed leader. We did not find out why, nor whether it would have ended. A later import
 of 100,000 ended with every job made, through four changes of leader, two of which we caused with a pause of 4 s.
+
+## Telling rows from titles and notes
+
+**Problem.** A list that had been sorted with its header lost the 20 of 30 rows above it, and exited 0. A row `Total`, a Markdown
+fence and psql's `(2 rows)` each became a job and paid. A heading `Label:Region` slipped jobs past a rule on `region`.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse anything above the header | Spreadsheets' titles are common, and 0.2.0 read them |
+| Judge a line by its number of cells | A spreadsheet pads a title with separators, and a one-column list has none |
+| **Judge the cell where an id would be, against the first row's** | Prose among plain ids is a note. Anything that could be an id is a row, and out of place it is an error |
+| Fold label keys to lower case | It would silently change `costCenter`, which 0.2.0 kept. Capitalizing is what tools do to headings, so only that is refused |
+
+The rule errs towards refusing. A job that is really called `Total` must come as JSON Lines. A file that is cut off inside
+its very last cell still reads as whole, since clean files often lack the final newline.
+
+## Listing jobs that move
+
+**Problem.** During a drain `job list` missed up to 2,373 of 20,000 jobs, and showed others twice: each zone's page is of another moment.
+
+Reading each page twice only narrows the window. Having zones list departed jobs too makes every list as long as history. The sink's
+list of heads is in the same order and never loses a job, so the command merges it in, keeps each job's highest epoch, and looks up
+the few that no zone listed. The price is that a list of all zones is incomplete, and says so, while a shard is silent.

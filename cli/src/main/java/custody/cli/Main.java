@@ -130,6 +130,7 @@ public final class Main {
 
   /** Only the last command runs, so `drain --dry-run cancel` would drop its --dry-run. */
   private static int execute(ParseResult parsed) {
+    requireDecoded(parsed);
     for (ParseResult outer = parsed; outer.hasSubcommand(); outer = outer.subcommand()) {
       boolean asksForHelp = outer.isUsageHelpRequested() || outer.isVersionHelpRequested();
       if (!outer.matchedArgs().isEmpty() && !asksForHelp) {
@@ -140,6 +141,18 @@ public final class Main {
       }
     }
     return new CommandLine.RunLast().execute(parsed);
+  }
+
+  /** A garbled rule or label would be taken, and would match nothing. */
+  private static void requireDecoded(ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.contains("\ufffd")) {
+        throw new ParameterException(
+            parsed.commandSpec().commandLine(),
+            "\"%s\" is not %s text. Set LC_ALL to the terminal's locale"
+                .formatted(argument, System.getProperty("native.encoding")));
+      }
+    }
   }
 
   private static String nameOf(Class<?> command) {

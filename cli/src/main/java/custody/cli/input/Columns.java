@@ -34,12 +34,22 @@ record Columns(List<String> known, Collection<String> ignored) {
   boolean wants(String name) {
     if (ignored.stream().anyMatch(heading -> nameOf(heading).equals(name))) {
       return false;
+    } else if (isCapitalized(name) && known.contains(RowFile.LABEL)) {
+      throw new IllegalArgumentException(
+          "the heading \"%s\" starts its key with a capital, and rules tell cases apart. Write it in lower case, or give it under labels"
+              .formatted(name));
     } else if (known.contains(name.startsWith(RowFile.LABEL) ? RowFile.LABEL : name)) {
       return true;
     }
     throw new IllegalArgumentException(
         "unknown column \"%s\". Use %s, or pass --ignore-column '%s'"
             .formatted(name, String.join(", ", known).replace(RowFile.LABEL, "label:KEY"), name));
+  }
+
+  /** People and spreadsheets capitalize headings, and a rule on "region" misses "Region". */
+  private static boolean isCapitalized(String name) {
+    return name.startsWith(RowFile.LABEL)
+        && Character.isUpperCase(name.codePointAt(RowFile.LABEL.length()));
   }
 
   /** Also strips the no-break spaces that come with text pasted from a page. */

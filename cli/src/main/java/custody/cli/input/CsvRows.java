@@ -1,5 +1,9 @@
 package custody.cli.input;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import custody.cli.output.Formulas;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -19,39 +23,96 @@ final class CsvRows {
 
   private record Header(long linesBefore, int offset, CSVFormat format) {}
 
-  private CsvRows() {}
+  private record Line(long number, List<String> cells) {}
+
+  private final List<@Nullable String> names;
+  private final int width;
+  private final Notes notes;
+  private final RowSink sink;
+
+  private CsvRows(List<@Nullable String> names, String key, List<String> firstRow, RowSink sink) {
+    this.names = names;
+    this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
+    this.notes = new Notes(names.indexOf(key), width, firstRow);
+    this.sink = sink;
+  }
 
   static void read(String text, Columns columns, RowSink sink) throws IOException {
     Header header = findHeader(text, columns);
-    long line = header.linesBefore() + 1;
     try (CSVParser parser = CSVParser.parse(text.substring(header.offset()), header.format())) {
-      Iterator<CSVRecord> records = parser.iterator();
-      List<String> headings = records.next().toList();
-      List<@Nullable String> names = names(headings, columns);
-      while (true) {
-        line = header.linesBefore() + parser.getCurrentLineNumber() + 1;
-        if (!records.hasNext()) {
-          return;
-        }
-        List<String> cells = records.next().toList();
-        if (!cells.equals(headings) && !cells.stream().allMatch(CsvRows::isBlank)) {
-          read(line, names, cells, sink);
-        }
+      PeekingIterator<Line> lines = lines(parser, header.linesBefore(), sink);
+      List<String> headings = lines.next().cells();
+      List<@Nullable String> names;
+      try {
+        names = names(headings, columns);
+      } catch (IllegalArgumentException e) {
+        sink.problem(header.linesBefore() + 1, String.valueOf(e.getMessage()));
+        return;
       }
-    } catch (UncheckedIOException e) {
-      sink.problem(line, "a quoted cell does not end properly. Double each \" inside it");
-    } catch (IllegalArgumentException e) {
-      sink.problem(line, String.valueOf(e.getMessage()));
+      var rows =
+          new CsvRows(
+              names, columns.key(), lines.hasNext() ? lines.peek().cells() : List.of(), sink);
+      rows.requireTitles(text, header);
+      Iterators.filter(lines, line -> !line.cells().equals(headings))
+          .forEachRemaining(line -> rows.read(line.number(), line.cells()));
     }
   }
 
-  private static void read(
-      long line, List<@Nullable String> names, List<String> cells, RowSink sink) {
-    if (cells.size() == 1 && names.size() > 1) {
+  /** Leaves out empty rows, and the fences of text that was pasted from Markdown. */
+  private static PeekingIterator<Line> lines(CSVParser parser, long linesBefore, RowSink sink) {
+    Iterator<CSVRecord> records = parser.iterator();
+    var all =
+        new AbstractIterator<Line>() {
+          @Override
+          protected @Nullable Line computeNext() {
+            long number = linesBefore + parser.getCurrentLineNumber() + 1;
+            try {
+              return records.hasNext() ? new Line(number, records.next().toList()) : endOfData();
+            } catch (UncheckedIOException e) {
+              sink.problem(number, "a quoted cell does not end properly. Double each \" inside it");
+              return endOfData();
+            }
+          }
+        };
+    return Iterators.peekingIterator(
+        Iterators.filter(
+            all,
+            line -> !line.cells().stream().allMatch(cell -> isBlank(cell) || cell.equals("```"))));
+  }
+
+  private void requireTitles(String text, Header header) throws IOException {
+    CSVFormat lenient = header.format().builder().setLenientEof(true).setTrailingData(true).get();
+    try (CSVParser parser = CSVParser.parse(text.substring(0, header.offset()), lenient)) {
+      for (PeekingIterator<Line> above = lines(parser, 0, sink); above.hasNext(); ) {
+        Line line = above.next();
+        long next = above.hasNext() ? above.peek().number() : header.linesBefore() + 1;
+        if (!notes.isTitle(line.cells(), next > line.number() + 1)) {
+          sink.problem(
+              line.number(),
+              "it is above the header, and may be a row. Move it below, or remove it");
+        }
+      }
+    }
+  }
+
+  private void read(long line, List<String> cells) {
+    if (cells.size() == 1 && width > 1) {
       sink.problem(
           line, "it has no separator, so it may be a note. Remove it, or add its other cells");
-      return;
+    } else if (cells.size() < width) {
+      sink.problem(
+          line,
+          "it has %d of %d cells, so it may be cut off. Add the rest, even if they are empty"
+              .formatted(cells.size(), width));
+    } else if (notes.isDoubtful(cells)) {
+      sink.problem(
+          line, "it may be a total or a note. Remove it or, if it is a row, use JSON Lines");
+    } else {
+      readCells(line, cells);
     }
+  }
+
+  private void readCells(long line, List<String> cells) {
     Map<String, String> row = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {
       String name = i < names.size() ? names.get(i) : "";
@@ -64,7 +125,8 @@ final class CsvRows {
                 .formatted(i + 1));
         return;
       }
-      row.put(name, cells.get(i));
+      // No listing has a state, whose bytes must stay as they were written.
+      row.put(name, name.equals("state") ? cells.get(i) : Formulas.unescape(cells.get(i)));
     }
     sink.row(new Row(line, row));
   }

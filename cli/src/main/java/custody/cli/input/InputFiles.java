@@ -17,8 +17,9 @@ public final class InputFiles {
       throw Failure.badInput("%s is a directory. Name a file", file);
     }
     try (InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
-      byte[] bytes = in.readNBytes(limitBytes + 1);
-      if (bytes.length > limitBytes) {
+      boolean isLarge = Files.isRegularFile(file) && Files.size(file) > limitBytes;
+      byte[] bytes = in.readNBytes(isLarge ? 0 : limitBytes + 1);
+      if (isLarge || bytes.length > limitBytes) {
         throw Failure.badInput(
             "%s is too large: %s may have up to %d MiB. Make it smaller",
             file, what, limitBytes >> 20);

@@ -47,6 +47,17 @@ public final class RowFile {
    */
   public <T> List<T> read(Path file, List<String> columns, Function<Row, T> parser)
       throws IOException {
+    try {
+      return readWhole(file, columns, parser);
+    } catch (OutOfMemoryError e) {
+      throw Failure.badInput(
+          "%s needs more than %d MiB of memory. Split it, or raise -Xmx in CUSTODY_JAVA_OPTS",
+          file, Runtime.getRuntime().maxMemory() >> 20);
+    }
+  }
+
+  private <T> List<T> readWhole(Path file, List<String> columns, Function<Row, T> parser)
+      throws IOException {
     var known = new Columns(columns, ignored);
     var found = new Found<>(known.key(), parser);
     String text = decode(file);

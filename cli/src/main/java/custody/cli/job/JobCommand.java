@@ -6,7 +6,6 @@ import custody.api.JobInfo;
 import custody.api.RetireJobReply;
 import custody.cli.Connection;
 import custody.cli.Failure;
-import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.input.LabelOptions;
 import custody.cli.output.Listing;
@@ -14,8 +13,6 @@ import custody.cli.output.Output;
 import custody.cli.output.Table;
 import custody.client.CustodyClient;
 import custody.lineage.Labels;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,16 +45,11 @@ public final class JobCommand {
       @Mixin Connection connection,
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
-      List<String> zones = Sites.zones(client.directory(), zone);
+      var jobs = new JobList(client, labels.get());
       listing.print(
           "job zone status epoch kind labels problem",
           "No jobs.",
-          rows ->
-              Sites.merge(
-                  zones,
-                  name -> client.zone(name).jobs(labels.get()),
-                  Comparator.comparing(JobInfo::getJob),
-                  job -> rows.add(cells(job))));
+          rows -> jobs.forEach(zone, job -> rows.add(cells(job))));
     }
   }
 

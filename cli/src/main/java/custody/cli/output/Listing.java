@@ -81,14 +81,8 @@ public final class Listing {
     }
   }
 
-  /** A spreadsheet would run text that starts like a formula. An apostrophe keeps it text. */
-  static Object inert(Object cell) {
-    if (cell instanceof Number) {
-      return cell;
-    }
-    String text = cell.toString();
-    String visible = text.stripLeading();
-    return !visible.isEmpty() && "=+-@".indexOf(visible.charAt(0)) >= 0 ? "'" + text : text;
+  private static Object inert(Object cell) {
+    return cell instanceof Number ? cell : Formulas.escape(cell.toString());
   }
 
   private static final class LongTable implements Rows {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,38 @@ class ImportIT {
                 .map(row -> row.substring(0, row.indexOf(','))))
         .hasSize(100_000)
         .isSorted();
+  }
+
+  @Test
+  void aListShowsEachJobOnceWhileTheyMove() throws IOException {
+    List<String> ids = IntStream.range(0, 5000).mapToObj(i -> "-" + i).toList();
+    Path file = Files.writeString(CLUSTER.file("signed.csv"), "job\n" + String.join("\n", ids));
+    CLUSTER.ok("job", "import", file, "--zone", "z01", "-l", "test=list", "--every", "1d");
+
+    try (Custody.Running drain =
+        CLUSTER.custody().start("drain", "z01", "-l", "test=list", "--per-minute", 30_000)) {
+      do {
+        assertThat(CLUSTER.ok("job", "list", "-l", "test=list", "--json").jsonLines())
+            .map(job -> job.get("job").getAsString())
+            .isEqualTo(ids.stream().sorted().toList());
+      } while (drain.process().isAlive());
+      drain.await().exits(0);
+    }
+  }
+
+  @Test
+  void anArgumentArrivesAsTypedInALocaleThatIsNotInstalled() {
+    CLUSTER
+        .custody()
+        .script(
+            "set +x; LC_ALL=xx_XX.UTF-8 custody job create city --zone z01 -l $'city=Z\\xc3\\xbcrich'")
+        .exits(0);
+    CLUSTER.ok("job", "show", "city").says("city=Zürich");
+    CLUSTER
+        .custody()
+        .script("set +x; LC_ALL=C.UTF-8 custody job create latin --zone z01 -l $'city=Z\\xfcrich'")
+        .exits(2)
+        .says("is not UTF-8 text");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,9 @@ class RowFileTest {
         "zone, job\nz01, a\u00a0\nz02, é\n",
         "Jobs for March,,\n,,\n\njob,zone,\na,z01,\n,,\né,z02,\n,,\n",
         "# March\n[draft]\njob,zone\na,z01\né,z02\n",
+        "```csv\njob,zone\na,z01\né,z02\n```\n",
+        "Exported on,2027-03-01\nBy:,Ann\njob,zone\na,z01\né,z02\n",
+        "March;\n;\njob;zone\na;z01\né;z02\n",
         ",job,zone\n,a,z01\n,é,z02\n",
         "job,zone\na,z01\njob,zone\né,z02\n",
         "{\"job\":\"a\",\"zone\":\"z01\"}\r\n\r\n{\"Zone\":\"z02\",\"job\":\"é\",\"state\":null}",
@@ -55,7 +59,7 @@ class RowFileTest {
   void namesEveryBadLineCountingThoseInsideQuotes() {
     assertThatThrownBy(() ->
             read(
-                "title\njob,zone,state\na,z01,\"two\nlines\"\n,z01\na,z02\nb,z01,x,y\n1.23457E+17,z01\n"))
+                "title\njob,zone,state\na,z01,\"two\nlines\"\n,z01,\na,z02,\nb,z01,x,y\n1.23457E+17,z01,\n"))
         .hasMessageContainingAll(
             "4 bad lines",
             "line 5: the job is missing",
@@ -75,6 +79,14 @@ class RowFileTest {
         "'// March\n{\"job\":\"a\"}'    | line 1: JSON Lines has no comments",
         "'{\"job\":\"a\",}'            | goes wrong after \"job\"",
         "'{\"labels\":{\"cap\":NaN}}'  | goes wrong after \"labels.cap\"",
+        "'a,z01\njob,zone\nx,z01' | line 1: it is above the header",
+        "'a\njob\nx' | line 1: it is above the header",
+        "'Loan 1\njob\nloan 2' | line 1: it is above the header",
+        "'Loan 1\njob' | line 1: it is above the header",
+        "'job,zone,state\na,z01,x\nb,z0' | line 3: it has 2 of 3 cells",
+        "'job,label:sum\na,1\nTotal,1' | line 3: it may be a total",
+        "'job\na\n\n(1 row)' | line 4: it may be a total or a note",
+        "'Job,Label:Region\na,us' | starts its key with a capital",
         "'a,z01'                        | found no header",
         "'job,zoen\na,z01'             | unknown column \"zoen\"",
         "'job,zone,Zone\na,z01,z02'    | two columns \"zone\"",
@@ -96,6 +108,21 @@ class RowFileTest {
 
     reader.encoding = windows;
     assertThat(read(file)).isEqualTo(CLEAN);
+  }
+
+  @Test
+  void idsComeBackAsTheyWereListed() throws IOException {
+    assertThat(read("job,zone\n'-1,a\n''=x,b\n'tis,c\nloan 1,d"))
+        .containsExactly("-1 in a", "'=x in b", "'tis in c", "loan 1 in d");
+  }
+
+  @Test
+  void aFileOverTheLimitIsRefusedUnread() throws IOException {
+    Path file = directory.resolve("huge.csv");
+    try (var sparse = new RandomAccessFile(file.toFile(), "rw")) {
+      sparse.setLength(600 << 20);
+    }
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("up to 512 MiB");
   }
 
   @Test

@@ -23,14 +23,17 @@ public final class Jobs {
    * Loads every {@link Job} that the class path or one of the jars declares as a service. The jars
    * share a class loader, so some may be the others' libraries.
    *
-   * @throws IllegalArgumentException if a jar is unreadable, or the jars add no working job
+   * @throws IllegalArgumentException if a jar is unreadable, two disagree on a class, or the jars
+   *     add no working job
    */
   public static List<Job> load(List<Path> jars) {
     var urls = new ArrayList<URL>();
+    var classes = new JarClasses();
     boolean declared = jars.isEmpty();
     for (Path jar : jars) {
       try (var file = new JarFile(jar.toFile())) {
         declared |= file.getEntry(SERVICE_FILE) != null;
+        classes.add(file);
         urls.add(jar.toUri().toURL());
       } catch (IOException e) {
         throw new IllegalArgumentException(

@@ -1,0 +1,122 @@
+package custody.cli.job;
+
+import com.google.protobuf.ByteString;
+import custody.api.Head;
+import custody.api.JobInfo;
+import custody.api.JobInfo.Status;
+import custody.api.RecordType;
+import custody.api.Shards;
+import custody.api.SinkJob;
+import custody.cli.Sites;
+import custody.client.CustodyClient;
+import custody.client.CustodyException;
+import custody.lineage.Labels;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists each job once while jobs move. Zones' pages are read at different times, so a moving job
+ * can be on two of them or on none. The sink's list of heads misses none, and a job that only it
+ * has is looked up.
+ */
+final class JobList {
+  private static final int LOOKUPS_AHEAD = 2000;
+
+  /** A job's best sighting comes first: a zone's, at the highest epoch. */
+  private static final Comparator<JobInfo> ORDER =
+      Comparator.comparing(JobInfo::getJobBytes, ByteString.unsignedLexicographicalComparator())
+          .thenComparing(JobList::isOnlyAHead)
+          .thenComparing(JobInfo::getEpoch, Comparator.reverseOrder());
+
+  private record Coming(String zone, CompletableFuture<JobInfo> job) {}
+
+  private final CustodyClient client;
+  private final Map<String, String> labels;
+  private final ArrayDeque<Coming> coming = new ArrayDeque<>();
+  private final Map<String, CustodyException> silentZones = new HashMap<>();
+  private String last = "";
+
+  JobList(CustodyClient client, Map<String, String> labels) {
+    this.client = client;
+    this.labels = labels;
+  }
+
+  /** Passes on the jobs of one zone, or of all, in order of id. */
+  void forEach(@Nullable String zone, Consumer<JobInfo> each) {
+    List<String> sites =
+        zone == null ? Sites.names(client.directory()) : Sites.zones(client.directory(), zone);
+    try {
+      Sites.merge(
+          sites,
+          this::sightings,
+          ORDER,
+          sighting -> {
+            add(sighting, sites);
+            passOn(LOOKUPS_AHEAD, each);
+          });
+    } finally {
+      passOn(0, each);
+    }
+    if (!silentZones.isEmpty()) {
+      throw silentZones.values().iterator().next();
+    }
+  }
+
+  private Stream<JobInfo> sightings(String site) {
+    if (!Shards.isSink(site)) {
+      return client.zone(site).jobs(labels);
+    }
+    return client
+        .sink()
+        .shard(site)
+        .heads()
+        .filter(SinkJob::hasHead)
+        .map(SinkJob::getHead)
+        .filter(this::isWanted)
+        .map(head -> JobInfo.newBuilder().setJob(head.getJob()).setZone(head.getZone()).build());
+  }
+
+  private boolean isWanted(Head head) {
+    return head.getType() != RecordType.RETIRE
+        && (labels.isEmpty()
+            || Labels.decode(head.getLabels()).entrySet().containsAll(labels.entrySet()));
+  }
+
+  private static boolean isOnlyAHead(JobInfo sighting) {
+    return sighting.getStatus() == Status.STATUS_UNSPECIFIED;
+  }
+
+  private void add(JobInfo sighting, List<String> sites) {
+    if (sighting.getJob().equals(last)) {
+      return;
+    }
+    last = sighting.getJob();
+    String zone = sighting.getZone();
+    if (!isOnlyAHead(sighting)) {
+      coming.add(new Coming(zone, CompletableFuture.completedFuture(sighting)));
+    } else if (sites.contains(zone) && !silentZones.containsKey(zone)) {
+      coming.add(new Coming(zone, client.locate(last)));
+    }
+  }
+
+  private void passOn(int kept, Consumer<JobInfo> each) {
+    while (coming.size() > kept || (!coming.isEmpty() && coming.getFirst().job().isDone())) {
+      Coming next = coming.removeFirst();
+      try {
+        JobInfo job = CustodyClient.await(next.job());
+        if (job.getStatus() != Status.RETIRED) {
+          each.accept(job);
+        }
+      } catch (CustodyException e) {
+        silentZones.putIfAbsent(next.zone(), e);
+      }
+    }
+  }
+}
