@@ -21,12 +21,14 @@ import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
+import custody.transport.FederationWatch;
 import custody.transport.Route;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -34,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of a whole federation. It finds each site's leader, batches the calls that are waiting,
@@ -56,6 +59,7 @@ public final class CustodyClient implements AutoCloseable {
   private final Replicas replicas = new Replicas();
   private final Locator locator = new Locator(this);
   private final Mover mover = new Mover(this, locator);
+  private volatile @Nullable Thread watch;
   private boolean closed;
 
   /**
@@ -81,12 +85,18 @@ public final class CustodyClient implements AutoCloseable {
     this.timeout = timeout;
   }
 
-  /** Reads a federation file, and directories that each hold a TLS key and certificate. */
+  /**
+   * Reads a federation file, and directories that each hold a TLS key and certificate. It follows
+   * changes to all of them.
+   */
   public static CustodyClient open(Path federationFile, Path... credentials) {
-    return new CustodyClient(
-        new Directory(FederationFile.read(federationFile)),
-        List.of(credentials).stream().map(Credentials::load).toList(),
-        Route.DIRECT);
+    var client =
+        new CustodyClient(
+            new Directory(FederationFile.read(federationFile)),
+            List.of(credentials).stream().map(Credentials::load).toList(),
+            Route.DIRECT);
+    client.watch = new FederationWatch(federationFile, client.directory, _ -> true).follow();
+    return client;
   }
 
   /** Waits for a result, and throws its failure unwrapped. */
@@ -200,6 +210,7 @@ public final class CustodyClient implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    Optional.ofNullable(watch).ifPresent(Thread::interrupt);
     sessions.values().forEach(Session::close);
     replicas.close();
     dialers.values().forEach(Dialer::close);

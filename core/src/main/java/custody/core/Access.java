@@ -4,6 +4,7 @@ import custody.api.Caller;
 import custody.api.Caller.Role;
 import custody.api.Request;
 import custody.api.Shards;
+import custody.api.Site;
 import java.util.Locale;
 
 /** Who may make each call. */
@@ -14,8 +15,7 @@ public final class Access {
   public static void check(String site, Caller caller, Request.CallCase call) {
     boolean sink = Shards.isSink(site);
     boolean fromZone = !caller.isOfSink();
-    // The sink's shards are one party.
-    boolean own = sink ? !fromZone : caller.site().equals(site);
+    boolean own = belongsTo(caller, site);
     boolean reader = caller.role() == Role.OPERATOR || caller.role() == Role.AUDITOR;
     boolean operator = own && caller.role() == Role.OPERATOR;
     boolean allowed =
@@ -42,13 +42,36 @@ public final class Access {
               GET_CONSISTENCY,
               GET_ZONE ->
               servedIf(!sink, site) && reader;
-          case SET_SITE -> operator;
+          case SET_SITE -> caller.role() == Role.OPERATOR;
           case RESERVE, ADVANCE -> servedIf(sink, site) && fromZone && caller.role() == Role.PEER;
           case WRITE -> servedIf(sink, site) && fromZone && caller.role() == Role.WORKER;
           case GET_HEADS, LIST_HEADS, GET_SINK -> servedIf(sink, site) && reader;
           case LIST_PAYMENTS -> servedIf(sink, site) && own && reader;
           case CALL_NOT_SET -> servedIf(false, site);
         };
+    require(allowed, site, caller, call);
+  }
+
+  /**
+   * The rest of the rule for {@code SetSite}. A site's operators decide whom it deals with. Another
+   * site's may only bring their own site's description, which its root key vouches for.
+   */
+  public static void checkSetSite(String site, Caller caller, Site described) {
+    check(site, caller, Request.CallCase.SET_SITE);
+    require(
+        belongsTo(caller, site)
+            || (belongsTo(caller, described.getName()) && !described.getWrittenOff()),
+        site,
+        caller,
+        Request.CallCase.SET_SITE);
+  }
+
+  /** The sink's shards are one party. */
+  private static boolean belongsTo(Caller caller, String site) {
+    return Shards.isSink(site) ? caller.isOfSink() : caller.site().equals(site);
+  }
+
+  private static void require(boolean allowed, String site, Caller caller, Request.CallCase call) {
     if (!allowed) {
       throw Refused.denied(
           "%s may not call %s on %s; use a certificate with the role for it"

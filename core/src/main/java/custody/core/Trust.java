@@ -3,9 +3,11 @@ package custody.core;
 import custody.api.Certificate;
 import custody.api.Federation;
 import custody.api.Head;
+import custody.api.ReplicaInfo;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.core.rows.TrustRow;
+import custody.lineage.Descriptions;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
@@ -15,8 +17,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The sites that a replicated state knows, and the roster by which it judges each one's records.
  */
 public final class Trust {
-  private final Map<String, Site> sites = new TreeMap<>();
+  private final Map<String, Site> sites = new ConcurrentSkipListMap<>();
   private final Map<String, Roster> rosters = new ConcurrentHashMap<>();
   private final Set<String> writtenOff = new HashSet<>();
   private final Consumer<TrustRow> save;
@@ -63,6 +65,12 @@ public final class Trust {
     return rosters.get(zone);
   }
 
+  /** Adds the versions that it goes by. Any thread may call this. */
+  public void describe(ReplicaInfo.Builder info) {
+    sites.forEach((name, site) -> info.putSiteVersions(name, site.getVersion()));
+    rosters.forEach((zone, roster) -> info.putRosterVersions(zone, roster.version()));
+  }
+
   /** The federation's sites that {@link #learn(Site)} would take as news. */
   public List<Site> newsIn(Federation federation) {
     return Shards.sitesIn(federation).stream()
@@ -73,8 +81,26 @@ public final class Trust {
         .toList();
   }
 
+  /**
+   * Throws {@link Refused} unless a caller may give this description. Callers are held to more than
+   * the log is, which also has what federation files said, and what releases before signatures did.
+   */
+  public void checkOffered(Site site) {
+    Site known = sites.get(site.getName());
+    if (site.equals(known)) {
+      return;
+    }
+    check(site);
+    requireSigned(site);
+    if (known != null && known.getRootKey().isEmpty()) {
+      throw Refused.notNow(
+          "the first root key of %s is taken only from the replicas' federation file"
+              .formatted(site.getName()));
+    }
+  }
+
   /** Throws {@link Refused} unless the description is the known one or may replace it. */
-  public void check(Site site) {
+  private void check(Site site) {
     Inputs.name("a site's name", site.getName());
     Site known = sites.get(site.getName());
     if (known == null && Shards.isSink(site.getName())) {
@@ -83,7 +109,7 @@ public final class Trust {
     if (known == null || known.equals(site)) {
       return;
     }
-    if (!known.getRootKey().equals(site.getRootKey())) {
+    if (!Descriptions.keepsRoot(known, site)) {
       throw Refused.notNow(
           site.getName() + " is known by another root key; give a new zone a new name");
     }
@@ -94,6 +120,17 @@ public final class Trust {
       throw Refused.notNow(
           "version %d of %s is already known; send a higher one"
               .formatted(known.getVersion(), site.getName()));
+    }
+    if (Descriptions.isSigned(known)) {
+      requireSigned(site);
+    }
+  }
+
+  private static void requireSigned(Site site) {
+    if (!Descriptions.isSigned(site)) {
+      throw Refused.denied(
+          "this description of %1$s is not signed by its root key; run `custody keys sign %1$s` where that is kept"
+              .formatted(site.getName()));
     }
   }
 
@@ -112,8 +149,20 @@ public final class Trust {
     }
   }
 
+  /**
+   * Takes a description, or a write-off. Once a site's has been signed, every later one must be.
+   */
   public void learn(Site site) {
-    check(site);
+    Site known = sites.get(site.getName());
+    if (site.getWrittenOff() && known != null && Descriptions.isSigned(known)) {
+      take(Descriptions.writtenOff(known));
+    } else {
+      check(site);
+      take(site);
+    }
+  }
+
+  private void take(Site site) {
     put(site);
     save(site);
   }
@@ -163,7 +212,7 @@ public final class Trust {
 
   /**
    * Does the slow part of {@link #certifies} beforehand, since a roster remembers what it has
-   * checked. Only this method may be called from any thread.
+   * checked. Any thread may call this.
    */
   public void checkAhead(OpenBundle bundle) {
     var _ = certifies(bundle.bundle().getCertificate());

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import custody.api.Caller;
 import custody.api.Certificate;
 import custody.api.Cosignature;
 import custody.api.Site;
 import custody.core.rows.TrustRow;
+import custody.lineage.Descriptions;
 import custody.lineage.Ed25519;
 import custody.lineage.Hashes;
 import custody.lineage.NoteSigner;
@@ -69,5 +71,66 @@ class TrustTest {
     assertThatThrownBy(() -> trust.learn(site.toBuilder().setTlsAuthority("other").build()))
         .hasMessageContaining("send a higher one");
     assertThat(saved).isEmpty();
+  }
+
+  @Test
+  void onceSignedADescriptionChangesOnlyByItsRootKey() {
+    Site signed = Descriptions.sign(site.toBuilder().setVersion(3).build(), root);
+    trust.learn(signed);
+    Site next = signed.toBuilder().setVersion(4).addRevokedKeys("key").build();
+
+    for (Site forged :
+        List.of(
+            next, next.toBuilder().setTlsAuthority("").build(), Descriptions.sign(next, newKey))) {
+      assertThatThrownBy(() -> trust.learn(forged)).hasMessageContaining("not signed");
+    }
+    assertThat(trust.site("z1")).isEqualTo(signed);
+    trust.learn(Descriptions.sign(next, root));
+    assertThat(saved.getLast().getSite().getRevokedKeysList()).containsExactly("key");
+  }
+
+  @Test
+  void anOldLogsUnsignedChangeReplaysThoughNoCallerMayMakeOne() {
+    Site unsigned = site.toBuilder().setVersion(3).setTlsAuthority("other").build();
+    assertThatThrownBy(() -> trust.checkOffered(unsigned)).hasMessageContaining("not signed");
+    assertThatThrownBy(() -> trust.checkOffered(unsigned.toBuilder().setName("new").build()))
+        .hasMessageContaining("not signed");
+    trust.learn(unsigned);
+    assertThat(trust.site("z1")).isEqualTo(unsigned);
+  }
+
+  @Test
+  void aWriteOffChangesNothingElseAndNoVersionBlocksIt() {
+    Site last = Descriptions.sign(site.toBuilder().setVersion(Long.MAX_VALUE).build(), root);
+    trust.learn(last);
+    trust.learn(Site.newBuilder().setName("z1").setTlsAuthority("x").setWrittenOff(true).build());
+    assertThat(trust.site("z1")).isEqualTo(last.toBuilder().setWrittenOff(true).build());
+  }
+
+  @Test
+  void noCallerGivesTheSinkItsFirstRootKeyAndNobodyASecond() {
+    Site old = Site.newBuilder().setName("sink").setVersion(1).build();
+    trust.learn(old);
+    Site first = rooted(old, 2, root);
+    assertThatThrownBy(() -> trust.checkOffered(first)).hasMessageContaining("federation file");
+    trust.learn(first);
+    assertThatThrownBy(() -> trust.learn(rooted(old, 3, newKey)))
+        .hasMessageContaining("another root key");
+  }
+
+  @Test
+  void anotherSitesOperatorMayBringOnlyTheirOwnDescription() {
+    var foreign = new Caller("z1", Caller.Role.OPERATOR, "alice");
+    Access.checkSetSite("sink", foreign, site);
+    for (Site other :
+        List.of(site.toBuilder().setName("z2").build(), Descriptions.writtenOff(site))) {
+      assertThatThrownBy(() -> Access.checkSetSite("sink", foreign, other))
+          .hasMessageContaining("may not");
+    }
+  }
+
+  private static Site rooted(Site site, long version, NoteSigner key) {
+    return Descriptions.sign(
+        site.toBuilder().setVersion(version).setRootKey(key.verifierKey()).build(), key);
   }
 }

@@ -71,8 +71,7 @@ final class Authority {
   static Authority load(Path file) {
     String pem = KeyFiles.readSecret(file);
     try {
-      String certificate = pem.substring(Math.max(0, pem.indexOf("-----BEGIN CERTIFICATE")));
-      return new Authority(Pem.privateKey("EC", pem), Pem.certificates(certificate).getFirst());
+      return new Authority(Pem.privateKey("EC", pem), Pem.certificateAfterKey(pem));
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException(
           file + " is damaged; restore it from a backup: " + e.getMessage(), e);
@@ -110,7 +109,7 @@ final class Authority {
       }
       String issued = Pem.of(sign(draft, key));
       KeyFiles.createDirectory(directory);
-      KeyFiles.writeSecret(directory.resolve(Credentials.KEY), Pem.of(keys.getPrivate()));
+      KeyFiles.writeSecret(directory.resolve(Credentials.KEY), Pem.of(keys.getPrivate()) + issued);
       KeyFiles.write(directory.resolve(Credentials.CERTIFICATE), issued);
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot issue a certificate to " + holder + ": " + e, e);

@@ -1,12 +1,19 @@
 package custody.keys;
 
+import static java.util.function.Predicate.not;
+
 import custody.api.Caller;
 import custody.api.RetiredRoster;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.lineage.Descriptions;
 import custody.lineage.Roster;
 import custody.transport.Credentials;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
 import custody.transport.KeyFiles;
+import custody.transport.Trust;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,27 +22,77 @@ import java.util.List;
 /**
  * Replaces the keys in a directory that {@link SiteKeys} made.
  *
- * <p>To revoke a TLS key with traffic running: {@link #addAuthority} and tell every site; delete
- * the key's directory and {@link #renewCertificates}; {@link #dropOldAuthorities} and tell every
- * site. To replace a signing key: {@link SigningKeys#add}, then {@link #nextRoster}.
+ * <p>To revoke a TLS key with traffic running: {@link #addAuthority} and tell every site; {@link
+ * #promoteAuthority}, delete the key's directory and {@link #renewCertificates}; {@link
+ * #dropOldAuthorities} and tell every site. To replace a signing key: {@link SigningKeys#add}, then
+ * {@link #nextRoster}. Each step may be interrupted and repeated.
  */
 public final class Rotation {
   private Rotation() {}
 
-  /** Lists a new authority beside the old ones. From now on the new one issues certificates. */
+  /** Lists, beside the old authorities, one that has issued nothing. */
   public static Site addAuthority(Path directory) {
     var keys = new SiteDirectory(directory);
-    var site = keys.site();
-    keys.newestAuthority(); // Fails unless the root keys are here.
-    long version = site.getVersion() + 1;
-    var authority = Authority.create(site.getName(), version, keys.authorityFile(version));
-    return keys.publish(site.toBuilder().setTlsAuthority(site.getTlsAuthority() + authority.pem()));
+    Site site = keys.signedSite();
+    Path file = keys.nextAuthorityFile();
+    Authority next =
+        Files.exists(file)
+            ? Authority.load(file)
+            : Authority.create(site.getName(), site.getVersion() + 1, file);
+    return site.getTlsAuthority().contains(next.pem())
+        ? site
+        : keys.publish(site.toBuilder().setTlsAuthority(site.getTlsAuthority() + next.pem()));
   }
 
-  /** Lists the newest authority alone, which revokes every certificate from the others. */
+  /** From now on the authority that was added issues the certificates. */
+  public static void promoteAuthority(Path directory) {
+    var keys = new SiteDirectory(directory);
+    KeyFiles.rename(keys.nextAuthorityFile(), keys.authorityFile(keys.site().getVersion()));
+  }
+
+  public static boolean hasEverRotated(Path directory) {
+    return new SiteDirectory(directory).authorityFiles().size() > 1;
+  }
+
+  /**
+   * The unsigned description that {@link #dropOldAuthorities} would make.
+   *
+   * @throws IllegalArgumentException if that would revoke a certificate in this directory
+   */
+  public static Site withoutOldAuthorities(Path directory) {
+    var keys = new SiteDirectory(directory);
+    Site site = keys.signedSite();
+    Site next = site.toBuilder().setTlsAuthority(keys.issuingAuthority().pem()).build();
+    Trust trust = new Directory(FederationFile.of(List.of(next))).trust();
+    if (Files.exists(keys.nextAuthorityFile())
+        || !holders(keys, site).stream().allMatch(it -> trust.accepts(Credentials.load(it)))) {
+      throw new IllegalArgumentException(
+          "`custody keys rotate-tls %s` did not finish: run it again first"
+              .formatted(site.getName()));
+    }
+    return next;
+  }
+
+  /** Lists the issuing authority alone, which revokes every certificate from the others. */
   public static Site dropOldAuthorities(Path directory) {
     var keys = new SiteDirectory(directory);
-    return keys.publish(keys.site().toBuilder().setTlsAuthority(keys.newestAuthority().pem()));
+    Site next = withoutOldAuthorities(directory);
+    return next.getTlsAuthority().equals(Descriptions.authorities(keys.site()))
+        ? keys.site()
+        : keys.publish(next.toBuilder());
+  }
+
+  /** The directories here whose certificates are renewed. A removed replica's is not. */
+  private static List<Path> holders(SiteDirectory keys, Site site) {
+    List<Path> members =
+        site.getReplicasList().stream().map(it -> keys.replica(it.getNumber())).toList();
+    return keys.credentials().stream()
+        .filter(directory -> {
+          Caller holder = Credentials.load(directory).caller();
+          return holder.site().equals(site.getName())
+              && (holder.role() != Caller.Role.PEER || members.contains(directory));
+        })
+        .toList();
   }
 
   /**
@@ -45,15 +102,15 @@ public final class Rotation {
   public static List<Caller> renewCertificates(Path directory) {
     var keys = new SiteDirectory(directory);
     var site = keys.site();
-    var authority = keys.newestAuthority();
+    var authority = keys.issuingAuthority();
     var renewed = new ArrayList<Caller>();
     for (var replica : site.getReplicasList()) {
       keys.certifyReplica(authority, site.getName(), replica);
       renewed.add(Credentials.load(keys.replica(replica.getNumber())).caller());
     }
-    for (Path credentials : keys.credentials()) {
+    for (Path credentials : holders(keys, site)) {
       var holder = Credentials.load(credentials).caller();
-      if (holder.role() != Caller.Role.PEER && holder.site().equals(site.getName())) {
+      if (holder.role() != Caller.Role.PEER) {
         authority.issue(holder, null, credentials);
         renewed.add(holder);
       }
@@ -93,7 +150,11 @@ public final class Rotation {
         RetiredRoster.newBuilder()
             .setVersion(roster(directory).version() - 1)
             .setTimeMs(last.toEpochMilli());
+    Site site = keys.signedSite();
     return keys.publish(
-        keys.site().toBuilder().addRetiredRosters(retired).addAllRevokedKeys(revokedKeys));
+        site.toBuilder()
+            .addRetiredRosters(retired)
+            .addAllRevokedKeys(
+                revokedKeys.stream().filter(not(site.getRevokedKeysList()::contains)).toList()));
   }
 }

@@ -10,6 +10,7 @@ import custody.lineage.VerifierKey;
 import custody.transport.Credentials;
 import custody.transport.KeyFiles;
 import custody.transport.Pem;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.ProviderException;
@@ -34,6 +35,19 @@ public final class SigningKeys {
       }
     }
     return signers;
+  }
+
+  /**
+   * Their verifier keys, in the same order. The newest must sign here and now, even in a token,
+   * since it is the one that a roster would list.
+   */
+  public static List<String> list(Path replicaDirectory) {
+    List<NoteSigner> signers = load(replicaDirectory);
+    if (!signers.isEmpty() && !signers.getLast().isWhole()) {
+      throw new IllegalArgumentException(
+          "the token does not hold the key " + signers.getLast().verifierKey());
+    }
+    return signers.stream().map(NoteSigner::verifierKey).toList();
   }
 
   /** Makes one more key on the replica's own disk, and returns its verifier key for a roster. */
@@ -75,7 +89,12 @@ public final class SigningKeys {
     return directory.resolve("%04d.key".formatted(number));
   }
 
-  static NoteSigner create(Path file, String name) {
+  /** For a root key, which an interrupted run may have made already. */
+  public static NoteSigner readOrCreate(Path file, String name) {
+    return Files.exists(file) ? read(file) : create(file, name);
+  }
+
+  private static NoteSigner create(Path file, String name) {
     var keys = Ed25519.generate();
     var signer = new NoteSigner(name, keys.getPrivate(), keys.getPublic());
     KeyFiles.writeSecret(file, signer.verifierKey() + "\n" + Pem.of(keys.getPrivate()));
@@ -87,12 +106,20 @@ public final class SigningKeys {
     try {
       var key = VerifierKey.parse(text.lines().findFirst().orElse(""));
       String second = text.lines().skip(1).findFirst().orElse("");
-      return second.startsWith(TokenUri.SCHEME)
-          ? new NoteSigner(key.name(), tokenKey(second), key.publicKey(), new TokenProvider())
-          : new NoteSigner(key.name(), Pem.privateKey("Ed25519", text), key.publicKey());
-    } catch (GeneralSecurityException | LineageException e) {
+      if (second.startsWith(TokenUri.SCHEME)) {
+        return new NoteSigner(key.name(), tokenKey(second), key.publicKey(), new TokenProvider());
+      }
+      var signer = new NoteSigner(key.name(), Pem.privateKey("Ed25519", text), key.publicKey());
+      if (!signer.isWhole()) {
+        throw new GeneralSecurityException("its private key does not match its public one");
+      }
+      return signer;
+    } catch (GeneralSecurityException | LineageException | IllegalStateException e) {
       throw new IllegalArgumentException(
-          file + " is damaged; restore it, or make a new key: " + e.getMessage(), e);
+          file
+              + " is damaged; restore it, or if it is a replica's, delete it and make a new one: "
+              + e.getMessage(),
+          e);
     }
   }
 }

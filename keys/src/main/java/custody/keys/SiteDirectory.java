@@ -1,14 +1,16 @@
 package custody.keys;
 
+import com.google.common.primitives.Ints;
 import custody.api.Caller;
 import custody.api.Member;
 import custody.api.Site;
+import custody.lineage.Descriptions;
+import custody.lineage.NoteSigner;
 import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.FederationFile;
 import custody.transport.KeyFiles;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 
 /** Where things are in the directory that holds a site's keys. */
@@ -20,22 +22,66 @@ public record SiteDirectory(Path path) {
     return "replica-" + number;
   }
 
-  Site site() {
+  /** As last edited here, which the running site may not have yet. */
+  public Site site() {
     return FederationFile.readSite(siteFile());
   }
 
-  /** Writes the site's description at its next version. */
-  Site publish(Site.Builder changed) {
-    Site next = changed.setVersion(changed.getVersion() + 1).build();
+  /** Signs and writes the site's description at its next version. */
+  public Site publish(Site.Builder changed) {
+    NoteSigner root = SigningKeys.read(rootKey());
+    if (!root.verifierKey().equals(changed.getRootKey())) {
+      throw new IllegalArgumentException(
+          rootKey() + " is not the root key that " + siteFile() + " names: restore the right one");
+    }
+    Site next = Descriptions.sign(changed.setVersion(changed.getVersion() + 1).build(), root);
     FederationFile.writeSite(siteFile(), next);
     return next;
+  }
+
+  /**
+   * The description that a change starts from. A change must not sign what nobody has looked at.
+   */
+  Site signedSite() {
+    requireRoot();
+    Site site = site();
+    if (!Descriptions.isSigned(site)) {
+      throw new IllegalArgumentException(
+          "%s is not signed by its root key: check it, and run `custody keys sign %s`"
+              .formatted(siteFile(), site.getName()));
+    }
+    return site;
+  }
+
+  public void requireRoot() {
+    if (authorityFiles().isEmpty()) {
+      throw new IllegalArgumentException(
+          root() + " holds no authority: run this where the site's root keys are");
+    }
+  }
+
+  /** The highest number that a replica has ever had. */
+  public int lastNumber() {
+    Integer kept = Ints.tryParse(KeyFiles.read(lastNumberFile()).strip());
+    if (kept == null) {
+      throw new IllegalArgumentException(lastNumberFile() + " is damaged: restore it");
+    }
+    return site().getReplicasList().stream().mapToInt(Member::getNumber).reduce(kept, Math::max);
+  }
+
+  public void useNumbersUpTo(int number) {
+    KeyFiles.writeSecret(lastNumberFile(), number + "\n");
+  }
+
+  public Path lastNumberFile() {
+    return root().resolve("last-replica-number");
   }
 
   Path root() {
     return path.resolve("root");
   }
 
-  Path rootKey() {
+  public Path rootKey() {
     return root().resolve("root.key");
   }
 
@@ -48,19 +94,34 @@ public record SiteDirectory(Path path) {
     return path.resolve(replicaName(number));
   }
 
-  /** Named for the version of the site that first lists it. */
+  /** Named for a version of the site, so that the newest comes last. */
   Path authorityFile(long version) {
     return root().resolve(AUTHORITY_PREFIX + "%06d.pem".formatted(version));
   }
 
-  Authority newestAuthority() {
-    return Authority.load(
-        KeyFiles.list(root()).stream()
-            .filter(file -> file.getFileName().toString().startsWith(AUTHORITY_PREFIX))
-            .max(Comparator.naturalOrder())
-            .orElseThrow(() ->
-                new IllegalArgumentException(
-                    root() + " holds no authority: run this where the site's root keys are")));
+  /** An authority that issues nothing yet, since some site may not trust it. */
+  Path nextAuthorityFile() {
+    return root().resolve("next-authority.pem");
+  }
+
+  List<Path> authorityFiles() {
+    return KeyFiles.list(root()).stream()
+        .filter(file -> file.getFileName().toString().startsWith(AUTHORITY_PREFIX))
+        .toList();
+  }
+
+  /** The newest that the description lists. */
+  Authority issuingAuthority() {
+    requireRoot();
+    String listed = site().getTlsAuthority();
+    return authorityFiles().reversed().stream()
+        .map(Authority::load)
+        .filter(authority -> listed.contains(authority.pem()))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "%s holds no authority that %s lists: restore the newest of both"
+                    .formatted(root(), siteFile())));
   }
 
   /** Every directory here that holds a certificate. */

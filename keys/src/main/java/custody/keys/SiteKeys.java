@@ -4,7 +4,9 @@ import custody.api.Caller;
 import custody.api.Member;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
+import custody.transport.Credentials;
 import custody.transport.FederationFile;
 import custody.transport.KeyFiles;
 import custody.transport.Subjects;
@@ -12,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a site's keys, and the directories that its processes and people use. {@link Rotation}
@@ -37,10 +41,17 @@ public final class SiteKeys {
       var _ = Shards.including(name);
     }
     FederationFile.checkReplicas(site);
-    requireUnused(directory);
+    // Marks keys that nobody has heard of yet, which a second run may therefore replace.
+    Path unfinished = directory.resolve(".unfinished");
+    if (!Files.exists(unfinished) || Files.exists(directory.resolve(SITE))) {
+      requireUnused(directory);
+    }
+    KeyFiles.createDirectory(unfinished);
 
     var keys = new SiteDirectory(directory);
     KeyFiles.createDirectory(keys.root());
+    keys.useNumbersUpTo(addresses.size());
+    var root = SigningKeys.readOrCreate(keys.rootKey(), name);
     var authority = Authority.create(name, 1, keys.authorityFile(1));
     site.setTlsAuthority(authority.pem());
     for (var role : List.of(Caller.Role.WORKER, Caller.Role.OPERATOR, Caller.Role.AUDITOR)) {
@@ -54,9 +65,11 @@ public final class SiteKeys {
       KeyFiles.writeSecret(data.resolve("founding"), "");
     }
     if (!Shards.isSink(name)) {
-      site.setRootKey(createSigningKeys(keys, name, addresses.size()));
+      createSigningKeys(keys, name, addresses.size(), root);
     }
-    return keys.publish(site);
+    Site founded = keys.publish(site.setRootKey(root.verifierKey()));
+    var _ = unfinished.toFile().delete();
+    return founded;
   }
 
   /** Issues a certificate to a named worker, operator or auditor, into a new directory. */
@@ -66,50 +79,81 @@ public final class SiteKeys {
     }
     var keys = new SiteDirectory(directory);
     var holder = new Caller(keys.site().getName(), role, Subjects.checkName(name));
-    requireUnused(into);
-    keys.newestAuthority().issue(holder, null, into);
+    // A directory with a key and no certificate is that of a run that was interrupted.
+    if (Files.exists(into.resolve(Credentials.CERTIFICATE))
+        || !Files.exists(into.resolve(Credentials.KEY))) {
+      requireUnused(into);
+    }
+    keys.issuingAuthority().issue(holder, null, into);
     return holder;
   }
 
   /**
-   * Makes {@code replica-N/} for a replica that will join the running site, with a number never
-   * used before, and lists it last in the site's next version. It signs nothing until {@link
-   * Rotation#nextRoster} lists its key.
+   * Makes {@code replica-N/} for each replica that will join the running site, with a number never
+   * used before, and lists them in the site's next version. They sign nothing until {@link
+   * Rotation#nextRoster} lists their keys. An address that was added, and whose replica has not yet
+   * been moved or started, keeps that replica.
    */
-  public static Site addReplica(Path directory, String address) {
+  public static List<Member> addReplicas(Path directory, List<String> addresses) {
     var keys = new SiteDirectory(directory);
-    var site = keys.site().toBuilder();
-    int number = site.getReplicasList().stream().mapToInt(Member::getNumber).max().orElse(0) + 1;
-    while (Files.exists(keys.replica(number))) {
-      number++;
+    Site site = keys.signedSite();
+    int number = keys.lastNumber();
+    var asked = new ArrayList<Member>();
+    var fresh = new ArrayList<Member>();
+    for (String address : addresses) {
+      Member member = unstartedAt(keys, site, address);
+      if (member == null) {
+        member = Member.newBuilder().setNumber(++number).setAddress(address).build();
+        fresh.add(member);
+      }
+      asked.add(member);
     }
-    var replica = Member.newBuilder().setNumber(number).setAddress(address).build();
-    FederationFile.checkReplicas(site.addReplicas(replica));
-    keys.certifyReplica(keys.newestAuthority(), site.getName(), replica);
-    KeyFiles.createDirectory(keys.replica(number).resolve("data"));
-    if (!Shards.isSink(site.getName())) {
-      SigningKeys.add(keys.replica(number));
-      KeyFiles.write(keys.replica(number).resolve(ROSTER), KeyFiles.read(keys.roster()));
+    var next = site.toBuilder().addAllReplicas(fresh);
+    FederationFile.checkReplicas(next);
+    if (!fresh.isEmpty()) {
+      keys.useNumbersUpTo(number);
+      fresh.forEach(member -> makeReplica(keys, site.getName(), member));
+      keys.publish(next);
     }
-    return keys.publish(site);
+    return asked;
   }
 
-  /** Leaves a replica out of the site's next version. Its files stay. */
-  public static Site removeReplica(Path directory, int number) {
-    var keys = new SiteDirectory(directory);
-    var site = keys.site();
-    var others = site.getReplicasList().stream().filter(it -> it.getNumber() != number).toList();
-    if (others.size() == site.getReplicasCount()) {
-      throw new IllegalArgumentException(
-          "%s has no replica %d: see %s"
-              .formatted(site.getName(), number, directory.resolve(SITE)));
+  private static @Nullable Member unstartedAt(SiteDirectory keys, Site site, String address) {
+    for (Member member : site.getReplicasList()) {
+      Path data = keys.replica(member.getNumber()).resolve("data");
+      if (member.getAddress().equals(address)
+          && Files.isDirectory(data)
+          && KeyFiles.list(data).isEmpty()) {
+        return member;
+      }
     }
-    return keys.publish(site.toBuilder().clearReplicas().addAllReplicas(others));
+    return null;
   }
 
-  /** Returns the root's verifier key. */
-  private static String createSigningKeys(SiteDirectory keys, String zone, int replicas) {
-    var root = SigningKeys.create(keys.rootKey(), zone);
+  private static void makeReplica(SiteDirectory keys, String site, Member member) {
+    Path replica = keys.replica(member.getNumber());
+    requireUnused(replica);
+    keys.certifyReplica(keys.issuingAuthority(), site, member);
+    KeyFiles.createDirectory(replica.resolve("data"));
+    if (!Shards.isSink(site)) {
+      SigningKeys.add(replica);
+      KeyFiles.write(replica.resolve(ROSTER), KeyFiles.read(keys.roster()));
+    }
+  }
+
+  /** Leaves replicas out of the site's description, if it lists them. Their files stay. */
+  public static Site removeReplicas(Path directory, Set<Integer> numbers) {
+    var keys = new SiteDirectory(directory);
+    Site site = keys.signedSite();
+    var others =
+        site.getReplicasList().stream().filter(it -> !numbers.contains(it.getNumber())).toList();
+    return others.size() == site.getReplicasCount()
+        ? site
+        : keys.publish(site.toBuilder().clearReplicas().addAllReplicas(others));
+  }
+
+  private static void createSigningKeys(
+      SiteDirectory keys, String zone, int replicas, NoteSigner root) {
     var verifierKeys = new ArrayList<String>();
     for (int number = 1; number <= replicas; number++) {
       verifierKeys.add(SigningKeys.add(keys.replica(number)));
@@ -119,11 +163,10 @@ public final class SiteKeys {
     for (int number = 1; number <= replicas; number++) {
       KeyFiles.write(keys.replica(number).resolve(ROSTER), roster);
     }
-    return root.verifierKey();
   }
 
   private static void requireUnused(Path directory) {
-    if (!KeyFiles.list(directory).isEmpty()) {
+    if (!KeyFiles.list(directory).stream().allMatch(KeyFiles::isDraft)) {
       throw new IllegalArgumentException(
           directory + " is not empty, and keys are never overwritten: choose a new directory");
     }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's signing key, or a zone's root key. Thread-safe. */
+/** A replica's signing key, or a site's root key. Thread-safe. */
 public final class NoteSigner {
   private final VerifierKey verifierKey;
   private final PrivateKey privateKey;
@@ -49,7 +49,13 @@ public final class NoteSigner {
     return new SignedNote(text, List.of(verifierKey.line(sign(text.getBytes(UTF_8)))));
   }
 
-  private synchronized ByteString sign(byte[] message) {
+  /** Signs once, and says whether the public half accepts that. */
+  public boolean isWhole() {
+    byte[] message = "custody-key-check/v1\n".getBytes(UTF_8);
+    return verifierKey.verifies(message, sign(message));
+  }
+
+  synchronized ByteString sign(byte[] message) {
     try {
       if (signer == null) {
         signer = Signature.getInstance(Ed25519.ALGORITHM, provider.get());

@@ -7,15 +7,12 @@ import custody.api.Request;
 import custody.keys.SigningKeys;
 import custody.replication.Replica;
 import custody.server.http.Backend;
+import custody.transport.Protocol;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The replica as callers see it: its calls, and its account of itself. Any thread may use it. */
 record Front(String site, int number, Path directory, Seat seat, Notary notary) implements Backend {
-  private static final Logger LOG = LoggerFactory.getLogger(Front.class);
-
   @Override
   public CompletableFuture<Reply> call(Caller caller, Request request) {
     return seat.call(caller, request);
@@ -33,17 +30,19 @@ record Front(String site, int number, Path directory, Seat seat, Notary notary) 
         .setLeader(status.leader())
         .setTerm(status.term())
         .setAppliedIndex(status.appliedIndex())
+        .setProtocol(Protocol.VERSION)
         .setSignatures(notary.signatures())
         .build();
   }
 
-  /** Adds the keys that are on the disk now, for an operator who is making a roster. */
+  /** Adds the keys that are on the disk now, and what an operator who changes keys waits for. */
   ReplicaInfo withKeys() {
     var info = replica().toBuilder();
+    seat.describeKnowledge(info);
     try {
-      SigningKeys.load(directory).forEach(key -> info.addSigningKeys(key.verifierKey()));
+      info.addAllSigningKeys(SigningKeys.list(directory));
     } catch (RuntimeException e) {
-      LOG.warn("Cannot read the signing keys: {}", e.getMessage());
+      info.setSigningProblem(String.valueOf(e.getMessage()));
     }
     return info.build();
   }

@@ -4,11 +4,13 @@ import custody.api.Caller;
 import custody.api.Member;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetSiteRequest;
 import custody.api.Site;
 import custody.core.Access;
 import custody.core.Answer;
 import custody.core.Leader;
 import custody.core.Refused;
+import custody.lineage.Descriptions;
 import custody.replication.Replica;
 import custody.transport.FederationFile;
 import java.util.Map;
@@ -46,12 +48,12 @@ final class Membership {
     Site described = request.getSetSite().getSite();
     var answer = new Answer(request.getId(), reply);
     answer.attempt(() -> {
-      // The leader checks this too, but a stranger should hear it before any word on the input.
-      Access.check(site, caller, request.getCallCase());
-      check(described);
+      Access.checkSetSite(site, caller, described);
       leader.onRequest(
           caller,
-          request,
+          request.toBuilder()
+              .setSetSite(SetSiteRequest.newBuilder().setSite(toLog(described)))
+              .build(),
           result -> {
             if (result.hasRefusal() || !described.getName().equals(site)) {
               reply.accept(result);
@@ -60,6 +62,21 @@ final class Membership {
             }
           });
     });
+  }
+
+  private Site toLog(Site described) {
+    Site known = machine.trust().site(described.getName());
+    if (!described.getWrittenOff()) {
+      check(described);
+      machine.trust().checkOffered(described);
+      return described;
+    }
+    if (described.getName().equals(site)) {
+      throw Refused.invalid(site + " cannot write itself off; ask the sink to");
+    }
+    Site lost = Descriptions.writtenOff(known == null ? described : known);
+    check(lost);
+    return lost;
   }
 
   private static void check(Site described) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
+import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Committed;
@@ -76,6 +77,14 @@ final class Seat implements StateMachine<Committed>, Siblings {
 
   ReadAhead readAhead() {
     return readAhead;
+  }
+
+  /** Adds what this replica knows of each site. From any thread. */
+  void describeKnowledge(ReplicaInfo.Builder info) {
+    Trust known = trust;
+    if (known != null) {
+      known.describe(info);
+    }
   }
 
   /** Null unless this replica leads. Only on the loop. */

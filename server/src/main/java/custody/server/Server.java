@@ -2,6 +2,7 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Member;
@@ -10,6 +11,7 @@ import custody.core.Setting;
 import custody.core.sink.Shard;
 import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
+import custody.lineage.Descriptions;
 import custody.replication.ReplicaConfig;
 import custody.server.http.HttpFront;
 import custody.server.postgres.PostgresSink;
@@ -86,6 +88,7 @@ public final class Server implements AutoCloseable {
     Caller self = credentials.caller();
     Member member = find(self, credentials, directory, config.federationFile());
     String site = self.site();
+    requireSigned(site, directory, config.federationFile());
 
     var dialer = new Dialer(credentials, directory, config.route());
     undo.push(dialer::close);
@@ -193,6 +196,17 @@ public final class Server implements AutoCloseable {
           e);
     }
     return member;
+  }
+
+  /** The file is the only word that a replica takes for its own root key, and for the sink's. */
+  private static void requireSigned(String own, Directory directory, Path federationFile) {
+    for (String site : Iterables.concat(List.of(own), directory.shards().sites())) {
+      if (!Descriptions.isSigned(requireNonNull(directory.site(site)))) {
+        throw new IllegalArgumentException(
+            "in %s, the description of %2$s is not signed by its root key. Its operator runs `custody keys sign %2$s`, and you add the new site.json. See docs/upgrading.md"
+                .formatted(federationFile, site));
+      }
+    }
   }
 
   /** A replica that joins later has none, and needs none. */

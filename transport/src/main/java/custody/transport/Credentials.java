@@ -98,6 +98,14 @@ public final class Credentials {
     String key = KeyFiles.readSecret(directory.resolve(KEY));
     try {
       var certificate = Pem.certificates(pem).getFirst();
+      // A renewal writes the key first, with a copy of its certificate, and may be cut short.
+      if (key.contains(Pem.CERTIFICATE_START)) {
+        var own = Pem.certificateAfterKey(key);
+        if (!own.getPublicKey().equals(certificate.getPublicKey())) {
+          certificate = own;
+          pem = Pem.of(own);
+        }
+      }
       return new Pair(pem, Subjects.claimedBy(certificate), certificate, Pem.privateKey("EC", key));
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException(

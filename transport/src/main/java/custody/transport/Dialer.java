@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.MoreExecutors;
+import custody.api.Caller;
 import custody.api.Limits;
 import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.ManagedChannel;
@@ -83,6 +84,9 @@ public final class Dialer implements AutoCloseable {
     if (proxy != null || InetAddresses.isInetAddress(target.getHost())) {
       // There is no name to look up, so nothing can block and no thread is needed.
       builder.offloadExecutor(MoreExecutors.directExecutor());
+    }
+    if (credentials.caller().role() == Caller.Role.PEER) {
+      builder.intercept(new Protocol.Towards(site));
     }
     return builder.build();
   }

@@ -3,6 +3,7 @@ package custody.transport;
 import custody.api.Federation;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.lineage.Descriptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,8 +55,7 @@ public final class Directory {
   public synchronized void learn(Site site) {
     var known = sites.get(site.getName());
     if (known == null
-        || (site.getVersion() > known.getVersion()
-            && site.getRootKey().equals(known.getRootKey()))) {
+        || (site.getVersion() > known.getVersion() && Descriptions.keepsRoot(known, site))) {
       put(site);
       watchers.forEach(Runnable::run);
     }

@@ -61,7 +61,9 @@ public final class FederationFile {
     if (Shards.isSink(name)) {
       var _ = Shards.including(name);
       require(!site.getWrittenOff(), "only a zone can be written off, not the sink");
-    } else {
+    }
+    // A sink has none until its description is first signed.
+    if (!Shards.isSink(name) || !site.getRootKey().isEmpty()) {
       checkRootKey(site);
     }
     checkReplicas(site);
@@ -73,14 +75,14 @@ public final class FederationFile {
     }
   }
 
-  private static void checkRootKey(Site zone) {
+  private static void checkRootKey(Site site) {
     try {
-      var _ = VerifierKey.parse(zone.getRootKey());
+      var _ = VerifierKey.parse(site.getRootKey());
     } catch (LineageException e) {
       throw new IllegalArgumentException(
           "the rootKey of "
-              + zone.getName()
-              + " is missing or damaged: copy it from the zone's site.json",
+              + site.getName()
+              + " is missing or damaged: copy it from the site's site.json",
           e);
     }
   }

@@ -3,6 +3,7 @@ package custody.transport;
 import custody.api.Shards;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,20 @@ public final class FederationWatch {
     this.file = file;
     this.directory = directory;
     this.isWatched = isWatched;
+  }
+
+  /** Refreshes every second, until the thread that is returned is interrupted. */
+  public Thread follow() {
+    return Thread.startVirtualThread(() -> {
+      try {
+        while (true) {
+          Thread.sleep(Duration.ofSeconds(1));
+          refresh();
+        }
+      } catch (InterruptedException _) {
+        // Its owner has closed.
+      }
+    });
   }
 
   /** Learns the watched sites' newer versions, if the file has changed. */

@@ -55,6 +55,15 @@ public final class KeyFiles {
     replace(file, text, "rw-------");
   }
 
+  public static void rename(Path file, Path to) {
+    try {
+      Files.move(file, to, ATOMIC_MOVE);
+      sync(parentOf(to));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + to + ": " + e, e);
+    }
+  }
+
   /** Makes a directory that only its owner may enter. */
   public static Path createDirectory(Path directory) {
     try {
@@ -80,12 +89,16 @@ public final class KeyFiles {
     }
   }
 
+  /** Whether it is what a write that was interrupted left behind. */
+  public static boolean isDraft(Path file) {
+    return file.getFileName().toString().matches("\\.[0-9]+\\.new");
+  }
+
   private static void replace(Path file, String text, String permissions) {
     try {
       Path draft = Files.createTempFile(parentOf(file), ".", ".new", mode(permissions));
       Files.writeString(draft, text, WRITE, SYNC);
-      Files.move(draft, file, ATOMIC_MOVE);
-      sync(parentOf(file));
+      rename(draft, file);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file + ": " + e, e);
     }

@@ -91,6 +91,7 @@ public final class Listener implements AutoCloseable {
             .permitKeepAliveWithoutCalls(true)
             .directExecutor()
             .addServices(services)
+            .intercept(Protocol::accept)
             .intercept(new Identify(directory.trust()))
             .build();
     try {

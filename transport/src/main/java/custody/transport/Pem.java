@@ -15,6 +15,8 @@ import java.util.List;
 
 /** Keys and certificates as text. The JDK's own PEM classes are still a preview. */
 public final class Pem {
+  public static final String CERTIFICATE_START = "-----BEGIN CERTIFICATE-----";
+
   private static final String PRIVATE = "PRIVATE KEY";
 
   private Pem() {}
@@ -42,6 +44,11 @@ public final class Pem {
       throw new CertificateException("it holds no certificate");
     }
     return certificates.stream().map(X509Certificate.class::cast).toList();
+  }
+
+  /** From a file that has a private key and then its certificate. */
+  public static X509Certificate certificateAfterKey(String pem) throws CertificateException {
+    return certificates(pem.substring(Math.max(0, pem.indexOf(CERTIFICATE_START)))).getFirst();
   }
 
   private static String block(String label, byte[] der) {

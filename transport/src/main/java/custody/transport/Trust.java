@@ -64,6 +64,15 @@ public final class Trust {
     identify(credentials.certificate());
   }
 
+  public boolean accepts(Credentials credentials) {
+    try {
+      check(credentials);
+      return true;
+    } catch (CertificateException _) {
+      return false;
+    }
+  }
+
   /** For a server: accepts any holder from any known site. */
   public X509ExtendedTrustManager ofClients() {
     return new Manager(null, null);

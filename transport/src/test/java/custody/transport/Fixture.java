@@ -9,11 +9,14 @@ import custody.api.Reply;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.api.Site;
+import io.grpc.BindableService;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
+import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.InputStream;
@@ -110,6 +113,19 @@ final class Fixture implements AutoCloseable {
             credentials,
             directory,
             List.of(ServerInterceptors.intercept(new Echo(address), new HoldStandbys(address)))));
+  }
+
+  BindableService echo(String address) {
+    return new Echo(address);
+  }
+
+  /** Opens a session, and shuts the channel down. */
+  static Replies firstReply(ManagedChannel channel) throws StatusException, InterruptedException {
+    try {
+      return SessionGrpc.newBlockingV2Stub(channel).withDeadlineAfter(60, SECONDS).open().read();
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   <T extends AutoCloseable> T keep(T resource) {

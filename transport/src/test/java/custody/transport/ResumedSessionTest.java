@@ -1,11 +1,9 @@
 package custody.transport;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.Replies;
-import custody.api.SessionGrpc;
 import io.grpc.StatusException;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
@@ -41,12 +39,7 @@ class ResumedSessionTest {
 
   private static Replies firstReply(String address, SslContext tls)
       throws StatusException, InterruptedException {
-    var channel =
-        NettyChannelBuilder.forAddress(Addresses.resolve(address)).sslContext(tls).build();
-    try {
-      return SessionGrpc.newBlockingV2Stub(channel).withDeadlineAfter(60, SECONDS).open().read();
-    } finally {
-      channel.shutdownNow();
-    }
+    return Fixture.firstReply(
+        NettyChannelBuilder.forAddress(Addresses.resolve(address)).sslContext(tls).build());
   }
 }

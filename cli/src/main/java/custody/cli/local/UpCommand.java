@@ -1,16 +1,23 @@
 package custody.cli.local;
 
+import custody.api.Shards;
+import custody.api.Site;
 import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.HomeDirectory;
 import custody.cli.Text;
 import custody.cli.output.Output;
+import custody.cli.site.Federations;
 import custody.client.worker.Jobs;
 import custody.drill.ClusterPlan;
 import custody.drill.DrillException;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
+import custody.lineage.Descriptions;
+import custody.server.migration.RootSigning;
+import custody.transport.FederationFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -83,6 +90,7 @@ public final class UpCommand implements Runnable {
   }
 
   private LocalCluster reopen() {
+    signDescriptions();
     LocalCluster cluster = LocalCluster.open(home.directory(), Launcher.likeThisProcess());
     if (!asked(cluster.plan()).equals(cluster.plan())) {
       cluster.close();
@@ -90,7 +98,22 @@ public final class UpCommand implements Runnable {
           "%s holds a cluster made with other options. Leave them out, choose another --home, or erase it with `custody down --delete`",
           home.directory());
     }
+
     return cluster;
+  }
+
+  /** Upgrades the keys of a cluster that release 0.2.0 made. */
+  private void signDescriptions() {
+    Path file = home.directory().resolve("federation.json");
+    List<Site> signed =
+        Shards.sitesIn(FederationFile.read(file)).stream()
+            .filter(site -> !site.getWrittenOff() && !Descriptions.isSigned(site))
+            .filter(site -> Files.exists(home.site(site.getName()).resolve("root")))
+            .map(site -> RootSigning.sign(home.site(site.getName())))
+            .toList();
+    if (!signed.isEmpty()) {
+      var _ = Federations.add(file, signed);
+    }
   }
 
   /** The plan, with whatever the options change. */

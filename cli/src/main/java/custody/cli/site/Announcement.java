@@ -14,19 +14,20 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Who has been given a site's description.
  *
- * @param untold the sites whose operators are other people
+ * @param untold the sites that were not asked
  */
 record Announcement(String site, long version, List<String> told, List<String> untold) {
-  static Announcement toOthers(CustodyClient client, List<String> operated, Site site) {
+  /** Tells the listeners other than the site itself, and fails unless each has stored it. */
+  static Announcement to(List<String> listeners, CustodyClient client, Site site) {
     var untold = new ArrayList<>(Sites.names(client.directory()));
     untold.remove(site.getName());
-    List<String> told = untold.stream().filter(operated::contains).toList();
+    List<String> told = untold.stream().filter(listeners::contains).toList();
     untold.removeAll(told);
     try {
       var _ = Sites.ask(told, name -> tell(client, name, site));
     } catch (Failure e) {
       throw e.advising(
-          "To tell the sites that are left out, run `custody federation announce %s`",
+          "The change is not in force at those sites. Run this again, or send the site.json of %1$s to their operators, for `custody federation add` and `custody federation announce %1$s`",
           site.getName());
     }
     return new Announcement(site.getName(), site.getVersion(), told, untold);

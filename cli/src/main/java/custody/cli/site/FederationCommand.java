@@ -57,8 +57,8 @@ public final class FederationCommand {
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       Site site = Sites.site(client.directory(), name);
-      Announcement told =
-          Announcement.toOthers(client, connection.operatedSites(client.directory()), site);
+      List<String> operated = connection.operatedSites(client.directory());
+      Announcement told = Announcement.to(operated, client, site);
       if (told.told().isEmpty()) {
         throw Failure.badInput(
             "you operate no site but %s. Give an operator's --credentials", name);

@@ -3,26 +3,29 @@ package custody.cli.site;
 import custody.api.Federation;
 import custody.api.Site;
 import custody.cli.Failure;
+import custody.lineage.Descriptions;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Edits the federation file. */
-final class Federations {
+public final class Federations {
   private Federations() {}
 
   /** Adds new sites and newer descriptions, making the file if there is none. */
-  static Federation add(Path file, List<Site> sites) {
+  public static Federation add(Path file, List<Site> sites) {
     var directory =
         new Directory(
             Files.exists(file) ? FederationFile.read(file) : Federation.getDefaultInstance());
     for (Site site : sites) {
+      checkSignature(site, directory.site(site.getName()));
       directory.learn(site);
       Site kept = Objects.requireNonNull(directory.site(site.getName()));
-      if (kept.getVersion() > site.getVersion() && kept.getRootKey().equals(site.getRootKey())) {
+      if (kept.getVersion() > site.getVersion() && Descriptions.keepsRoot(site, kept)) {
         throw Failure.badInput(
             "%s has version %d of %s, which is newer than %d. Fetch that site's latest site.json",
             file, kept.getVersion(), site.getName(), site.getVersion());
@@ -34,5 +37,19 @@ final class Federations {
     }
     FederationFile.write(file, directory.federation());
     return directory.federation();
+  }
+
+  /** Only a site that has never signed its description may go without. */
+  private static void checkSignature(Site site, @Nullable Site known) {
+    boolean needed =
+        Descriptions.claimsSignature(site)
+            || (known != null
+                && Descriptions.isSigned(known)
+                && site.getVersion() > known.getVersion());
+    if (needed && !site.getWrittenOff() && !Descriptions.isSigned(site)) {
+      throw Failure.badInput(
+          "this description of %s is not what its root key signed. Fetch its site.json again",
+          site.getName());
+    }
   }
 }

@@ -2,6 +2,7 @@ package custody.cli.site;
 
 import custody.api.Caller;
 import custody.api.Shards;
+import custody.api.Site;
 import custody.cli.Failure;
 import custody.cli.HomeDirectory;
 import custody.cli.Sites;
@@ -13,6 +14,7 @@ import custody.keys.Rotation;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
 import custody.lineage.Roster;
+import custody.server.migration.RootSigning;
 import custody.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -126,20 +128,47 @@ public final class KeysCommand {
               paramLabel = "KEY",
               description = "An old key whose past signatures are to count for nothing too.")
           @Nullable List<String> revoke) {
-    try (CustodyClient client = own.connection.open()) {
-      long before =
-          RosterChange.inForce(client, Sites.zone(client.directory(), own.name)).version();
-      own.tellItself(client);
-      Roster roster =
+    try (CustodyClient client = own.open()) {
+      Roster before = RosterChange.inForce(client, Sites.zone(client.directory(), own.name));
+      RosterChange.Outcome outcome =
           new RosterChange(own, client).apply(Objects.requireNonNullElse(revoke, List.of()));
-      Announcement told = own.tellOthers(client);
+      Roster roster = outcome.roster();
+      if (!outcome.unasked().isEmpty()) {
+        throw Failure.failed(
+            "roster %d is in force, but still has the old key of each replica that could name no other: %s. Mend or replace those, and run this again",
+            roster.version(), String.join("; ", outcome.unasked()));
+      }
+      long kept = roster.keys().stream().filter(before.keys()::contains).count();
       own.output.say(
-          Map.of("roster_version", roster.version(), "keys", roster.keys(), "announcement", told),
-          (roster.version() == before
-                  ? "No replica has a new key, so roster %d stays. %s"
-                  : "Roster %d is in force, and older ones certify nothing new. %s")
-              .formatted(roster.version(), told));
+          Map.of(
+              "roster_version", roster.version(),
+              "keys", roster.keys(),
+              "announcement", outcome.told()),
+          kept == roster.keys().size()
+              ? "No replica has a newer key than roster %d lists. %s"
+                  .formatted(roster.version(), outcome.told())
+              : "Roster %d is in force, with %s of %d. Those that they replace certify nothing new. %s"
+                  .formatted(
+                      roster.version(),
+                      Text.count(roster.keys().size() - kept, "new key"),
+                      roster.keys().size(),
+                      outcome.told()));
     }
+  }
+
+  @Command(
+      name = "sign",
+      description = "Sign a site.json from release 0.2.0 with the root key. The sink is given one.")
+  void sign(@Mixin OwnSite own) {
+    Site site = RootSigning.sign(own.directory());
+    Path file = own.connection.home().federationPath();
+    if (Files.exists(file)) {
+      var _ = Federations.add(file, List.of(site));
+    }
+    own.output.say(
+        site,
+        "Version %d of %s is signed. Send %s to every site's operator, for `custody federation add`."
+            .formatted(site.getVersion(), own.name, own.directory().resolve(SiteKeys.SITE)));
   }
 
   @Command(
@@ -158,8 +187,7 @@ public final class KeysCommand {
               names = "--without",
               paramLabel = "SITE",
               description = "Do not wait for this site to trust the new authority.")
-          @Nullable List<String> without)
-      throws IOException {
+          @Nullable List<String> without) {
     new TlsRotation(own).begin(Objects.requireNonNullElse(without, List.of()));
   }
 

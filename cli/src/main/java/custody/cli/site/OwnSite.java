@@ -13,11 +13,14 @@ import custody.cli.zone.SiteStatus;
 import custody.client.CustodyClient;
 import custody.drill.Await;
 import custody.keys.SiteKeys;
+import custody.transport.Credentials;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
+import custody.transport.Route;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -48,6 +51,21 @@ final class OwnSite {
   /** Its description as last edited here, which the site itself may not have yet. */
   Site description() {
     return FederationFile.readSite(directory().resolve(SiteKeys.SITE));
+  }
+
+  /**
+   * A client that calls as this site's operator wherever it has no certificate of the site called.
+   */
+  CustodyClient open() {
+    return open(new Directory(FederationFile.read(connection.home().federationFile())));
+  }
+
+  CustodyClient open(Directory directory) {
+    List<Credentials> ownFirst =
+        connection.credentials(directory).stream()
+            .sorted(Comparator.comparing(it -> !it.caller().site().equals(name)))
+            .toList();
+    return new CustodyClient(directory, ownFirst, _ -> Route.DIRECT, connection.timeout());
   }
 
   boolean isSink() {
@@ -87,9 +105,9 @@ final class OwnSite {
         .build();
   }
 
+  /** Returns once every other site has stored the description. */
   Announcement tellOthers(CustodyClient client) {
-    return Announcement.toOthers(
-        client, connection.operatedSites(client.directory()), description());
+    return Announcement.to(Sites.names(client.directory()), client, description());
   }
 
   /** Waits, for as long as a call may, until there is no obstacle. */

@@ -14,7 +14,6 @@ import custody.cli.zone.SiteStatus;
 import custody.client.CustodyClient;
 import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
-import custody.transport.FederationFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -52,17 +51,7 @@ public final class ReplicaCommand {
               description = "Where each will listen.")
           List<String> addresses) {
     Path file = own.connection.home().federationFile();
-    var planned = own.description().toBuilder();
-    int number = Integer.MAX_VALUE;
-    for (String address : addresses) {
-      planned.addReplicas(Member.newBuilder().setNumber(number--).setAddress(address));
-    }
-    FederationFile.check(planned.build()); // One bad address must not leave the others added.
-    List<Member> added =
-        addresses.stream()
-            .map(address ->
-                SiteKeys.addReplica(own.directory(), address).getReplicasList().getLast())
-            .toList();
+    List<Member> added = SiteKeys.addReplicas(own.directory(), addresses);
     var _ = Federations.add(file, List.of(own.description()));
     own.output.show(
         Map.of("added", added),
@@ -84,7 +73,7 @@ public final class ReplicaCommand {
       name = "apply",
       description = "Make the running site's replicas and roster match its site.json.")
   void apply(@Mixin OwnSite own) {
-    try (CustodyClient client = own.connection.open()) {
+    try (CustodyClient client = own.open()) {
       List<Member> before = own.inForce(client).getReplicasList();
       own.tellItself(client);
       Site site = own.description();
@@ -99,10 +88,10 @@ public final class ReplicaCommand {
                       + " "
                       + replica.obstacle()
                       + ". Run this again once it has caught up."));
-      if (!own.isSink()) {
-        var _ = new RosterChange(own, client).apply(List.of());
-      }
-      Announcement told = own.tellOthers(client);
+      Announcement told =
+          own.isSink()
+              ? own.tellOthers(client)
+              : new RosterChange(own, client).apply(List.of()).told();
       String numbers =
           site.getReplicasList().stream()
               .map(it -> Integer.toString(it.getNumber()))
@@ -123,13 +112,16 @@ public final class ReplicaCommand {
               description = "As in `custody status SITE`.")
           Set<Integer> numbers) {
     Site site = own.description();
-    List<Member> leaving = numbers.stream().map(number -> member(site, number)).toList();
-    if (site.getReplicasCount() - leaving.size() < FEWEST) {
+    // A number that is used but not listed is that of a removal which may not have finished.
+    int last = new SiteDirectory(own.directory()).lastNumber();
+    numbers.stream().filter(it -> it < 1 || it > last).forEach(it -> member(site, it));
+    if (site.getReplicasList().stream().filter(it -> !numbers.contains(it.getNumber())).count()
+        < FEWEST) {
       throw Failure.badInput(
           "a site needs %d replicas. First make the replacement with `custody replica add`",
           FEWEST);
     }
-    try (CustodyClient client = own.connection.open()) {
+    try (CustodyClient client = own.open()) {
       List<SiteStatus.Replica> staying =
           SiteStatus.askReplicas(client, site).stream()
               .filter(it -> !numbers.contains(it.number()))
@@ -140,9 +132,7 @@ public final class ReplicaCommand {
             own.name, own.name);
       }
     }
-    for (Member member : leaving) {
-      var _ = SiteKeys.removeReplica(own.directory(), member.getNumber());
-    }
+    var _ = SiteKeys.removeReplicas(own.directory(), numbers);
     apply(own);
   }
 

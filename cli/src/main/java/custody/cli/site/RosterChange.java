@@ -14,15 +14,37 @@ import custody.keys.SiteDirectory;
 import custody.lineage.LineageException;
 import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** Makes a zone's roster list the newest signing key of each of its replicas. */
 record RosterChange(OwnSite zone, CustodyClient client) {
+  private static final Duration GLANCE = Duration.ofSeconds(5);
+
+  /**
+   * What is now true at every site.
+   *
+   * @param unasked for each replica that keeps its key only since it could name none, the reason
+   */
+  record Outcome(Roster roster, Announcement told, List<String> unasked) {}
+
   /** Each part is skipped if it is done, so a change that was interrupted can be run again. */
-  Roster apply(List<String> revoked) {
-    Roster roster = inForce(client, zone.name);
-    List<String> keys = newestKeys(roster);
+  Outcome apply(List<String> revoked) {
+    zone.tellItself(client);
+    Roster old = inForce(client, zone.name);
+    // Asks the replicas themselves: a roster of keys that they lack would stop the zone signing.
+    List<SiteStatus.Replica> replicas = SiteStatus.askReplicas(client, zone.description());
+    Roster roster = install(replicas.stream().map(it -> newestKey(it, old)).toList(), old, revoked);
+    Announcement told = zone.tellOthers(client);
+    told.told().forEach(site -> zone.awaitClear(() -> lacking(site, roster)));
+    return new Outcome(
+        roster, told, replicas.stream().flatMap(it -> whyNoKey(it).stream()).toList());
+  }
+
+  private Roster install(List<String> keys, Roster old, List<String> revoked) {
+    Roster roster = old;
     for (String key : revoked) {
       checkRevocable(key, keys);
     }
@@ -43,11 +65,34 @@ record RosterChange(OwnSite zone, CustodyClient client) {
     return Roster.open(await(client.zone(zone).info()).getRoster(), zone, rootKey);
   }
 
-  /** Asks the replicas themselves: a roster of keys that they lack would stop the zone signing. */
-  private List<String> newestKeys(Roster roster) {
-    return SiteStatus.askReplicas(client, zone.description()).stream()
-        .map(replica -> newestKey(replica, roster))
-        .toList();
+  /**
+   * The zone hands its roster to each site by itself. One replica's word shows that it is stored.
+   */
+  private Optional<String> lacking(String site, Roster roster) {
+    boolean has =
+        SiteStatus.askReplicas(client, Sites.site(client.directory(), site), GLANCE).stream()
+            .map(SiteStatus.Replica::info)
+            .anyMatch(it ->
+                it != null && it.getRosterVersionsOrDefault(zone.name, 0) >= roster.version());
+    return has
+        ? Optional.empty()
+        : Optional.of(
+            "%s has not heard of %s, and still takes the old keys. See `custody status`, and run this again."
+                .formatted(site, roster));
+  }
+
+  private static Optional<String> whyNoKey(SiteStatus.Replica replica) {
+    ReplicaInfo info = replica.info();
+    if (info != null && info.getSigningKeysCount() > 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "replica %d %s"
+            .formatted(
+                replica.number(),
+                info == null
+                    ? replica.obstacle()
+                    : "has no key to use. " + info.getSigningProblem()));
   }
 
   private String newestKey(SiteStatus.Replica replica, Roster roster) {

@@ -10,6 +10,7 @@ import custody.cli.output.Listing;
 import custody.cli.zone.SiteStatus;
 import custody.client.CustodyClient;
 import custody.client.ShardClient;
+import custody.lineage.Descriptions;
 import custody.lineage.Succession;
 import custody.transport.Directory;
 import java.util.List;
@@ -43,8 +44,7 @@ final class WriteOffCommand implements Runnable {
       var _ = Federations.add(connection.home().federationPath(), List.of(site));
       listStranded(client);
       List<String> untold =
-          Announcement.toOthers(client, connection.operatedSites(client.directory()), site)
-              .untold();
+          Announcement.to(connection.operatedSites(client.directory()), client, site).untold();
       System.err.println(zone + " is written off.");
       if (!untold.isEmpty()) {
         System.err.println(
@@ -68,8 +68,7 @@ final class WriteOffCommand implements Runnable {
       return site;
     }
     requireGivenUp(client, site);
-    // The last version, so that no description that its operator once made can follow it.
-    Site last = site.toBuilder().setWrittenOff(true).setVersion(Long.MAX_VALUE).build();
+    Site last = Descriptions.writtenOff(site);
     var _ = ask(client, lacking, shard -> shard.setSite(last));
     return last;
   }

@@ -11,12 +11,10 @@ import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
 import custody.cli.Errors;
-import custody.cli.Sites;
 import custody.cli.Text;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.drill.Await;
-import custody.transport.Directory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,39 +116,29 @@ public record SiteStatus(
   }
 
   public static List<Replica> askReplicas(CustodyClient client, Site site) {
+    return askReplicas(client, site, client.timeout());
+  }
+
+  public static List<Replica> askReplicas(CustodyClient client, Site site, Duration timeout) {
     List<CompletableFuture<Replica>> answers =
-        site.getReplicasList().stream().map(member -> ask(client, site.getName(), member)).toList();
+        site.getReplicasList().stream()
+            .map(member -> ask(client, site.getName(), member, timeout))
+            .toList();
     return answers.stream().map(CompletableFuture::join).toList();
   }
 
-  private static CompletableFuture<Replica> ask(CustodyClient client, String site, Member member) {
+  private static CompletableFuture<Replica> ask(
+      CustodyClient client, String site, Member member, Duration timeout) {
     return client
-        .replica(site, member.getAddress(), client.timeout())
+        .replica(site, member.getAddress(), timeout)
         .handle((info, error) ->
             error == null ? Replica.answered(member, info) : Replica.failed(member, error));
   }
 
-  /**
-   * Adds a problem for each other site that one of these shards knows better than this one does.
-   */
-  SiteStatus comparedWith(List<SinkInfo> shards) {
-    if (sink == null) {
-      return this;
-    }
-    var own = new Directory(sink.getFederation());
+  /** Adds what is amiss with its keys, and with what it knows beside what these sites do. */
+  SiteStatus comparedWith(List<SiteStatus> others) {
     var all = new ArrayList<>(problems);
-    for (Site newest : Shards.sitesIn(Sites.newestIn(shards).federation())) {
-      Site known = own.site(newest.getName());
-      // Its own description changes by `replica apply`, and no announcement would mend it.
-      if (!newest.getName().equals(site)
-          && (known == null || known.getVersion() < newest.getVersion())) {
-        all.add(
-            (newest.getWrittenOff()
-                    ? "it has not taken the write-off of %1$s. Run `custody federation write-off %1$s` again"
-                    : "another shard has a newer description of %1$s. Run `custody federation announce %1$s`")
-                .formatted(newest.getName()));
-      }
-    }
+    all.addAll(KeyProblems.of(this, others));
     return new SiteStatus(site, replicas, zone, sink, all);
   }
 

@@ -1,7 +1,6 @@
 package custody.cli.zone;
 
 import custody.api.Caller;
-import custody.api.SinkInfo;
 import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Sites;
@@ -11,7 +10,6 @@ import custody.transport.Directory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +43,7 @@ public final class StatusCommand implements Callable<Integer> {
               .map(name -> Sites.site(client.directory(), name))
               .gather(Gatherers.mapConcurrent(names.size(), it -> SiteStatus.ask(client, it)))
               .toList();
-      List<SinkInfo> shards =
-          answers.stream().map(SiteStatus::sink).filter(Objects::nonNull).toList();
-      List<SiteStatus> sites = answers.stream().map(it -> it.comparedWith(shards)).toList();
+      List<SiteStatus> sites = answers.stream().map(it -> it.comparedWith(answers)).toList();
       if (site == null || sites.size() > 1) {
         output.show(Map.of("sites", sites), () -> StatusView.printAll(sites));
       } else {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.Member;
 import custody.api.Site;
 import custody.drill.job.SettlementJob;
+import custody.lineage.Descriptions;
 import custody.transport.Addresses;
 import custody.transport.FederationFile;
 import java.io.IOException;
@@ -67,7 +68,7 @@ class HttpIT {
   @Test
   void thePortTakesUpRotatedCertificatesUnderTraffic() throws Exception {
     try (var traffic = new Traffic(CLUSTER, "busy")) {
-      String before = site("z03").getTlsAuthority();
+      String before = Descriptions.authorities(site("z03"));
       assertThat(onEveryReplica("z03", "/healthz")).contains("\"number\":3");
       CLUSTER.ok("keys", "rotate-tls", "z03");
       CLUSTER.ok("keys", "revoke-old-tls", "z03");

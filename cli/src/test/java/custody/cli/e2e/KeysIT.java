@@ -1,9 +1,14 @@
 package custody.cli.e2e;
 
+import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import custody.api.Site;
+import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
+import custody.lineage.Descriptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +102,50 @@ class KeysIT {
         processes.kill(processes.leader(site));
       }
       traffic.awaitMore();
+    }
+  }
+
+  @Test
+  void noChangeIsReportedUntilItIsTrueEverywhere() throws IOException {
+    try (LocalCluster processes = cluster.processes();
+        CustodyClient lasting =
+            CustodyClient.open(
+                cluster.home().resolve("federation.json"),
+                cluster.home().resolve("z01/operator"))) {
+      Site site = await(lasting.zone("z01").info()).getSite();
+      Site forged = site.toBuilder().setVersion(Long.MAX_VALUE).build();
+      assertThatThrownBy(() -> await(lasting.zone("z01").setSite(forged)))
+          .hasMessageContaining("not signed by its root key");
+      assertThatThrownBy(() -> await(lasting.sink().setSite(Descriptions.writtenOff(site))))
+          .hasMessageContaining("may not");
+
+      cluster.ok("keys", "issue", "z01", "auditor", "alice");
+      Path stolen = Files.move(cluster.home().resolve("z01/alice"), cluster.file("stolen"));
+      cluster.ok("keys", "rotate-tls", "z01");
+      processes.nodes("sink").forEach(processes::pause);
+      cluster.run("keys", "revoke-old-tls", "z01", "--timeout=15s").exits(3).says("not in force");
+      processes.nodes("sink").forEach(processes::resume);
+      Cluster.eventually(() -> cluster.run("status").exits(1).says("federation announce z01"));
+      cluster.ok("keys", "revoke-old-tls", "z01");
+      cluster.run("status", "sink", "--credentials", stolen).exits(1).says("certificate");
+
+      // The client's connection dies too, so it must trust the new authority.
+      Node dead = processes.leader("z01");
+      processes.kill(dead);
+      assertThat(await(lasting.zone("z01").info()).getSite().getVersion()).isEqualTo(3);
+
+      List<String> old = signingKeys();
+      for (int number = 1; number <= 3; number++) {
+        cluster.ok("keys", "add-signing", cluster.home().resolve("z01/replica-" + number));
+      }
+      cluster.run("keys", "rotate-signing", "z01").exits(1).says(dead.number() + " is down");
+      assertThat(signingKeys()).filteredOn(old::contains).hasSize(1);
+      processes.start(dead);
+      Cluster.eventually(() -> cluster.ok("status"));
+      cluster.ok("keys", "rotate-signing", "z01").says("1 new key of 3");
+
+      Files.writeString(cluster.home().resolve("z01/replica-2/signing/0002.key"), "damaged");
+      cluster.run("status").exits(1).says("replica 2 cannot sign");
     }
   }
 

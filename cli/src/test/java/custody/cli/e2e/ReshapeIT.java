@@ -4,9 +4,11 @@ import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import custody.api.Site;
 import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
+import custody.keys.SiteKeys;
 import custody.replication.proto.CopyRequest;
 import custody.replication.proto.FilePart;
 import custody.replication.proto.Frame;
@@ -20,6 +22,7 @@ import custody.transport.FederationFile;
 import custody.transport.Route;
 import io.grpc.ManagedChannel;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,22 @@ class ReshapeIT {
       processes.kill(Node.replica(site, dead.number() % 3 + 1));
       traffic.awaitMore();
     }
+  }
+
+  @Test
+  void aReplacementThatWasCutShortIsNoticedAndFinished() {
+    cluster.ok("replica", "add", "z01", processes.freeAddress());
+    cluster.serve("node", "z01/replica-4");
+    // As far as `replica remove` gets before it changes the roster.
+    Site site = SiteKeys.removeReplicas(cluster.home().resolve("z01"), Set.of(1));
+    try (CustodyClient client = cluster.client()) {
+      CustodyClient.await(client.zone("z01").setSite(site));
+    }
+    cluster.ok("federation", "add", cluster.home().resolve("z01/site.json"));
+    eventually(() -> cluster.run("status").exits(1).says("custody replica apply z01"));
+
+    cluster.ok("replica", "remove", "z01", 1, "--timeout", "2m");
+    eventually(() -> cluster.ok("status"));
   }
 
   @Test

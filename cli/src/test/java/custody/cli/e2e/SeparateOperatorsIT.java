@@ -80,13 +80,8 @@ class SeparateOperatorsIT {
     custody.ok("keys", "add-signing", machine("west", "replica-2"));
     as("west", "keys", "rotate-signing", "west")
         .exits(0)
-        .says("Roster 2", "operators of east, sink");
+        .says("Roster 2", "is known to east, sink");
 
-    as("west", "keys", "rotate-tls", "west", "--timeout", "10s")
-        .exits(1)
-        .says("sink does not yet accept");
-    as("sink", "federation", "add", description("west")).exits(0);
-    as("sink", "federation", "announce", "west").exits(0);
     as("west", "keys", "rotate-tls", "west").exits(0);
     as("west", "keys", "revoke-old-tls", "west").exits(1).says("still has its old certificate");
     as("west", "keys", "issue", "west", "worker", "worker").exits(0);

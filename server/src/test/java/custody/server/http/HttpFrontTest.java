@@ -189,6 +189,9 @@ class HttpFrontTest implements Backend {
 
     assertThat(get(operator, "/healthz").statusCode()).isEqualTo(200);
     Rotation.addAuthority(home.resolve("z01"));
+    Rotation.promoteAuthority(home.resolve("z01"));
+    Files.move(home.resolve("z01/operator"), home.resolve("stolen"));
+    Rotation.renewCertificates(home.resolve("z01"));
     directory.learn(Rotation.dropOldAuthorities(home.resolve("z01")));
     assertRefused(post(CREATE, "{}"), 401, "authority");
     assertThat(calls).isEmpty();

@@ -1,0 +1,139 @@
+package custody.keys;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import custody.api.Caller;
+import custody.api.Member;
+import custody.api.Site;
+import custody.lineage.Descriptions;
+import custody.transport.Credentials;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import custody.transport.KeyFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes to a site's directory, also after one that was cut short. */
+class ChangesTest {
+  private static final List<String> ADDRESSES = List.of("a:1", "b:1", "c:1");
+
+  @TempDir Path home;
+  private Path zone;
+
+  @BeforeEach
+  void found() {
+    zone = home.resolve("z01");
+    SiteKeys.create(zone, "z01", ADDRESSES);
+  }
+
+  @Test
+  void aCertificateFromAnUnfinishedRotationIsRevokedByTheNext() {
+    rotate();
+    Path laptop = home.resolve("laptop");
+    SiteKeys.issue(zone, Caller.Role.OPERATOR, "alice", laptop);
+    rotate();
+
+    Site site = Rotation.dropOldAuthorities(zone);
+
+    assertThat(accepts(site, laptop)).isFalse();
+    assertThat(accepts(site, zone.resolve("operator"))).isTrue();
+    assertThat(Rotation.dropOldAuthorities(zone)).isEqualTo(site);
+  }
+
+  @Test
+  void anAuthorityIssuesNothingUntilItIsPromotedAndNothingIsRevokedUntilAllAreRenewed() {
+    Site before = new SiteDirectory(zone).site();
+    Site added = Rotation.addAuthority(zone);
+    assertThat(Rotation.addAuthority(zone)).isEqualTo(added);
+    Rotation.renewCertificates(zone);
+    assertThat(accepts(before, zone.resolve("operator"))).isTrue();
+    assertRefused(() -> Rotation.dropOldAuthorities(zone), "did not finish");
+
+    Rotation.promoteAuthority(zone);
+    assertRefused(() -> Rotation.dropOldAuthorities(zone), "did not finish");
+  }
+
+  @Test
+  void aRenewalThatEndsBetweenKeyAndCertificateLeavesAWorkingPair() throws IOException {
+    Path certificate = zone.resolve("operator/tls.crt");
+    Path old = Files.copy(certificate, home.resolve("old.crt"));
+    rotate();
+    Site site = Rotation.dropOldAuthorities(zone);
+    Files.copy(old, certificate, REPLACE_EXISTING);
+
+    assertThat(accepts(site, zone.resolve("operator"))).isTrue();
+  }
+
+  @Test
+  void aNumberIsNeverUsedTwiceAndAnAdditionCanBeRepeated() throws IOException {
+    assertThat(add("d:1")).isEqualTo(4);
+    assertThat(add("d:1")).isEqualTo(4);
+    Files.move(zone.resolve("replica-4"), home.resolve("machine"));
+    Site removed = SiteKeys.removeReplicas(zone, Set.of(4));
+    assertThat(SiteKeys.removeReplicas(zone, Set.of(4))).isEqualTo(removed);
+
+    assertThat(add("d:1")).isEqualTo(5);
+    assertRefused(() -> add("a:1"), "collide");
+  }
+
+  @Test
+  void aFoundingThatNeverPublishedCanBeRepeated() throws IOException {
+    Files.delete(zone.resolve(SiteKeys.SITE));
+    assertRefused(() -> SiteKeys.create(zone, "z01", ADDRESSES), "never overwritten");
+    Files.createDirectory(zone.resolve(".unfinished"));
+
+    Site site = SiteKeys.create(zone, "z01", ADDRESSES);
+
+    assertThat(Descriptions.isSigned(site)).isTrue();
+    assertThat(accepts(site, zone.resolve("replica-1"))).isTrue();
+    assertThat(Rotation.roster(zone).keys())
+        .contains(SigningKeys.list(zone.resolve("replica-1")).getLast());
+    assertThat(zone.resolve(".unfinished")).doesNotExist();
+  }
+
+  @Test
+  void aDescriptionThatWasEditedIsNotSignedInPassing() throws IOException {
+    Path file = zone.resolve(SiteKeys.SITE);
+    Files.writeString(file, Files.readString(file).replace("c:1", "elsewhere:1"));
+    assertRefused(() -> Rotation.addAuthority(zone), "not signed");
+  }
+
+  @Test
+  void aSigningKeyWhoseHalvesDisagreeIsNoticed() {
+    Path file = zone.resolve("replica-1/signing/0001.key");
+    String other = KeyFiles.read(zone.resolve("replica-2/signing/0001.key"));
+    KeyFiles.writeSecret(
+        file,
+        KeyFiles.read(file).lines().toList().getFirst() + other.substring(other.indexOf('\n')));
+    assertRefused(() -> SigningKeys.load(zone.resolve("replica-1")), "does not match");
+  }
+
+  private void rotate() {
+    Rotation.addAuthority(zone);
+    Rotation.promoteAuthority(zone);
+    Rotation.renewCertificates(zone);
+  }
+
+  private int add(String address) {
+    Member added = SiteKeys.addReplicas(zone, List.of(address)).getFirst();
+    return added.getNumber();
+  }
+
+  private static boolean accepts(Site site, Path holder) {
+    return new Directory(FederationFile.of(List.of(site)))
+        .trust()
+        .accepts(Credentials.load(holder));
+  }
+
+  private static void assertRefused(Runnable change, String cause) {
+    assertThatIllegalArgumentException().isThrownBy(change::run).withMessageContaining(cause);
+  }
+}

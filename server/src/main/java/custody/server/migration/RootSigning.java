@@ -1,0 +1,50 @@
+package custody.server.migration;
+
+import custody.api.Member;
+import custody.api.Site;
+import custody.keys.SigningKeys;
+import custody.keys.SiteDirectory;
+import custody.lineage.Descriptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Brings a site's keys up from 0.2.0, which signed no description, gave the sink no root key, and
+ * kept no count of replica numbers.
+ */
+public final class RootSigning {
+  private static final int MOST_FOUNDERS = 5;
+
+  private RootSigning() {}
+
+  /** Returns the signed description. Safe to interrupt, and to repeat. */
+  public static Site sign(Path directory) {
+    var keys = new SiteDirectory(directory);
+    Site site = keys.site();
+    if (Descriptions.isSigned(site)) {
+      return site;
+    }
+    keys.requireRoot();
+    if (!Files.exists(keys.lastNumberFile())) {
+      keys.useNumbersUpTo(highestPossibleNumber(site));
+    }
+    var next = site.toBuilder();
+    if (site.getRootKey().isEmpty()) {
+      next.setRootKey(SigningKeys.readOrCreate(keys.rootKey(), site.getName()).verifierKey());
+    }
+    return keys.publish(next);
+  }
+
+  /**
+   * Removed replicas left no trace, except that each addition and each removal took a version. So
+   * additions + removals < version, and additions - removals = present - founders.
+   */
+  private static int highestPossibleNumber(Site site) {
+    int listed = site.getReplicasList().stream().mapToInt(Member::getNumber).max().orElse(0);
+    long changes = site.getVersion() - 1;
+    return changes == 0
+        ? listed
+        : Math.max(
+            listed, Math.toIntExact((changes + site.getReplicasCount() + MOST_FOUNDERS) / 2));
+  }
+}
