@@ -149,7 +149,6 @@ final class Seat implements StateMachine<Committed>, Siblings {
   @Override
   public void load(Database database) {
     machine.load(new Rows(database));
-    trust = machine.trust();
     publishSites();
   }
 
@@ -168,6 +167,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
 
   /** Addresses and TLS trust follow the log. */
   private void publishSites() {
+    trust = machine.trust();
     sitesRevision = machine.trust().revision();
     machine.trust().sites().forEach(directory::learn);
   }

@@ -14,7 +14,7 @@ import custody.keys.SiteKeys;
 import custody.lineage.Descriptions;
 import custody.replication.ReplicaConfig;
 import custody.server.http.HttpFront;
-import custody.server.postgres.PostgresSink;
+import custody.server.migration.MigratingSink;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
@@ -167,10 +167,9 @@ public final class Server implements AutoCloseable {
   private static Machine sink(
       Shard shard, Federation federation, @Nullable String ledger, Map<Setting, Integer> settings) {
     long cacheBytes = (long) Setting.JOB_CACHE_MIB.in(settings) << 20;
-    return ledger == null
-        ? new SinkMachine(
-            shard, federation, Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3))
-        : new PostgresSink(ledger, shard, federation);
+    return new MigratingSink(
+        new SinkMachine(
+            shard, federation, Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3), ledger));
   }
 
   private static Member find(

@@ -2,35 +2,55 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import custody.api.Federation;
 import custody.core.Committed;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Store;
 import custody.core.Trust;
+import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.core.sink.StoredLedger;
+import custody.server.postgres.Connector;
+import custody.server.postgres.FeedingLeader;
+import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The sink, with its ledger in its own replicated rows. */
-final class SinkMachine implements Machine {
+/** The sink, with its ledger in its own replicated rows. Its leader may feed a database too. */
+public final class SinkMachine implements Machine {
   private final Shard shard;
   private final Federation federation;
   private final long cacheBytes;
+  private final @Nullable Connector database;
   private @Nullable SinkState state;
 
-  SinkMachine(Shard shard, Federation federation, long cacheBytes) {
+  public SinkMachine(
+      Shard shard, Federation federation, long cacheBytes, @Nullable String databaseUrl) {
+    this.database = databaseUrl == null ? null : new Connector(databaseUrl);
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
   }
 
+  public long cacheBytes() {
+    return cacheBytes;
+  }
+
+  public @Nullable Connector database() {
+    return database;
+  }
+
   @Override
   public void load(Store store) {
-    state = new SinkState(shard, new StoredLedger(store, cacheBytes));
+    load(new StoredLedger(store, cacheBytes));
+  }
+
+  public void load(Ledger ledger) {
+    state = new SinkState(shard, ledger);
   }
 
   @Override
@@ -45,6 +65,10 @@ final class SinkMachine implements Machine {
 
   @Override
   public Leader lead(long term, Host host, Executor loop) {
-    return new SinkLeader(requireNonNull(state), federation, host);
+    var secret = new byte[32];
+    new SecureRandom().nextBytes(secret);
+    var leader =
+        new SinkLeader(requireNonNull(state), federation, host, ByteString.copyFrom(secret));
+    return database == null ? leader : new FeedingLeader(leader, database, loop);
   }
 }

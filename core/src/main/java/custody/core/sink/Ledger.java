@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Where the sink keeps its data. All that one entry writes is atomic, and durable once answered.
  */
 public interface Ledger {
+  History history();
+
   List<TrustRow> trust();
 
   void putTrust(TrustRow row);

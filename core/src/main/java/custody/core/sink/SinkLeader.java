@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.Caller;
 import custody.api.Federation;
@@ -26,14 +27,21 @@ public final class SinkLeader implements Leader {
   private final Proposals<Reply.Builder> proposals;
   private final Payers payers;
   private final Barriers barriers;
+  private final MarkDesk marks;
 
-  public SinkLeader(SinkState state, Federation federation, Host host) {
+  /** The secret must be random. It becomes the key of the shard's marks, if there is none yet. */
+  public SinkLeader(SinkState state, Federation federation, Host host, ByteString secret) {
     this.state = state;
     this.proposals = new Proposals<>(host);
     this.payers = new Payers(proposals);
     this.barriers = new Barriers(host);
+    this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     proposals.submit(learn(Shards.sinksIn(federation).getFirst()), _ -> barriers.release());
+  }
+
+  public Feed feed() {
+    return new Feed(state.ledger(), marks);
   }
 
   private Command.Builder learn(Site site) {
@@ -43,10 +51,11 @@ public final class SinkLeader implements Leader {
   }
 
   @Override
-  public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
-    var answer = new Answer(request.getId(), reply);
+  public void onRequest(Caller caller, Request marked, Consumer<Reply> reply) {
+    Answer answer = marks.answer(caller, new Answer(marked.getId(), reply));
     answer.attempt(() -> {
-      SinkRequests.check(state.shard(), caller, request);
+      SinkRequests.check(state.shard(), caller, marked);
+      Request request = marks.admit(caller, marked);
       if (!SinkRequests.changesState(request)) {
         barriers.read(answer, () -> state.read(request));
       } else if (request.hasWrite()) {

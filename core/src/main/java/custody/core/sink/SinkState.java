@@ -52,6 +52,10 @@ public final class SinkState {
     return shard;
   }
 
+  Ledger ledger() {
+    return ledger;
+  }
+
   public Trust trust() {
     return trust;
   }
@@ -60,21 +64,25 @@ public final class SinkState {
   public List<Reply.Builder> apply(Committed entry) {
     var replies = new ArrayList<Reply.Builder>(entry.commands().size());
     for (Command command : entry.commands()) {
-      if (command.hasLedgerMark()) {
-        throw StoredLedger.isElsewhere();
-      }
       try {
-        replies.add(apply(command.getSinkCall(), entry));
+        replies.add(
+            ledger.history().apply(command)
+                ? Reply.newBuilder()
+                : apply(command.getSinkCall(), entry));
       } catch (Refused refused) {
         replies.add(refused.reply());
       }
     }
     ledger.putTotals(totals.build());
+    ledger.history().add(entry);
     return replies;
   }
 
   private Reply.Builder apply(SinkCall call, Committed entry) {
     Request request = call.getRequest();
+    if (!request.hasSetSite()) {
+      ledger.history().requireRunning();
+    }
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {
       case RESERVE -> reply.setReserve(reserve(call.getSite(), request.getReserve()));

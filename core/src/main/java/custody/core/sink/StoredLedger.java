@@ -11,7 +11,6 @@ import custody.api.SinkJob;
 import custody.core.CachedRows;
 import custody.core.Key;
 import custody.core.Store;
-import custody.core.log.LedgerMark;
 import custody.core.rows.TrustRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +23,7 @@ import org.jspecify.annotations.Nullable;
  * ever appended and cost the same however many there are. Each links to its job's one before.
  */
 public class StoredLedger implements Ledger {
-  /** The row that a sink has if its ledger is in a database instead. */
-  public static final ByteString MARK = Key.of('m');
-
+  // History has the tables 'c' and 'e', and 0.2.0 had 'm' and 's'.
   private static final char TRUST = 'f';
   private static final char JOBS = 'j';
   private static final char HASHES = 'h';
@@ -39,27 +36,21 @@ public class StoredLedger implements Ledger {
 
   private final Store store;
   private final CachedRows jobs;
+  private final History history;
 
   public StoredLedger(Store store) {
     this(store, CachedRows.TINY_BYTES);
   }
 
   public StoredLedger(Store store, long cacheBytes) {
-    if (store.get(MARK, LedgerMark.parser()) != null) {
-      throw isElsewhere();
-    }
     this.store = store;
     jobs = new CachedRows(store, cacheBytes);
+    history = new History(store);
   }
 
-  /** Whether these rows hold a ledger. */
-  public static boolean isIn(Store store) {
-    return store.get(TOTALS, SinkInfo.parser()) != null;
-  }
-
-  static IllegalStateException isElsewhere() {
-    return new IllegalStateException(
-        "this sink's ledger is in a database; give every replica the same setting ledger");
+  @Override
+  public History history() {
+    return history;
   }
 
   @Override

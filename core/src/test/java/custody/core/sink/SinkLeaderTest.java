@@ -2,6 +2,7 @@ package custody.core.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.Caller;
@@ -49,7 +50,8 @@ final class SinkLeaderTest implements Host {
       new SinkLeader(
           state,
           Federation.newBuilder().setSink(Site.newBuilder().setName(Caller.SINK)).build(),
-          this);
+          this,
+          ByteString.copyFromUtf8("secret"));
 
   @Test
   void anAdvanceOvertakesQueuedPayments() {

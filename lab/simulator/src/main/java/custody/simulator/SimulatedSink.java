@@ -2,6 +2,7 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.Payment;
 import custody.api.Reply;
@@ -62,7 +63,12 @@ final class SimulatedSink extends SimulatedSite<Term> {
   @Override
   Term newTerm(long number) {
     return new Term(world, this, number) {
-      private final Leader leader = new SinkLeader(requireNonNull(state), world.federation(), this);
+      private final Leader leader =
+          new SinkLeader(
+              requireNonNull(state),
+              world.federation(),
+              this,
+              ByteString.copyFromUtf8(name + number));
 
       @Override
       Leader leader() {

@@ -164,6 +164,24 @@ final class Metrics {
     counter("sink_payments", "Steps paid.", sink.getPayments());
     counter("sink_stale_rejected", "Writes rejected for a stale epoch.", sink.getStaleRejected());
     counter("sink_forks_refused", "Records refused as a second branch.", sink.getForksRefused());
+    gauge(
+        "sink_halted",
+        "1 if the sink has lost decisions, and so halted.",
+        bit(!sink.getHalted().isEmpty()));
+    gauge(
+        "sink_strangers",
+        "Callers refused for a mark that this sink never gave.",
+        sink.getStrangersCount());
+    if (sink.hasDatabase()) {
+      gauge(
+          "sink_database_lag_payments",
+          "Steps paid that the database is not known to have.",
+          Math.max(0, sink.getPayments() - sink.getDatabase().getSequence()));
+      gauge(
+          "sink_database_failing",
+          "1 if the database cannot be fed.",
+          bit(!sink.getDatabase().getProblem().isEmpty()));
+    }
   }
 
   private void gauge(String name, String help, Number value, String... labels) {

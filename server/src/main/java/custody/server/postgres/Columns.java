@@ -13,8 +13,4 @@ record Columns<T>(Collection<T> rows) {
   long[] numbers(ToLongFunction<T> column) {
     return rows.stream().mapToLong(column).toArray();
   }
-
-  byte[][] bytes(Function<T, byte[]> column) {
-    return rows.stream().map(column).toArray(byte[][]::new);
-  }
 }

@@ -10,8 +10,8 @@ import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PGPropertyUtil;
 
-/** Opens connections to the ledger's database. The URL may hold a password, so none shows it. */
-final class Connector {
+/** Opens connections to the sink's database. The URL may hold a password, so none shows it. */
+public final class Connector {
   private static final String LOOPBACK_HOSTS = "((localhost|127\\.0\\.0\\.1|\\[::1])(,|$))+";
 
   /**
@@ -25,7 +25,8 @@ final class Connector {
   private final String url;
   private final Properties defaults = new Properties();
 
-  Connector(String url) {
+  /** Throws {@link IllegalArgumentException} if it is no such URL. */
+  public Connector(String url) {
     INDISCREET.forEach(logger -> logger.setLevel(Level.OFF));
     Properties parsed = Driver.parseURL(url, null);
     // The driver would take psql's ROLE:PASSWORD@HOST for a host's name, and look it up.
@@ -49,19 +50,7 @@ final class Connector {
     return Objects.toString(PGProperty.PG_HOST.getOrDefault(parsed));
   }
 
-  /** Fails on a wrong password, role or database, but not because the server is down. */
-  void check() {
-    try {
-      connect().close();
-    } catch (DatabaseFailure failure) {
-      if (!failure.isOutage()) {
-        throw new IllegalArgumentException(
-            "cannot use the database that the setting ledger names: " + failure.reason(), failure);
-      }
-    }
-  }
-
-  Sql connect() {
+  public Sql connect() {
     try {
       return new Sql(Objects.requireNonNull(new Driver().connect(url, defaults)));
     } catch (SQLException e) {

@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** One connection, always inside a transaction. Every method may throw {@link DatabaseFailure}. */
-final class Sql implements AutoCloseable {
-  interface RowReader<T> {
+public final class Sql implements AutoCloseable {
+  public interface RowReader<T> {
     T read(ResultSet row) throws SQLException, InvalidProtocolBufferException;
   }
 
@@ -40,7 +40,7 @@ final class Sql implements AutoCloseable {
     connection.setAutoCommit(false);
   }
 
-  void execute(String statement, Object... parameters) {
+  public void execute(String statement, Object... parameters) {
     inTime(() -> {
       try (PreparedStatement prepared = prepare(statement, parameters)) {
         return prepared.execute();
@@ -48,7 +48,7 @@ final class Sql implements AutoCloseable {
     });
   }
 
-  <T> List<T> query(String statement, RowReader<T> reader, Object... parameters) {
+  public <T> List<T> query(String statement, RowReader<T> reader, Object... parameters) {
     return inTime(() -> {
       try (PreparedStatement prepared = prepare(statement, parameters);
           ResultSet rows = prepared.executeQuery()) {
@@ -62,7 +62,7 @@ final class Sql implements AutoCloseable {
   }
 
   /** Returns only if the transaction is as durable as the server is set up to make it. */
-  void commit() {
+  public void commit() {
     inTime(() -> {
       connection.clearWarnings();
       connection.commit();
@@ -91,7 +91,7 @@ final class Sql implements AutoCloseable {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof SQLException cause
           ? new DatabaseFailure(cause)
-          : new IllegalStateException("the ledger has a row that the sink did not write", e);
+          : new DatabaseFailure("it has a row that the sink did not write: " + e.getCause());
     }
   }
 

@@ -1,177 +1,93 @@
 package custody.server.postgres;
 
-import com.google.protobuf.ByteString;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
 import custody.api.Effect;
-import custody.api.Head;
+import custody.api.Mark;
 import custody.api.Payment;
-import custody.api.SinkInfo;
-import custody.api.SinkJob;
-import custody.core.rows.TrustRow;
+import custody.core.sink.Feed.Cursor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 
 /** Reads and writes the tables of schema.sql, many rows to a statement. */
-final class Tables {
+public final class Tables {
+  private static final int FORMAT = 2;
+
   private record Line(Payment payment, int number, Effect effect) {}
 
   private final Sql sql;
 
-  Tables(Sql sql) {
+  public Tables(Sql sql) {
     this.sql = sql;
   }
 
-  List<TrustRow> sites() {
-    return sql.query("SELECT trust FROM custody.sites", row -> TrustRow.parseFrom(row.getBytes(1)));
+  public boolean has(String table) {
+    return !sql.query("SELECT WHERE to_regclass(?) IS NOT NULL", _ -> true, "custody." + table)
+        .isEmpty();
   }
 
-  void putSite(TrustRow row) {
-    sql.execute(
-        "INSERT INTO custody.sites VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET trust = excluded.trust",
-        row.getSite().getName(),
-        row.toByteArray());
+  void createIfAbsent() {
+    String encoding = sql.query("SHOW server_encoding", row -> row.getString(1)).getFirst();
+    if (!encoding.equals("UTF8")) {
+      throw new DatabaseFailure(
+          "it is encoded in " + encoding + "; create one with ENCODING 'UTF8'");
+    }
+    if (!has("feed")) {
+      try {
+        sql.execute(Resources.toString(Resources.getResource(Tables.class, "schema.sql"), UTF_8));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
-  SinkInfo totals() {
-    return sql.query(
-            "SELECT jobs, steps, stale_rejected, forks_refused FROM custody.totals",
-            row ->
-                SinkInfo.newBuilder()
-                    .setJobs(row.getLong(1))
-                    .setPayments(row.getLong(2))
-                    .setStaleRejected(row.getLong(3))
-                    .setForksRefused(row.getLong(4))
-                    .build())
-        .getFirst();
+  Cursor cursor() {
+    return sql
+        .query(
+            "SELECT sequence, mark FROM custody.feed WHERE format = ?",
+            row -> new Cursor(row.getLong(1), Mark.parseFrom(row.getBytes(2))),
+            FORMAT)
+        .stream()
+        .findFirst()
+        .orElseThrow(() ->
+            new DatabaseFailure(
+                "custody.feed has no row of format " + FORMAT + "; run a newer release"));
   }
 
-  void putTotals(SinkInfo totals) {
-    sql.execute(
-        "UPDATE custody.totals SET jobs = ?, steps = ?, stale_rejected = ?, forks_refused = ?",
-        totals.getJobs(),
-        totals.getPayments(),
-        totals.getStaleRejected(),
-        totals.getForksRefused());
+  /** Of two leaders that read the same cursor, only one gets past this. */
+  void append(Cursor from, List<Payment> payments, Cursor to) {
+    if (sql.query(
+            "UPDATE custody.feed SET sequence = ?, mark = ? WHERE sequence = ? AND mark = ? RETURNING 1",
+            _ -> true,
+            to.sequence(),
+            to.mark().toByteArray(),
+            from.sequence(),
+            from.mark().toByteArray())
+        .isEmpty()) {
+      throw new DatabaseFailure("another process is feeding it");
+    }
+    addPayments(payments);
   }
 
-  List<SinkJob> jobs(Collection<String> ids) {
-    return selectJobs("WHERE job = ANY (?::text[])", (Object) ids.toArray(String[]::new));
-  }
-
-  List<SinkJob> jobsAfter(String id, int limit) {
-    return selectJobs("WHERE job > ? ORDER BY job LIMIT ?", id, limit);
-  }
-
-  private List<SinkJob> selectJobs(String which, Object... parameters) {
-    return sql.query(
-        "SELECT job, reserved_by, last_step, head, last_sequence, reserve_serial, released"
-            + " FROM custody.jobs "
-            + which,
-        row -> {
-          var job =
-              SinkJob.newBuilder()
-                  .setJob(row.getString(1))
-                  .setReservedBy(row.getString(2))
-                  .setLastStep(row.getLong(3))
-                  .setLastSequence(row.getLong(5))
-                  .setReserveSerial(row.getLong(6))
-                  .setReleased(row.getInt(7) != 0);
-          byte[] head = row.getBytes(4);
-          return (head.length == 0 ? job : job.setHead(Head.parseFrom(head))).build();
-        },
-        parameters);
-  }
-
-  void putJobs(Collection<SinkJob> jobs) {
-    var columns = new Columns<>(jobs);
-    sql.execute(
-        """
-        INSERT INTO custody.jobs (job, reserved_by, last_step, last_sequence, head, reserve_serial, released)
-        SELECT * FROM unnest(?::text[], ?::text[], ?::bigint[], ?::bigint[], ?::bytea[], ?::bigint[], ?::bigint[])
-        ON CONFLICT (job) DO UPDATE
-        SET last_step = excluded.last_step, last_sequence = excluded.last_sequence, head = excluded.head,
-          reserved_by = excluded.reserved_by, reserve_serial = excluded.reserve_serial, released = excluded.released
-        """,
-        columns.text(SinkJob::getJob),
-        columns.text(SinkJob::getReservedBy),
-        columns.numbers(SinkJob::getLastStep),
-        columns.numbers(SinkJob::getLastSequence),
-        columns.bytes(job -> job.getHead().toByteArray()),
-        columns.numbers(SinkJob::getReserveSerial),
-        columns.numbers(job -> job.getReleased() ? 1 : 0));
-  }
-
-  List<Map.Entry<Slot, ByteString>> hashes(Collection<Slot> records) {
-    var columns = new Columns<>(records);
-    return sql.query(
-        "SELECT job, position, hash FROM " + each("records", "position"),
-        row ->
-            Map.entry(
-                new Slot(row.getString(1), row.getLong(2)), ByteString.copyFrom(row.getBytes(3))),
-        columns.text(Slot::job),
-        columns.numbers(Slot::number));
-  }
-
-  void addHashes(Map<Slot, ByteString> hashes) {
-    var columns = new Columns<>(hashes.entrySet());
-    sql.execute(
-        """
-        INSERT INTO custody.records (job, position, hash)
-        SELECT * FROM unnest(?::text[], ?::bigint[], ?::bytea[])
-        """,
-        columns.text(entry -> entry.getKey().job()),
-        columns.numbers(entry -> entry.getKey().number()),
-        columns.bytes(entry -> entry.getValue().toByteArray()));
-  }
-
-  List<Payment> payments(Collection<Slot> steps) {
-    var columns = new Columns<>(steps);
-    return selectPayments(
-        "SELECT found.* FROM " + each("steps", "step"),
-        columns.text(Slot::job),
-        columns.numbers(Slot::number));
-  }
-
-  List<Payment> paymentsAfter(long sequence, int limit) {
-    return selectPayments(
-        "SELECT * FROM custody.steps WHERE sequence > ? ORDER BY sequence LIMIT ?",
-        sequence,
-        limit);
-  }
-
-  List<Payment> paymentsAfter(String job, long step, int limit) {
-    return selectPayments(
-        "SELECT * FROM custody.steps WHERE job = ? AND step > ? ORDER BY step LIMIT ?",
-        job,
-        step,
-        limit);
-  }
-
-  /** The rows at some slots. The limit keeps the planner to one index lookup for each. */
-  private static String each(String table, String number) {
-    return """
-    unnest(?::text[], ?::bigint[]) AS slot (id, number),
-    LATERAL (SELECT * FROM custody.%s WHERE job = slot.id AND %s = slot.number LIMIT 1) AS found
-    """
-        .formatted(table, number);
-  }
-
-  private List<Payment> selectPayments(String steps, Object... parameters) {
+  public List<Payment> paymentsAfter(long sequence, int limit) {
     return sql.query(
         """
         SELECT *, (extract(epoch FROM paid_at) * 1000)::bigint AS time_ms
-        FROM (%s) AS steps, LATERAL (
+        FROM (SELECT * FROM custody.steps WHERE sequence > ? ORDER BY sequence LIMIT ?) AS steps,
+        LATERAL (
           SELECT array_agg(payer ORDER BY line) AS payers, array_agg(payee ORDER BY line) AS payees,
             array_agg(amount ORDER BY line) AS amounts, array_agg(currency ORDER BY line) AS currencies,
             array_agg(reference ORDER BY line) AS texts
           FROM custody.payments WHERE sequence = steps.sequence
         ) AS effects
         ORDER BY sequence
-        """
-            .formatted(steps),
+        """,
         row ->
             Payment.newBuilder()
                 .setJob(row.getString("job"))
@@ -184,7 +100,8 @@ final class Tables {
                 .setTimeMs(row.getLong("time_ms"))
                 .addAllEffects(effects(row))
                 .build(),
-        parameters);
+        sequence,
+        limit);
   }
 
   private static List<Effect> effects(ResultSet row) throws SQLException {
@@ -209,7 +126,7 @@ final class Tables {
     return effects;
   }
 
-  void addPayments(Collection<Payment> payments) {
+  private void addPayments(Collection<Payment> payments) {
     var steps = new Columns<>(payments);
     sql.execute(
         """

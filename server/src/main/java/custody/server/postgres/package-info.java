@@ -1,4 +1,4 @@
-/** Keeps the sink's ledger in PostgreSQL. The rules are those of {@code custody.core.sink}. */
+/** Feeds a PostgreSQL database from the sink's ledger. */
 @NullMarked
 package custody.server.postgres;
 

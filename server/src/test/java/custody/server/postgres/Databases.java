@@ -1,8 +1,14 @@
 package custody.server.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import custody.api.DatabaseInfo;
+import custody.api.Payment;
 import custody.drill.LocalPostgres;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,6 +37,30 @@ final class Databases implements AutoCloseable {
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Waits until the sink reports no lag, and then requires the tables to equal its ledger. */
+  static void assertCatchesUp(String url, Calls sink) {
+    List<Payment> ledger = sink.payments().stream().map(Databases::asInTables).toList();
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreException(DatabaseFailure.class)
+        .untilAsserted(() -> {
+          assertThat(sink.info().getDatabase())
+              .isEqualTo(DatabaseInfo.newBuilder().setSequence(ledger.size()).build());
+          try (Sql sql = new Connector(url).connect()) {
+            assertThat(new Tables(sql).paymentsAfter(0, Integer.MAX_VALUE)).isEqualTo(ledger);
+          }
+        });
+  }
+
+  /** The fields after these are for the sink's own rules. */
+  private static Payment asInTables(Payment payment) {
+    var kept = payment.toBuilder();
+    payment.getAllFields().keySet().stream()
+        .filter(field -> field.getNumber() > Payment.PREVIOUS_SEQUENCE_FIELD_NUMBER)
+        .forEach(kept::clearField);
+    return kept.build();
   }
 
   @Override

@@ -42,12 +42,12 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** What a sink must answer, wherever it keeps its ledger. */
+/** What a sink must answer, whether or not it feeds a database. */
 abstract class LedgerConformance {
-  final TestSink sink = new TestSink();
+  @AutoClose final TestSink sink = new TestSink();
   final Notary z1 = sink.z1;
   final Notary z2 = sink.z2;
   final @Nullable String url;
@@ -56,11 +56,6 @@ abstract class LedgerConformance {
   LedgerConformance(@Nullable String url) {
     this.url = url;
     calls = new Calls(sink.elect(url));
-  }
-
-  @AfterEach
-  void stop() {
-    sink.close();
   }
 
   void changeLeader() {

@@ -4,10 +4,9 @@ import static custody.server.postgres.Calls.effect;
 import static custody.server.postgres.Calls.step;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import custody.api.Site;
 import custody.lineage.HashedRecord;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -21,10 +20,16 @@ final class PostgresLedgerTest extends LedgerConformance {
     super(DATABASES.create("TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en'"));
   }
 
+  @AfterEach
+  void theTablesEqualTheLedger() {
+    Databases.assertCatchesUp(requireNonNull(url), calls);
+  }
+
   @Test
   void paymentsAreRowsThatAnyProgramCanRead() {
     HashedRecord job = calls.open(z1, "a");
-    calls.write(z1, step(job, 1, effect(5), effect(-7)), step(job, 2), step(job, 3, effect(9)));
+    calls.write(z1, step(job, 1, effect(5), effect(7)), step(job, 2), step(job, 3, effect(9)));
+    theTablesEqualTheLedger();
     assertThat(
             Databases.run(
                 requireNonNull(url),
@@ -33,30 +38,6 @@ final class PostgresLedgerTest extends LedgerConformance {
                 FROM custody.payments JOIN custody.steps USING (sequence, job, step) ORDER BY sequence, line
                 """))
         .containsExactly(
-            "1 1 a 1 1 z01 a b 5 EUR", "1 2 a 1 1 z01 a b -7 EUR", "3 1 a 3 1 z01 a b 9 EUR");
-  }
-
-  @Test
-  void followersLearnTheSitesFromTheLog() {
-    calls.open(z1, "a");
-    assertThat(sink.replica(requireNonNull(url)).trust().sites())
-        .extracting(Site::getName)
-        .containsExactly("sink", "z01", "z02");
-  }
-
-  @Test
-  void itCannotBeSwappedForAnEmptyEmbeddedLedger() {
-    calls.open(z1, "a");
-    assertThatThrownBy(() -> sink.elect(null))
-        .hasMessageContaining("this sink's ledger is in a database");
-  }
-
-  @Test
-  void itCannotTakeThePlaceOfAnEmbeddedLedger() {
-    try (var other = new TestSink()) {
-      new Calls(other.elect(null)).open(other.z1, "a");
-      assertThatThrownBy(() -> other.replica(requireNonNull(url)))
-          .hasMessageContaining("this sink stores its own ledger");
-    }
+            "1 1 a 1 1 z01 a b 5 EUR", "1 2 a 1 1 z01 a b 7 EUR", "3 1 a 3 1 z01 a b 9 EUR");
   }
 }

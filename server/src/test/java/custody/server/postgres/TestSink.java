@@ -2,23 +2,24 @@ package custody.server.postgres;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Site;
+import custody.core.CachedRows;
 import custody.core.Committed;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.MemoryStore;
-import custody.core.Store;
 import custody.core.log.Entry;
 import custody.core.sink.Shard;
-import custody.core.sink.SinkLeader;
-import custody.core.sink.SinkState;
-import custody.core.sink.StoredLedger;
+import custody.server.SinkMachine;
+import custody.server.migration.MigratingSink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class TestSink implements AutoCloseable {
   final Notary z1 = new Notary("z01");
   final Notary z2 = new Notary("z02");
-  final Store rows = new MemoryStore();
+  final MemoryStore rows = new MemoryStore();
   private final Federation federation =
       Federation.newBuilder()
           .addZones(z1.site())
@@ -38,7 +39,7 @@ final class TestSink implements AutoCloseable {
   private final ExecutorService loop = Executors.newSingleThreadExecutor();
   private final List<Term> terms = new ArrayList<>();
 
-  /** Elects a leader, whose ledger is at this URL or else embedded. The last one is not told. */
+  /** Elects a leader, who feeds any database at this URL. The last one is not told. */
   Term elect(@Nullable String url) {
     var term = CompletableFuture.supplyAsync(() -> new Term(url, terms.size() + 1), loop).join();
     terms.add(term);
@@ -46,10 +47,14 @@ final class TestSink implements AutoCloseable {
     return term;
   }
 
-  PostgresSink replica(String url) {
-    var replica = new PostgresSink(url, Shard.WHOLE, federation);
-    replica.load(rows);
-    return replica;
+  void restore(Map<ByteString, ByteString> backup) {
+    CompletableFuture.runAsync(
+            () -> {
+              rows.rows().clear();
+              rows.rows().putAll(backup);
+            },
+            loop)
+        .join();
   }
 
   @Override
@@ -66,10 +71,10 @@ final class TestSink implements AutoCloseable {
     private volatile boolean cutOff;
 
     private Term(@Nullable String url, long number) {
-      leader =
-          url == null
-              ? new SinkLeader(new SinkState(Shard.WHOLE, new StoredLedger(rows)), federation, this)
-              : replica(url).lead(number, this, this::run);
+      var machine =
+          new MigratingSink(new SinkMachine(Shard.WHOLE, federation, CachedRows.TINY_BYTES, url));
+      machine.load(rows);
+      leader = machine.lead(number, this, this::run);
     }
 
     CompletableFuture<Reply> call(Caller caller, Request.Builder request) {

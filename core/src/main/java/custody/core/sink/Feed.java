@@ -1,0 +1,58 @@
+package custody.core.sink;
+
+import custody.api.ListPaymentsRequest;
+import custody.api.Mark;
+import custody.api.Payment;
+import custody.core.Refused;
+import java.util.List;
+
+/** Says which payments a database lacks. It holds a copy of the ledger, and decides nothing. */
+public final class Feed {
+  /** A database has every payment up to the sequence, and the mark covers them. */
+  public record Cursor(long sequence, Mark mark) {}
+
+  /** What takes a database from one cursor to the next. */
+  public record Page(List<Payment> payments, Cursor next) {}
+
+  private final Ledger ledger;
+  private final MarkDesk marks;
+
+  Feed(Ledger ledger, MarkDesk marks) {
+    this.ledger = ledger;
+    this.marks = marks;
+  }
+
+  /** Throws {@link Refused} if the cursor is not in this shard's history. */
+  public Page after(Cursor cursor) {
+    if (!marks.isKnown("the database", cursor.mark())) {
+      throw ofAnotherSink();
+    }
+    List<Payment> payments = payments(cursor.sequence(), 0);
+    boolean unclaimed = cursor.mark().getPosition() == 0;
+    return ledger.history().hasBegun() && (unclaimed || !payments.isEmpty())
+        ? new Page(
+            payments, new Cursor(cursor.sequence() + payments.size(), ledger.history().newest()))
+        : new Page(List.of(), cursor);
+  }
+
+  /** For a database that has payments but no mark: refuses it unless its last is the ledger's. */
+  public void requireOwn(Payment last) {
+    if (payments(last.getSequence() - 1, 1).stream()
+        .noneMatch(own ->
+            own.getJob().equals(last.getJob())
+                && own.getStep() == last.getStep()
+                && own.getTimeMs() == last.getTimeMs())) {
+      throw ofAnotherSink();
+    }
+  }
+
+  private List<Payment> payments(long after, int limit) {
+    var request = ListPaymentsRequest.newBuilder().setAfter(after).setLimit(limit).build();
+    return Listings.payments(ledger, request).getPaymentsList();
+  }
+
+  private static Refused ofAnotherSink() {
+    return Refused.notNow(
+        "it holds another ledger than this sink's; give each sink and shard a database of its own");
+  }
+}

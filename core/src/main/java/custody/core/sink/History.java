@@ -1,0 +1,119 @@
+package custody.core.sink;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import custody.api.Mark;
+import custody.core.Committed;
+import custody.core.Key;
+import custody.core.Refused;
+import custody.core.Store;
+import custody.core.log.Command;
+import custody.core.log.HistoryRow;
+import custody.core.log.JudgeMark;
+import custody.lineage.Hashes;
+import java.security.MessageDigest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash chain over a shard's entries, by which it knows the marks that it gave (R14). The chain
+ * begins at the entry that brings its key, so it is the same whatever a replica had applied before.
+ */
+public final class History {
+  private static final ByteString END = Key.of('e');
+  private static final char HASHES = 'c';
+
+  /** Two histories differ by accident, not by an enemy's choice, and a tag is tried only online. */
+  private static final int BYTES = 16;
+
+  private final Store store;
+  private final HistoryRow.Builder end;
+  private @Nullable Mark newest;
+
+  History(Store store) {
+    this.store = store;
+    end =
+        Objects.requireNonNullElse(
+            store.get(END, HistoryRow.parser()), HistoryRow.getDefaultInstance())
+            .toBuilder();
+  }
+
+  boolean hasBegun() {
+    return !end.getKey().isEmpty();
+  }
+
+  /** Why the shard has halted, or empty. */
+  String halted() {
+    return end.getHalted();
+  }
+
+  /** The refusal asks for a retry, so jobs go on by themselves if the lost data comes back. */
+  void requireRunning() {
+    if (!halted().isEmpty()) {
+      throw Refused.unavailable("the sink has halted: " + halted());
+    }
+  }
+
+  /** Only once it {@link #hasBegun}. */
+  Mark newest() {
+    if (newest == null) {
+      var mark = Mark.newBuilder().setPosition(end.getPosition()).setHash(end.getHash());
+      newest = mark.setTag(tag(mark.build())).build();
+    }
+    return newest;
+  }
+
+  boolean contains(Mark mark) {
+    BytesValue hash = store.get(Key.of(HASHES, mark.getPosition()), BytesValue.parser());
+    return hash != null && hash.getValue().equals(mark.getHash());
+  }
+
+  boolean gave(Mark mark) {
+    return hasBegun()
+        && MessageDigest.isEqual(tag(mark).toByteArray(), mark.getTag().toByteArray());
+  }
+
+  /** Applies the command if it is one of its own, and says whether it was. */
+  boolean apply(Command command) {
+    if (command.hasStartMarks() && !hasBegun()) {
+      end.setKey(command.getStartMarks());
+    } else if (command.hasJudgeMark()) {
+      judge(command.getJudgeMark());
+    }
+    return command.hasStartMarks() || command.hasJudgeMark();
+  }
+
+  /** Call once the entry's commands have been applied. */
+  void add(Committed entry) {
+    if (hasBegun()) {
+      end.setPosition(end.getPosition() + 1)
+          .setHash(Hashes.sha256(end.getHash().concat(entry.bytes())).substring(0, BYTES));
+      store.put(Key.of(HASHES, end.getPosition()), BytesValue.of(end.getHash()));
+      store.put(END, end.build());
+      newest = null;
+    }
+  }
+
+  private void judge(JudgeMark shown) {
+    Mark mark = shown.getMark();
+    if (halted().isEmpty() && gave(mark) && !contains(mark)) {
+      end.setHalted(
+          ("it has lost decisions that it confirmed, as after a restore from a backup: %s has seen"
+                  + " an entry %d that is not among its %d. See \"The sink has halted\" in the runbook")
+              .formatted(shown.getShownBy(), mark.getPosition(), end.getPosition()));
+    }
+  }
+
+  private ByteString tag(Mark mark) {
+    byte[] tag =
+        Hashing.hmacSha256(end.getKey().toByteArray())
+            .newHasher()
+            .putBytes(Longs.toByteArray(mark.getPosition()))
+            .putBytes(mark.getHash().toByteArray())
+            .hash()
+            .asBytes();
+    return ByteString.copyFrom(tag, 0, BYTES);
+  }
+}

@@ -1,0 +1,99 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.Caller;
+import custody.api.Mark;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Answer;
+import custody.core.Host;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.core.log.Command;
+import custody.core.log.JudgeMark;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Checks the mark on each request of a zone or a worker, and puts one on each reply (R14). */
+final class MarkDesk {
+  private static final int STRANGER_MS = 10_000;
+  private static final int MAX_STRANGERS = 32;
+
+  private final History history;
+  private final Proposals<Reply.Builder> proposals;
+  private final Host host;
+  private final Map<String, Long> strangersRefusedMs = new TreeMap<>();
+  private boolean judging;
+
+  /** The secret becomes the key of the shard's marks, if it has none. */
+  MarkDesk(History history, Proposals<Reply.Builder> proposals, Host host, ByteString secret) {
+    this.history = history;
+    this.proposals = proposals;
+    this.host = host;
+    if (!history.hasBegun()) {
+      proposals.submit(Command.newBuilder().setStartMarks(secret));
+    }
+  }
+
+  /** Returns the request without its mark, or throws {@link Refused} if it must not be served. */
+  Request admit(Caller caller, Request request) {
+    if (holdsMarks(caller) && !isKnown(caller.toString(), request.getMark())) {
+      forgetOldStrangers();
+      if (strangersRefusedMs.size() < MAX_STRANGERS) {
+        strangersRefusedMs.put(caller.toString(), host.monotonicMs());
+      }
+      throw Refused.unavailable(
+          "this sink never gave the caller's mark: it was founded anew, or restored from before its first mark");
+    }
+    return request.hasMark() ? request.toBuilder().clearMark().build() : request;
+  }
+
+  /**
+   * Returns false for a mark that this shard never gave, and throws {@link Refused} for one that it
+   * has lost. What is applied is committed, so only the second needs the log to judge it.
+   */
+  boolean isKnown(String holder, Mark mark) {
+    history.requireRunning();
+    if (mark.getPosition() == 0 || history.contains(mark)) {
+      return true;
+    }
+    if (!history.gave(mark)) {
+      return false;
+    }
+    if (!judging) {
+      judging = true;
+      proposals.submit(
+          Command.newBuilder()
+              .setJudgeMark(JudgeMark.newBuilder().setMark(mark).setShownBy(holder)),
+          _ -> judging = false);
+    }
+    throw Refused.unavailable("the sink is looking for the caller's mark in its log");
+  }
+
+  Answer answer(Caller caller, Answer answer) {
+    return new Answer(answer.id(), reply -> answer.caller().accept(complete(caller, reply)));
+  }
+
+  private Reply complete(Caller caller, Reply reply) {
+    if (reply.hasGetSink()) {
+      forgetOldStrangers();
+      var info = reply.getGetSink().toBuilder().setHalted(history.halted());
+      return reply.toBuilder()
+          .setGetSink(info.addAllStrangers(strangersRefusedMs.keySet()))
+          .build();
+    }
+    // A restored shard's mark must not displace the one that exposes it.
+    boolean served = !reply.hasRefusal() && history.halted().isEmpty();
+    return holdsMarks(caller) && served && history.hasBegun()
+        ? reply.toBuilder().setMark(history.newest()).build()
+        : reply;
+  }
+
+  private void forgetOldStrangers() {
+    strangersRefusedMs.values().removeIf(refusedMs -> host.monotonicMs() - refusedMs > STRANGER_MS);
+  }
+
+  private static boolean holdsMarks(Caller caller) {
+    return caller.role() == Caller.Role.PEER || caller.role() == Caller.Role.WORKER;
+  }
+}

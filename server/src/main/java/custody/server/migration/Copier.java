@@ -1,0 +1,121 @@
+package custody.server.migration;
+
+import com.google.protobuf.MessageLite;
+import custody.api.Payment;
+import custody.api.SinkInfo;
+import custody.core.Proposals;
+import custody.core.log.Command;
+import custody.core.log.CopiedHash;
+import custody.core.log.CopiedRows;
+import custody.core.log.LedgerMark;
+import custody.core.migration.CopyCheck;
+import custody.core.migration.LedgerCopy;
+import custody.server.postgres.Connector;
+import custody.server.postgres.DatabaseFailure;
+import custody.server.postgres.Errand;
+import custody.server.postgres.Sql;
+import custody.server.postgres.Tables;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads a 0.2.0 database into the sink's log, a checked page at a time. Another leader goes on from
+ * the last payment copied, and reads the smaller tables again.
+ */
+final class Copier implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
+  private static final int PAGE_ROWS = 1000;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final LedgerCopy copy;
+  private final CopyCheck check;
+  private final Proposals<Command> proposals;
+  private final Errand errand;
+  private Payment lastPayment = Payment.getDefaultInstance();
+  private String lastJob = "";
+  private CopiedHash lastHash = CopiedHash.getDefaultInstance();
+
+  Copier(LedgerCopy copy, Proposals<Command> proposals, Connector connector, Executor loop) {
+    this.copy = copy;
+    this.proposals = proposals;
+    check = new CopyCheck(copy.ledger());
+    errand = new Errand(connector, loop, this::run);
+    errand.start();
+  }
+
+  String problem() {
+    return errand.problem();
+  }
+
+  @Override
+  public void close() {
+    errand.close();
+  }
+
+  private void run(Sql sql) throws InterruptedException {
+    var tables = new Tables(sql);
+    LedgerMark floor = errand.onLoop(done -> done.accept(copy.floor()));
+    if (!tables.has("ledger")) {
+      if (floor.getCommits() > 0) {
+        throw new DatabaseFailure(
+            "it has no ledger; set ledger to the database that the sink used");
+      }
+      log(CopiedRows.newBuilder().setTotals(SinkInfo.getDefaultInstance()));
+      return;
+    }
+    var old = new OldTables(sql);
+    var frozen = Command.newBuilder().setLedgerMark(old.freeze(floor));
+    errand.<Command>onLoop(done -> proposals.submit(frozen, done));
+
+    long last = errand.onLoop(done -> done.accept(copy.ledger().totals().getPayments()));
+    lastPayment = Payment.newBuilder().setSequence(last).build();
+    copyAll(
+        () -> tables.paymentsAfter(lastPayment.getSequence(), PAGE_ROWS),
+        CopiedRows.Builder::addAllPayments,
+        payment -> lastPayment = payment);
+    copyAll(
+        () -> old.jobsAfter(lastJob, PAGE_ROWS),
+        CopiedRows.Builder::addAllJobs,
+        job -> lastJob = job.getJob());
+    copyAll(
+        () -> old.hashesAfter(lastHash, PAGE_ROWS),
+        CopiedRows.Builder::addAllHashes,
+        hash -> lastHash = hash);
+    log(CopiedRows.newBuilder().setTotals(old.totals()).addAllSites(old.sites()));
+    LOG.info("Copied and checked the database's ledger of {} payments", lastPayment.getSequence());
+  }
+
+  private <T extends MessageLite> void copyAll(
+      Supplier<List<T>> next,
+      BiFunction<CopiedRows.Builder, List<T>, CopiedRows.Builder> add,
+      Consumer<T> onCopiedUpTo)
+      throws InterruptedException {
+    for (List<T> page = fit(next.get()); !page.isEmpty(); page = fit(next.get())) {
+      log(add.apply(CopiedRows.newBuilder(), page));
+      onCopiedUpTo.accept(page.getLast());
+    }
+  }
+
+  private void log(CopiedRows.Builder page) throws InterruptedException {
+    CopiedRows rows = page.build();
+    errand.<Command>onLoop(done -> {
+      check.check(rows);
+      proposals.submit(Command.newBuilder().setCopyRows(rows), done);
+    });
+    errand.onProgress();
+  }
+
+  /** The first of the rows, as many as suit one entry. */
+  private static <T extends MessageLite> List<T> fit(List<T> rows) {
+    int count = 0;
+    for (int bytes = 0; count < rows.size() && bytes < PAGE_BYTES; count++) {
+      bytes += rows.get(count).getSerializedSize();
+    }
+    return rows.subList(0, count);
+  }
+}

@@ -1,0 +1,99 @@
+package custody.server.migration;
+
+import custody.api.Caller;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Answer;
+import custody.core.Committed;
+import custody.core.Host;
+import custody.core.Leader;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.core.log.Command;
+import custody.core.migration.LedgerCopy;
+import custody.server.postgres.Connector;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses every call while it copies the database, and then hands its term to the real leader. */
+final class CopyingLeader implements Leader {
+  private final LedgerCopy copy;
+  private final Consumer<Committed> state;
+  private final Supplier<Leader> newSuccessor;
+  private final Proposals<Command> proposals;
+  private final @Nullable Copier copier;
+  private @Nullable Leader successor;
+
+  CopyingLeader(
+      LedgerCopy copy,
+      Consumer<Committed> state,
+      @Nullable Connector connector,
+      Host host,
+      Executor loop,
+      Supplier<Leader> newSuccessor) {
+    this.copy = copy;
+    this.state = state;
+    this.newSuccessor = newSuccessor;
+    proposals = new Proposals<>(host);
+    copier = connector == null ? null : new Copier(copy, proposals, connector, loop);
+  }
+
+  @Override
+  public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+    if (successor != null) {
+      successor.onRequest(caller, request, reply);
+    } else {
+      new Answer(request.getId(), reply).send(Refused.unavailable(reason()).reply());
+    }
+  }
+
+  private String reason() {
+    String problem =
+        copier == null ? "give every replica the setting ledger that it had" : copier.problem();
+    return "the sink must first copy its ledger from its database"
+        + (problem.isEmpty()
+            ? ", and has %d payments so far".formatted(copy.ledger().totals().getPayments())
+            : ", and cannot: " + problem);
+  }
+
+  @Override
+  public void apply(Committed entry) {
+    if (successor != null) {
+      successor.apply(entry);
+      return;
+    }
+    state.accept(entry);
+    proposals.onApplied(entry.commands());
+    if (!copy.isUnfinished()) {
+      successor = newSuccessor.get();
+    }
+  }
+
+  @Override
+  public void tick() {
+    if (successor != null) {
+      successor.tick();
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (successor != null) {
+      successor.flush();
+    } else {
+      proposals.flush();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (copier != null) {
+      copier.close();
+    }
+    if (successor != null) {
+      successor.close();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package custody.server.migration;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.core.Committed;
+import custody.core.Host;
+import custody.core.Leader;
+import custody.core.Store;
+import custody.core.Trust;
+import custody.core.migration.LedgerCopy;
+import custody.server.Machine;
+import custody.server.SinkMachine;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Stands in for a sink that 0.2.0 founded on a database, until that has been copied. */
+public final class MigratingSink implements Machine {
+  private final SinkMachine sink;
+  private @Nullable LedgerCopy copy;
+
+  public MigratingSink(SinkMachine sink) {
+    this.sink = sink;
+  }
+
+  @Override
+  public void load(Store store) {
+    copy = new LedgerCopy(store, sink.cacheBytes());
+    sink.load(store);
+  }
+
+  @Override
+  public Trust trust() {
+    return copy().isUnfinished() ? copy().trust() : sink.trust();
+  }
+
+  @Override
+  public void follow(Committed entry) {
+    if (!copy().takes(entry)) {
+      sink.follow(entry);
+      return;
+    }
+    copy().apply(entry);
+    if (!copy().isUnfinished()) {
+      sink.load(copy().ledger());
+    }
+  }
+
+  @Override
+  public Leader lead(long term, Host host, Executor loop) {
+    return copy().isUnfinished()
+        ? new CopyingLeader(
+            copy(), this::follow, sink.database(), host, loop, () -> sink.lead(term, host, loop))
+        : sink.lead(term, host, loop);
+  }
+
+  @Override
+  public void onDeposed() {
+    sink.onDeposed();
+  }
+
+  @Override
+  public void onApplied() {
+    sink.onApplied();
+  }
+
+  @Override
+  public void onMessage(int from, ByteString message) {
+    sink.onMessage(from, message);
+  }
+
+  private LedgerCopy copy() {
+    return requireNonNull(copy);
+  }
+}

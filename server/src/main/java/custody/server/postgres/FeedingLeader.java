@@ -1,0 +1,53 @@
+package custody.server.postgres;
+
+import custody.api.Caller;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Committed;
+import custody.core.Leader;
+import custody.core.sink.SinkLeader;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** A sink's leader that also feeds a database, and says how far it has got. */
+public final class FeedingLeader implements Leader {
+  private final SinkLeader leader;
+  private final Feeder feeder;
+
+  public FeedingLeader(SinkLeader leader, Connector connector, Executor loop) {
+    this.leader = leader;
+    feeder = new Feeder(connector, leader.feed(), loop);
+  }
+
+  @Override
+  public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+    leader.onRequest(
+        caller, request, result -> reply.accept(result.hasGetSink() ? withFeed(result) : result));
+  }
+
+  private Reply withFeed(Reply reply) {
+    return reply.toBuilder()
+        .setGetSink(reply.getGetSink().toBuilder().setDatabase(feeder.info()))
+        .build();
+  }
+
+  @Override
+  public void apply(Committed entry) {
+    leader.apply(entry);
+  }
+
+  @Override
+  public void tick() {
+    leader.tick();
+  }
+
+  @Override
+  public void flush() {
+    leader.flush();
+  }
+
+  @Override
+  public void close() {
+    feeder.close();
+  }
+}
