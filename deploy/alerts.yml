@@ -43,6 +43,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.site }} holds jobs that no worker can run. Start one that has their kind."
+      - alert: CustodyJobsOutOfPlace
+        expr: max by (site) (custody_jobs_out_of_place) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.site }} holds jobs that its stay rule forbids. `custody drain watch` says why each is left."
       - alert: CustodyJobsFailed
         expr: max by (site) (custody_jobs_failed) > 0
         for: 5m

@@ -27,13 +27,16 @@ function drains(view: View) {
   return [...byOperator, ...byPolicy].map((drain) => {
     const end = ends.find(({ site, asked }) => site === drain.site && asked.id === drain.id);
     const reason = end?.answer.drain?.plan?.reason;
+    // An eviction that left jobs behind starts again, so only its first run is judged.
+    const { left, endedMs } = end?.answer.drain ?? {};
+    const until = left && drain.id?.startsWith('policy-') ? must(endedMs) : Infinity;
     return {
       ...drain,
       to: drain.to ?? ZONES.filter((zone) => zone !== drain.site),
       end: end && { ...end.answer, ...must(end.answer.drain) },
       seals: view
         .ofType('SEAL')
-        .filter((seal) => seal.zone === drain.site && seal.reason === reason),
+        .filter((seal) => seal.zone === drain.site && seal.reason === reason && seal.timeMs <= until),
     };
   });
 }

@@ -12,6 +12,7 @@ export const ruleAgainst = (colour: string) => `labels.colour != "${colour}"`;
 /** What operators and auditors do to whole zones. */
 export class Operator {
   private readonly treeSizes = new Map<string, number>();
+  private readonly lastDrains = new Map<string, Promise<unknown>>();
   private isRevokedAdmitted?: () => Promise<boolean>;
 
   constructor(
@@ -30,7 +31,16 @@ export class Operator {
     await this.client.call(zone, 'setPolicy', { policy: {} });
   }
 
-  async drain(zone: string, whole: boolean, colour = pick(COLOURS)): Promise<void> {
+  /** A zone refuses a second drain of the same jobs while the first runs. */
+  drain(zone: string, whole: boolean, colour = pick(COLOURS)): Promise<void> {
+    const jobs = whole ? zone : `${zone} ${colour}`;
+    const run = () => this.drainNow(zone, whole, colour);
+    const drain = (this.lastDrains.get(jobs) ?? Promise.resolve()).then(run, run);
+    this.lastDrains.set(jobs, drain);
+    return drain;
+  }
+
+  private async drainNow(zone: string, whole: boolean, colour: string): Promise<void> {
     const id = randomUUID();
     const part = { labels: { colour }, to: [another(zone)] };
     const plan = { id, reason: id, perMinute: 3000, ...(whole ? {} : part) };

@@ -13,6 +13,7 @@ tests:
       - {series: 'custody_link_silent{site="z01",peer="z02"}', values: 0x3 1x22}
       - {series: 'custody_sink_reachable{site="z01"}', values: 1x5 0x20}
       - {series: 'custody_jobs_without_worker{site="z01"}', values: 0x5 9x20}
+      - {series: 'custody_jobs_out_of_place{site="z01"}', values: 0x1 3x24}
       - {series: 'custody_jobs_failed{site="z01"}', values: 0x5 1x20}
       - {series: 'custody_jobs_disputed{site="z01"}', values: 0x5 1x20}
       - {series: 'custody_alarms{site="z01"}', values: 0x5 1x20}
@@ -26,4 +27,4 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: '{}', value: 13}]
+        exp_samples: [{labels: '{}', value: 14}]

@@ -175,10 +175,13 @@ public final class CustodyClient implements AutoCloseable {
     return move(MoveRequest.newBuilder().setJob(job).setTo(to).setReason(reason).build());
   }
 
-  /** Fills in the epoch, request id and patience that the request leaves out. */
+  /**
+   * Fills in the epoch, request id and patience that the request leaves out. A request that has an
+   * id can be repeated, by any client: it hears its first outcome, wherever the job has gone since.
+   * If it has no epoch, every zone that has had the job must answer, to show that the id is new.
+   */
   public CompletableFuture<MoveReply> move(MoveRequest request) {
-    var move = request.toBuilder().setRequestId(orNew(request.getRequestId())).build();
-    return inBackground(() -> mover.move(move));
+    return inBackground(() -> mover.move(request));
   }
 
   /** Ends a job wherever it is. If it is in a move, waits for that to settle. */
@@ -214,6 +217,11 @@ public final class CustodyClient implements AutoCloseable {
     sessions.values().forEach(Session::close);
     replicas.close();
     dialers.values().forEach(Dialer::close);
+  }
+
+  boolean isWrittenOff(String zone) {
+    Site site = directory.site(zone);
+    return site != null && site.getWrittenOff();
   }
 
   void requireKnown(String site) {
@@ -259,7 +267,7 @@ public final class CustodyClient implements AutoCloseable {
         .orElse(credentials.getFirst());
   }
 
-  private static String orNew(String requestId) {
+  static String orNew(String requestId) {
     return requestId.isEmpty() ? UUID.randomUUID().toString() : requestId;
   }
 

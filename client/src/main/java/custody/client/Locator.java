@@ -59,6 +59,9 @@ final class Locator {
   /** Starts at a zone that may have had the job, and goes where each says that it went. */
   JobInfo follow(String job, String zone) {
     for (int hop = 0; hop < MAX_HOPS && !zone.isEmpty(); hop++) {
+      if (client.isWrittenOff(zone)) {
+        return lastSeenOf(job, zone);
+      }
       var info = await(ask(zone, job));
       if (info.getStatus() != JobInfo.Status.DEPARTED) {
         return info;
@@ -68,10 +71,32 @@ final class Locator {
     return askEveryZone(job);
   }
 
+  /** The job as the zone that kept it last sees it, if one did. */
+  private JobInfo lastSeenOf(String job, String lostZone) {
+    return askAll(job).stream()
+        .map(CustodyClient::await)
+        .filter(info -> info.getStatus() != JobInfo.Status.DEPARTED)
+        .max(Comparator.comparingLong(JobInfo::getEpoch))
+        .orElse(
+            JobInfo.newBuilder()
+                .setJob(job)
+                .setZone(lostZone)
+                .setStatus(JobInfo.Status.STRANDED)
+                .setProblem(lostZone + " is written off")
+                .build());
+  }
+
+  private List<CompletableFuture<JobInfo>> askAll(String job) {
+    return client.directory().zones().stream()
+        .filter(zone -> !zone.getWrittenOff())
+        .map(zone -> ask(zone.getName(), job))
+        .toList();
+  }
+
   private JobInfo askEveryZone(String job) {
     // Zones answer at different moments, so a job on the move can slip between them.
     for (int search = 0; search < MAX_SEARCHES; search++) {
-      var answers = client.directory().zones().stream().map(it -> ask(it.getName(), job)).toList();
+      var answers = askAll(job);
       var holder = firstHolder(answers);
       if (holder != null) {
         return holder;
@@ -112,7 +137,7 @@ final class Locator {
   private static boolean isSettled(JobInfo info) {
     return switch (info.getStatus()) {
       case WAITING, RUNNING, FAILED, RETIRED -> true;
-      case SEALED, DEPARTED, DISPUTED, STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
+      case SEALED, DEPARTED, DISPUTED, STRANDED, STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
     };
   }
 

@@ -5,6 +5,7 @@ import static custody.client.CustodyClient.await;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import custody.api.CustodyRecord;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
@@ -14,6 +15,7 @@ import custody.api.RetireJobRequest;
 import custody.lineage.Succession;
 import io.grpc.Status;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Moves and retires jobs wherever they are. Its methods block. */
 final class Mover {
@@ -33,25 +35,47 @@ final class Mover {
 
   private final CustodyClient client;
   private final Locator locator;
+  private final PastMoves past;
   private final Cache<String, Pin> lastSeen =
       CacheBuilder.newBuilder().maximumSize(REMEMBERED_JOBS).build();
 
   Mover(CustodyClient client, Locator locator) {
     this.client = client;
     this.locator = locator;
+    this.past = new PastMoves(client);
   }
 
   MoveReply move(MoveRequest request) {
     client.requireKnown(request.getTo());
     String job = request.getJob();
+    MoveRequest named =
+        request.toBuilder().setRequestId(CustodyClient.orNew(request.getRequestId())).build();
     if (request.getEpoch() != 0) {
-      return send(request, new Pin(locator.locate(job).getZone(), request.getEpoch()));
+      return send(named, pinOf(job, request.getEpoch()));
     }
-    Pin pin = lastSeen.getIfPresent(job);
-    if (pin == null || pin.zone().equals(request.getTo())) {
-      pin = pin(job);
-    }
+    // A caller's own id may have been sent before, by any process, with a pin that is now lost.
+    boolean mayBeRepeat = !request.getRequestId().isEmpty();
+    Pin seen = lastSeen.getIfPresent(job);
+    return chase(
+        named, seen == null || seen.zone().equals(request.getTo()) ? pin(job) : seen, mayBeRepeat);
+  }
+
+  /** The zone that holds the epoch, or that sealed it. */
+  private Pin pinOf(String job, long epoch) {
+    JobInfo now = locator.locate(job);
+    CustodyRecord seal =
+        now.getEpoch() > epoch ? past.find(job, now.getZone(), it -> it.getEpoch() == epoch) : null;
+    return new Pin(seal == null ? now.getZone() : seal.getZone(), epoch);
+  }
+
+  private MoveReply chase(MoveRequest request, Pin first, boolean mayBeRepeat) {
+    String job = request.getJob();
+    Pin pin = first;
     for (int pins = 1; ; pins++) {
+      CustodyRecord seal = mayBeRepeat ? sealOf(request, pin) : null;
+      if (seal != null) {
+        return send(request, new Pin(seal.getZone(), seal.getEpoch()));
+      }
       MoveReply reply = send(request, pin);
       if (reply.getOutcome() != MoveReply.Outcome.EPOCH_NOT_HELD || pins == MAX_PINS) {
         return reply;
@@ -79,6 +103,13 @@ final class Mover {
     throw CustodyException.refused(
         Status.Code.FAILED_PRECONDITION,
         "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
+  }
+
+  private @Nullable CustodyRecord sealOf(MoveRequest request, Pin now) {
+    return now.epoch() == 1
+        ? null
+        : past.find(
+            request.getJob(), now.zone(), it -> it.getRequestId().equals(request.getRequestId()));
   }
 
   private Pin pin(String job) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
+import custody.api.Bundle;
 import custody.api.CreateJobReply;
+import custody.api.CustodyRecord;
 import custody.api.GetJobRequest;
 import custody.api.GetZoneRequest;
 import custody.api.Head;
@@ -15,6 +17,7 @@ import custody.api.ListJobsReply;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
 import custody.api.RecordType;
+import custody.api.RecordsReply;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
@@ -279,6 +282,53 @@ class CustodyClientTest {
         .isEqualTo(moves.get(1).getRequestId())
         .isNotEqualTo(moves.get(2).getRequestId());
     assertThat(asked).hasValue(2);
+  }
+
+  @Test
+  void aRepeatedMoveGoesToTheZoneThatSealedItWithOrWithoutItsEpoch() {
+    var moves = new CopyOnWriteArrayList<String>();
+    var record = CustodyRecord.newBuilder().setFormat(1).setJob("j");
+    Map<String, CustodyRecord> records =
+        Map.of(
+            "z01",
+                record
+                    .clone()
+                    .setType(RecordType.SEAL)
+                    .setZone("z01")
+                    .setEpoch(1)
+                    .setRequestId("r")
+                    .build(),
+            "z02",
+                record
+                    .clone()
+                    .setType(RecordType.ADMIT)
+                    .setZone("z02")
+                    .setEpoch(2)
+                    .setPeer("z01")
+                    .build());
+    sites.serve("sink", _ -> head("z02", 2));
+    records.forEach((zone, own) ->
+        sites.serve(
+            zone,
+            request -> {
+              if (request.hasGetJob()) {
+                return job("j", zone, JobInfo.Status.RUNNING, 2);
+              } else if (request.hasGetRecords()) {
+                var bundle = Bundle.newBuilder().addRecords(own.toByteString());
+                return Reply.newBuilder()
+                    .setGetRecords(RecordsReply.newBuilder().addBundles(bundle));
+              }
+              moves.add(zone + " at " + request.getMove().getEpoch());
+              return Reply.newBuilder()
+                  .setMove(MoveReply.newBuilder().setOutcome(MoveReply.Outcome.ALREADY_THERE));
+            }));
+    var move = MoveRequest.newBuilder().setJob("j").setTo("z02").setRequestId("r");
+
+    await(client.move(move.clone().setEpoch(1).build()));
+    await(client.move(move.build()));
+    await(client.move(move.setRequestId("new").build()));
+
+    assertThat(moves).containsExactly("z01 at 1", "z01 at 1", "z02 at 2");
   }
 
   @Test

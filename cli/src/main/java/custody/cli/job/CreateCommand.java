@@ -49,12 +49,26 @@ final class CreateCommand implements Runnable {
       String kind = defaults.kindIn(client, zone, defaults.kind);
       CreateJobRequest request = defaults.request(job, kind, defaults.labels.get(), state);
       CreateJobReply reply = await(client.create(zone, request));
-      if (!reply.getCreated()) {
+      if (!reply.getSame()) {
         throw Failure.failed(
-            "the id %s is taken, by a job created in %s. Choose another", job, reply.getZone());
+            "the id %s is taken by %s. See `custody job show` before you create anything in its place",
+            job, rival(reply, zone));
       }
-      output.say(reply, "Created %s in %s.".formatted(job, reply.getZone()));
+      String said =
+          reply.getCreated()
+              ? "Created %s in %s."
+              : "%s was already created in %s, just as asked"
+                  + (reply.getEnded() ? ", and has ended" : "")
+                  + ". Nothing was changed.";
+      output.say(reply, said.formatted(job, reply.getZone()));
     }
+  }
+
+  /** Only the zone that created a job can compare it with a request. */
+  static String rival(CreateJobReply reply, String asked) {
+    return reply.getZone().equals(asked)
+        ? "a job with another kind, labels or first state"
+        : "a job that was created in " + reply.getZone();
   }
 
   private @Nullable ByteString state() {

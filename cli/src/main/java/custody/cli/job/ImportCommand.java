@@ -1,8 +1,8 @@
 package custody.cli.job;
 
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
 import custody.cli.Connection;
 import custody.cli.Sites;
@@ -109,28 +109,23 @@ final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * The same row always has the same request id, so a second import hears "created" for the jobs of
-   * the first, and "taken" only for an id that some other job has.
-   */
   private static CreateJobRequest requestOf(NewJob job) {
-    String id =
-        "import-"
-            + Hashing.sha256().hashBytes(job.request().toByteArray()).toString().substring(0, 32);
     try {
-      return CreateJobRequest.newBuilder().mergeFrom(job.request()).setRequestId(id).build();
+      return CreateJobRequest.parseFrom(job.request());
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError("this command wrote it", e);
     }
   }
 
   private static CompletableFuture<Bulk.Outcome> create(CustodyClient client, NewJob job) {
-    return client
-        .create(job.zone(), requestOf(job))
-        .thenApply(reply ->
-            reply.getCreated()
-                ? Bulk.Outcome.good("imported")
-                : Bulk.Outcome.bad(
-                    "id taken", "a different job with this id was created in " + reply.getZone()));
+    return client.create(job.zone(), requestOf(job)).thenApply(reply -> outcome(job, reply));
+  }
+
+  private static Bulk.Outcome outcome(NewJob job, CreateJobReply reply) {
+    if (!reply.getSame()) {
+      return Bulk.Outcome.bad("id taken", "by " + CreateCommand.rival(reply, job.zone()));
+    }
+    return Bulk.Outcome.good(
+        reply.getCreated() ? "imported" : reply.getEnded() ? "already ended" : "already there");
   }
 }

@@ -71,7 +71,8 @@ public final class JobCommand {
             "%s is %s, so it was not retired. See `custody job show`",
             job, Text.words(reply.getJob().getStatus()));
       }
-      output.say(reply, "%s is retired, in %s.".formatted(job, reply.getJob().getZone()));
+      String said = reply.getAlready() ? "%s had already ended, in %s." : "%s is retired, in %s.";
+      output.say(reply, said.formatted(job, reply.getJob().getZone()));
     }
   }
 

@@ -18,11 +18,11 @@ import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import custody.client.ZoneClient;
 import custody.core.zone.Drains;
+import custody.core.zone.Governance;
 import custody.transport.Directory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +92,9 @@ public final class DrainCommand implements Callable<Integer> {
         return Exit.OK;
       }
       DrainInfo drain = await(source.startDrain(id == null ? sameUnderWay(source, plan) : plan));
+      if (Drains.hasEnded(drain)) {
+        requireNothingToDo(source, drain);
+      }
       var watch = new DrainWatch(zone, source, output);
       if (detach) {
         watch.say(drain);
@@ -115,22 +118,34 @@ public final class DrainCommand implements Callable<Integer> {
         .build();
   }
 
-  /** Running the command again joins the first drain, rather than doubling its pace. */
+  /** Running the command again joins the first drain. The zone refuses a rival, by that name. */
   private DrainPlan sameUnderWay(ZoneClient source, DrainPlan plan) {
     for (DrainInfo drain : unfinished(source)) {
       DrainPlan other = drain.getPlan();
-      if (other.getLabelsMap().equals(plan.getLabelsMap())
-          && other.getUnless().equals(plan.getUnless())
-          && Set.copyOf(other.getToList()).equals(Set.copyOf(plan.getToList()))) {
-        if (perMinute != null && perMinute != other.getPerMinute()) {
-          throw Failure.failed(
-              "%s already drains these jobs, at another pace. Use `custody drain pace` or `custody drain cancel`",
-              other.getId());
-        }
+      DrainPlan asked =
+          plan.toBuilder()
+              .setId(other.getId())
+              .setPerMinute(perMinute == null ? other.getPerMinute() : perMinute)
+              .setReason(reason.isEmpty() ? other.getReason() : reason)
+              .build();
+      if (Drains.isSamePlan(asked, other) && !Governance.isEviction(other.getId())) {
         return other;
       }
     }
     return plan;
+  }
+
+  /** An earlier drain's success is this command's only while it still describes the zone. */
+  private void requireNothingToDo(ZoneClient source, DrainInfo ended) {
+    DrainPlan plan = ended.getPlan();
+    String when =
+        "%s had already ended, at %s".formatted(plan.getId(), Text.time(ended.getEndedMs()));
+    if (await(source.previewDrain(plan)).getMatching() > 0
+        || (Drains.takesEverything(plan) && !await(source.info()).getClosed())) {
+      throw Failure.failed(
+          "%s, and nothing was started. To drain the zone again, give another --id", when);
+    }
+    System.err.println(Text.printable(when + "."));
   }
 
   @Command(name = "list", description = "List drains: those unfinished, and the last few others.")

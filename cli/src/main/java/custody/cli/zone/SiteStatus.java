@@ -155,9 +155,24 @@ public record SiteStatus(
               : "it cannot reach some shard of the sink");
     }
     List<String> silent =
-        zone.getLinksList().stream().filter(LinkInfo::getSilent).map(LinkInfo::getZone).toList();
+        zone.getLinksList().stream()
+            .filter(link -> link.getSilent() && !link.getWrittenOff())
+            .map(LinkInfo::getZone)
+            .toList();
     if (!silent.isEmpty()) {
       problems.add("it hears nothing from " + String.join(", ", silent));
+    }
+    zone.getLinksList().stream()
+        .filter(LinkInfo::getUnknownToSink)
+        .forEach(link ->
+            problems.add(
+                "it sends no job to %1$s, which the sink does not know. The sink's operator should run `custody federation announce %1$s`"
+                    .formatted(link.getZone())));
+    if (zone.getOutOfPlace() > 0) {
+      problems.add(
+          "its stay rule does not allow "
+              + Text.count(zone.getOutOfPlace(), "job")
+              + " that it still has. See `custody drain list`");
     }
     if (zone.getWorkersCount() == 0 && zone.getHeld() > 0) {
       problems.add("it has no worker, so its jobs wait. Start one with `custody worker`");

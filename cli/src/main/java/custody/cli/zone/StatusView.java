@@ -92,6 +92,8 @@ final class StatusView {
     facts.add("Running", zone.getRunning());
     facts.add("Unsettled", zone.getUnsettled());
     facts.add("Unconfirmed", zone.getUnconfirmed());
+    facts.add("Out of place", zone.getOutOfPlace());
+    facts.add("Stranded", zone.getStranded());
     facts.add("Handoff p50", millis(zone.getHandoffP50Ms()));
     facts.add("Handoff p99", millis(zone.getHandoffP99Ms()));
     facts.add("Tree size", zone.getTreeSize());
@@ -121,10 +123,9 @@ final class StatusView {
   private static Table links(ZoneInfo zone) {
     var table = new Table("LINK TO", "STATE", "ROUND TRIP", "UNSETTLED", "ADMITTED", "RETURNED");
     for (LinkInfo link : zone.getLinksList()) {
-      String state = link.getSilent() ? "silent" : link.getClosed() ? "closed" : "open";
       table.add(
           link.getZone(),
-          state,
+          state(link),
           link.getRoundTripMs() + " ms",
           link.getUnsettled(),
           link.getAdmitted(),
@@ -169,6 +170,13 @@ final class StatusView {
       return "draining";
     }
     return zone.getClosed() ? "closed" : "open";
+  }
+
+  private static String state(LinkInfo link) {
+    if (link.getWrittenOff()) {
+      return "written off";
+    }
+    return link.getSilent() ? "silent" : link.getClosed() ? "closed" : "open";
   }
 
   private static String serving(SiteStatus site) {

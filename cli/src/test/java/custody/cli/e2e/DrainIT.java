@@ -47,6 +47,7 @@ class DrainIT {
         .says("running");
     CLUSTER.ok("drain", "z01", "--detach");
     assertThat(unfinishedDrains()).as("running it again joins the first").isEqualTo(1);
+    CLUSTER.run("drain", "z01", "--to", "z03").exits(1).says("already taking these jobs");
     CLUSTER.ok("status").says("draining");
     CLUSTER.run("job", "create", "late", "--zone", "z01").exits(1);
     CLUSTER.run("drain", "reopen", "z01").exits(1).says("emptying");
@@ -71,6 +72,8 @@ class DrainIT {
     CLUSTER.run("move", "night-7", "--to", "z01").exits(1).says("destination closed");
     CLUSTER.ok("drain", "reopen", "z01");
     eventually(() -> CLUSTER.ok("move", "night-7", "--to", "z01"));
+    CLUSTER.run("drain", "z01", "--id", id).exits(1).says("another plan");
+    CLUSTER.run("drain", "z01", "--id", id, "--reason", "new disks").exits(1).says("already ended");
   }
 
   @Test

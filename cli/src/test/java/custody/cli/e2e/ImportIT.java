@@ -32,7 +32,7 @@ class ImportIT {
       eventually(() -> CLUSTER.ok("job", "show", "big-0"));
     }
 
-    CLUSTER.ok(command).says("100,000 jobs: 100,000 imported");
+    CLUSTER.ok(command).says("100,000 jobs: ", "imported", "already there");
     assertThat(CLUSTER.ok("job", "list", "-l", "test=big", "--csv").out().lines())
         .hasSize(100_001)
         .doesNotHaveDuplicates();
@@ -120,7 +120,7 @@ class ImportIT {
 
     CLUSTER.ok("job", "import", file, "--zone", "z01").says("2 imported");
     CLUSTER.ok("move", "--file", moves).says("2 done");
-    CLUSTER.ok("job", "import", file, "--zone", "z01").says("2 imported");
+    CLUSTER.ok("job", "import", file, "--zone", "z01").says("2 already there");
     CLUSTER.ok("move", "--file", moves).says("2 already there");
     CLUSTER.ok("job", "show", "j1").says("z02", "tier=gold");
 

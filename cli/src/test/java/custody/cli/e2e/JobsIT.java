@@ -45,11 +45,18 @@ class JobsIT {
 
     cluster.ok("move", "life", "--to", "z02").says("done", "z02", "epoch 2");
     cluster.ok("move", "life", "--to", "z02").says("already there");
+    cluster.ok("job", "create", "life", "--zone", "z01", "-l", "test=life").says("already created");
+    cluster
+        .run("job", "create", "life", "--zone", "z01")
+        .exits(1)
+        .says("taken", "another kind, labels");
     assertThat(cluster.ok("job", "list", "-l", "test=life", "--json").jsonLines())
         .singleElement()
         .satisfies(job -> assertThat(job.get("zone").getAsString()).isEqualTo("z02"));
 
     cluster.ok("job", "retire", "life", "--reason", "over").says("retired");
+    cluster.ok("job", "retire", "life").says("already ended");
+    cluster.ok("job", "create", "life", "--zone", "z01", "-l", "test=life").says("has ended");
     cluster.run("move", "life", "--to", "z01").exits(1).says("retired");
     cluster.run("job", "create", "life", "--zone", "z03").exits(1).says("taken", "z01");
     cluster.ok("job", "list", "-l", "test=life").says("No jobs");

@@ -143,7 +143,7 @@ final class HolderCheck {
   private static boolean holds(JobInfo info) {
     return switch (info.getStatus()) {
       case WAITING, RUNNING, FAILED -> true;
-      case SEALED, DEPARTED, RETIRED, DISPUTED, STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
+      case SEALED, DEPARTED, RETIRED, DISPUTED, STRANDED, STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
     };
   }
 }

@@ -8,8 +8,11 @@ import custody.api.Reply;
 import custody.api.Shards;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
+import custody.core.rows.Place;
+import custody.core.rows.Transfer;
 import custody.core.rows.Unconfirmed;
 import custody.core.zone.Archive;
+import custody.core.zone.Transfers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,12 +29,14 @@ final class Advancer {
   private static final int RECORDS_PER_CALL = 512;
   private static final int JOBS_IN_FLIGHT = 40_000;
   private static final int RETRY_MS = 250;
+  private static final int STRANDED_SWEEP_MS = 1000;
   private static final int PAUSE_WHEN_FULL_MS = 50;
 
   /** A job whose records all lie below this size of the tree. */
   private record Due(String job, long size) {}
 
   private final Term term;
+  private final Shards shards;
   private final SinkLink sink;
   private final int turnMs;
   private final Consumer<String> onAnswered;
@@ -39,12 +44,14 @@ final class Advancer {
   private final SequencedSet<String> again = new LinkedHashSet<>();
   private final List<String> later = new ArrayList<>();
   private long retryAtMs;
+  private long sweepAtMs = Long.MIN_VALUE;
   private long pausedUntilMs = Long.MIN_VALUE;
 
   /** R4: resumes every unconfirmed job. */
   Advancer(Term term, Shards shards, SinkLink sink, Consumer<String> onAnswered) {
     this.turnMs = Math.ceilDiv(Places.TURN_MS, shards.count());
     this.term = term;
+    this.shards = shards;
     this.sink = sink;
     this.onAnswered = onAnswered;
     this.retryAtMs = term.nowMs();
@@ -72,6 +79,33 @@ final class Advancer {
       again.addAll(later);
       later.clear();
     }
+    if (term.nowMs() >= sweepAtMs && sink.isReachable()) {
+      sweepAtMs = term.nowMs() + STRANDED_SWEEP_MS;
+      askAboutLostTransfers();
+    }
+  }
+
+  /** A written-off zone gives no verdict, so only the sink can say what became of these jobs. */
+  private void askAboutLostTransfers() {
+    Transfers transfers = term.state().transfers();
+    if (sink.writtenOff().stream().anyMatch(zone -> transfers.countTo(zone) > 0)) {
+      transfers
+          .all()
+          .filter(this::isLost)
+          .map(transfer -> transfer.getSeal().getJob())
+          .filter(job -> shards.indexOf(job) == sink.shard())
+          .forEach(again::add);
+    }
+  }
+
+  private boolean isLost(Transfer transfer) {
+    return sink.writtenOff().contains(transfer.getSeal().getPeer());
+  }
+
+  private List<Transfer> lostTransfersOf(String job) {
+    return sink.writtenOff().isEmpty()
+        ? List.of()
+        : term.state().transfers().of(job).stream().filter(this::isLost).toList();
   }
 
   void flush() {
@@ -136,6 +170,12 @@ final class Advancer {
         places.add(record.getPlace());
         last = record.getHash();
       }
+      for (Transfer lost : lostTransfersOf(job)) {
+        if (last == null && lost.getLeaf() < certificate.getSize()) {
+          places.add(Place.newBuilder().setIndex(lost.getLeaf()).build());
+          last = lost.getSeal().getHash();
+        }
+      }
       if (last != null) {
         jobs.add(job);
         awaited.add(last);
@@ -157,8 +197,9 @@ final class Advancer {
           believed.addJobs(answer);
           term.jobs().onTaken(answer);
           onAnswered.accept(answer.getJob());
-        } else if (answer.getResult() == Advanced.Result.FORKED && !relayed) {
-          // Only the sink itself may put a job in dispute.
+          closeIfMovedOn(answer);
+        } else if (isFinal(answer) && !relayed) {
+          // Only the sink itself may put a job in dispute, or strand it.
           believed.addJobs(answer);
         }
       }
@@ -167,6 +208,20 @@ final class Advancer {
       }
       if (believed.getJobsCount() > 0) {
         log(believed.build());
+      }
+    }
+  }
+
+  private static boolean isFinal(Advanced answer) {
+    return answer.getResult() == Advanced.Result.FORKED
+        || answer.getResult() == Advanced.Result.STRANDED;
+  }
+
+  /** Only this zone could follow an Abort, so a chain that has passed the verdict has an Admit. */
+  private void closeIfMovedOn(Advanced answer) {
+    for (Transfer lost : lostTransfersOf(answer.getJob())) {
+      if (answer.getHeadPosition() > lost.getSeal().getPosition() + 1) {
+        term.proposals().submit(Command.newBuilder().setCloseAsAdmitted(lost.getSeal()));
       }
     }
   }
@@ -191,7 +246,7 @@ final class Advancer {
             _ -> {
               for (Advanced answer : answers.getJobsList()) {
                 term.jobs().onLogged(answer);
-                if (answer.getResult() == Advanced.Result.FORKED) {
+                if (isFinal(answer)) {
                   onAnswered.accept(answer.getJob());
                 }
               }

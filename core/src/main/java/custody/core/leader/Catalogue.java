@@ -26,7 +26,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Describes the zone, its jobs and its transfers. */
-record Catalogue(Term term, Links links, SinkLinks sink, Crew crew, Latencies latencies) {
+record Catalogue(
+    Term term, Links links, SinkLinks sink, Crew crew, Evictor evictor, Latencies latencies) {
   private static final int SCANNED_PER_PAGE = 5000;
 
   JobInfo describe(String job) {
@@ -58,6 +59,8 @@ record Catalogue(Term term, Links links, SinkLinks sink, Crew crew, Latencies la
                   : info.setStatus(Status.WAITING).setProblem("retiring; waiting for the sink");
           case DISPUTED ->
               info.setStatus(Status.DISPUTED).setProblem(Outcomes.disputed().getDetail());
+          case STRANDED ->
+              info.setStatus(Status.STRANDED).setProblem(Outcomes.stranded().getDetail());
           case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED);
         })
         .build();
@@ -154,6 +157,8 @@ record Catalogue(Term term, Links links, SinkLinks sink, Crew crew, Latencies la
             .setWithoutWorker(crew.countWithoutWorker())
             .setFailed(hands.stream().mapToLong(hand -> hand.failed).sum())
             .setDisputed(state.jobs().countDisputed())
+            .setStranded(state.jobs().countStranded())
+            .setOutOfPlace(evictor.countOutOfPlace())
             .setUnsettled(state.otherZones().stream().mapToLong(state.transfers()::countTo).sum())
             .setOldestUnsettledMs(
                 state.otherZones().stream()
@@ -181,11 +186,18 @@ record Catalogue(Term term, Links links, SinkLinks sink, Crew crew, Latencies la
   private void describeLink(String zone, ZoneInfo.Builder info) {
     PeerRow peer = term.state().peers().get(zone);
     Neighbour neighbour = links.to(zone).neighbour();
+    boolean writtenOff = new Destinations(term, links, sink).isWrittenOff(zone);
     var link =
         LinkInfo.newBuilder()
             .setZone(zone)
             .setSilent(neighbour.isSilent())
-            .setDialling(neighbour.isDialling())
+            .setDialling(neighbour.isDialling() && !writtenOff)
+            .setWrittenOff(writtenOff)
+            .setUnknownToSink(
+                !writtenOff
+                    && !neighbour.isSilent()
+                    && sink.all().stream()
+                        .anyMatch(shard -> shard.lacks(zone) && !shard.accepts(zone)))
             .setClosed(peer.getAdvert().getClosed())
             .setRoundTripMs(neighbour.roundTripMs())
             .setUnsettled(term.state().transfers().countTo(zone))

@@ -21,16 +21,15 @@ import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
-import custody.core.zone.Obstacle;
 import custody.core.zone.Rules;
 import custody.core.zone.ZoneState;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Answers requests about drains, and runs each one that is unfinished. */
 final class DrainDesk {
@@ -42,14 +41,19 @@ final class DrainDesk {
   private final Links links;
   private final Sealer sealer;
   private final SinkLinks sink;
+  private final Destinations zones;
   private final Map<String, DrainRun> runs = new TreeMap<>();
   private final Map<String, DrainFeed> feeds = new TreeMap<>();
+
+  /** The plans that have been proposed and not yet applied. */
+  private final List<DrainPlan> starting = new ArrayList<>();
 
   DrainDesk(Term term, Links links, Sealer sealer, SinkLinks sink) {
     this.term = term;
     this.links = links;
     this.sealer = sealer;
     this.sink = sink;
+    this.zones = new Destinations(term, links, sink);
   }
 
   void start(Caller caller, DrainPlan plan, Answer answer) {
@@ -58,14 +62,64 @@ final class DrainDesk {
       throw Refused.invalid(
           "ids that begin with policy- are kept for a policy's evictions; choose another");
     }
+    // Judged here, since a log of 0.2.0 may hold rival drains that were both started.
+    term.barriers().after(answer, () -> startUnlessKnown(caller, plan, answer));
+  }
+
+  private void startUnlessKnown(Caller caller, DrainPlan plan, Answer answer) {
+    DrainRow known = term.state().drains().find(plan.getId());
+    if (known != null) {
+      checkRepeats(plan, known);
+      answer.send(Reply.newBuilder().setStartDrain(known.getInfo()));
+      return;
+    }
+    Stream.concat(starting.stream(), term.state().drains().unfinished().map(DrainInfo::getPlan))
+        .forEach(other -> checkBeside(plan, other));
     var drain = term.decide().drain(plan, caller.toString());
+    var noted =
+        new Answer(
+            answer.id(),
+            reply -> {
+              starting.remove(plan);
+              answer.caller().accept(reply);
+            });
     term.commit(
         Command.newBuilder().setStartDrain(drain),
-        answer,
+        noted,
         () -> {
           tick();
           return Reply.newBuilder().setStartDrain(info(plan.getId()));
         });
+    starting.add(plan);
+  }
+
+  private static void checkRepeats(DrainPlan plan, DrainRow known) {
+    DrainPlan now = known.getInfo().getPlan();
+    DrainPlan first =
+        known.hasFirstPerMinute()
+            ? now.toBuilder().setPerMinute(known.getFirstPerMinute()).build()
+            : now;
+    if (!Drains.isSamePlan(plan, now) && !Drains.isSamePlan(plan, first)) {
+      throw idIsUsed(plan);
+    }
+  }
+
+  private static void checkBeside(DrainPlan plan, DrainPlan other) {
+    if (plan.getId().equals(other.getId())) {
+      if (!Drains.isSamePlan(plan, other)) {
+        throw idIsUsed(plan);
+      }
+    } else if (Drains.selectAlike(plan, other)) {
+      throw Refused.notNow(
+          "drain "
+              + other.getId()
+              + " is already taking these jobs; watch it, change its pace, or cancel it first");
+    }
+  }
+
+  private static Refused idIsUsed(DrainPlan plan) {
+    return Refused.notNow(
+        "a drain with another plan has the id " + plan.getId() + "; give this one its own");
   }
 
   void update(UpdateDrainRequest request, Answer answer) {
@@ -73,6 +127,13 @@ final class DrainDesk {
     if (request.getState() == DrainInfo.State.FINISHED
         || request.getState() == DrainInfo.State.UNRECOGNIZED) {
       throw Refused.invalid("a drain's state can be set only to RUNNING, PAUSED or CANCELLED");
+    }
+    DrainInfo eviction = term.state().drains().evictionFor(term.state().policy());
+    if (request.getState() == DrainInfo.State.CANCELLED
+        && eviction != null
+        && eviction.getPlan().getId().equals(request.getId())) {
+      throw Refused.notNow(
+          request.getId() + " enforces the stay rule; pause it, or change the rule");
     }
     term.commit(
         Command.newBuilder().setUpdateDrain(request),
@@ -106,7 +167,7 @@ final class DrainDesk {
           preview.setMatching(preview.getMatching() + 1);
           String to =
               destinations.stream()
-                  .filter(zone -> objection(row.getHead(), zone, policy) == null)
+                  .filter(zone -> zones.objection(row.getHead(), zone, policy) == null)
                   .min(Comparator.comparingLong(zone -> counts.getOrDefault(zone, 0L)))
                   .orElse(null);
           if (to != null) {
@@ -119,21 +180,13 @@ final class DrainDesk {
           String reason =
               summarize(
                   destinations.stream()
-                      .map(zone -> requireNonNull(objection(row.getHead(), zone, policy))));
+                      .map(zone -> requireNonNull(zones.objection(row.getHead(), zone, policy))));
           reasons.merge(reason, 1L, Long::sum);
           if (preview.getBlockedJobsCount() < Limits.PAGE_ITEMS) {
             preview.addBlockedJobs(LeftJob.newBuilder().setJob(job).setReason(reason));
           }
         });
     return preview.putAllDestinations(counts).putAllBlocked(reasons);
-  }
-
-  private @Nullable String objection(Head job, String zone, Policy policy) {
-    Obstacle obstacle = term.state().routing().obstacle(job, zone, policy);
-    if (obstacle != null) {
-      return obstacle.detail();
-    }
-    return links.to(zone).neighbour().isSilent() ? zone + " is silent" : null;
   }
 
   /** One line for why no destination will take a job. */
@@ -156,13 +209,14 @@ final class DrainDesk {
   }
 
   void tick() {
+    runs.values().removeIf(DrainRun::isOver);
     for (DrainRow drain : term.state().drains().recent()) {
       String id = drain.getInfo().getPlan().getId();
       if (!Drains.hasEnded(drain.getInfo()) && !runs.containsKey(id)) {
         runs.put(id, new DrainRun(term, links, sealer, sink, feed(id), drain));
       }
     }
-    runs.keySet().removeIf(id -> Drains.hasEnded(info(id)));
+
     feeds
         .entrySet()
         .removeIf(

@@ -17,6 +17,7 @@ import custody.core.log.SealJob;
 import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.zone.Confirmations;
+import custody.core.zone.Drains;
 import custody.core.zone.Obstacle;
 import custody.core.zone.Routing;
 import java.util.ArrayDeque;
@@ -45,11 +46,17 @@ final class DrainRun {
 
   private static final int RUN = 64;
 
+  /**
+   * A destination's Abort. It holds while that zone's advert is the one that the job was sent by.
+   */
+  private record Refusal(String reason, long advertVersion) {}
+
   private final Term term;
   private final Links links;
   private final Sealer sealer;
   private final SinkLinks sink;
   private final Outcomes outcomes;
+  private final Destinations zones;
   private final DrainFeed feed;
   private final String id;
   private final long horizon;
@@ -59,7 +66,7 @@ final class DrainRun {
   private final List<String> later = new ArrayList<>();
   private final Set<String> open = new HashSet<>();
   private final Map<String, String> blocked = new LinkedHashMap<>();
-  private final Map<String, Map<String, String>> refusals = new HashMap<>();
+  private final Map<String, Map<String, Refusal>> refusals = new HashMap<>();
   private int nextOutlet;
   private long taken;
   private double slotMs;
@@ -68,6 +75,7 @@ final class DrainRun {
   private int refreshing;
   private boolean lookedAgain;
   private boolean finishing;
+  private boolean finished;
 
   DrainRun(Term term, Links links, Sealer sealer, SinkLinks sink, DrainFeed feed, DrainRow drain) {
     DrainPlan plan = drain.getInfo().getPlan();
@@ -76,6 +84,7 @@ final class DrainRun {
     this.sealer = sealer;
     this.sink = sink;
     this.outcomes = new Outcomes(term, links);
+    this.zones = new Destinations(term, links, sink);
     this.feed = feed;
     this.id = plan.getId();
     this.horizon = drain.getHorizon();
@@ -122,13 +131,22 @@ final class DrainRun {
     }
   }
 
+  /** An eviction that has been restarted needs a new run. */
+  boolean isOver() {
+    return finished || Drains.hasEnded(term.state().drains().get(id).getInfo());
+  }
+
   /** Whether jobs are leaving by the thousand. */
   boolean isRushing() {
     return open.size() > MANY && term.nowMs() - progressMs < RETRY_MS;
   }
 
   private boolean takes(JobRow row) {
-    return row.hasStay() && row.getStay().getArrival() < horizon && selector.test(row.getHead());
+    boolean inTime =
+        row.hasStay()
+            ? row.getStay().getArrival() < horizon
+            : row.getStanding() == JobRow.Standing.RETIRED;
+    return inTime && selector.test(row.getHead());
   }
 
   /** Returns false if the job should stay at the head of the line. */
@@ -145,11 +163,12 @@ final class DrainRun {
     switch (row.getStanding()) {
       case SEALED, DEPARTED -> {
         open.add(job);
+        long advert = advertVersion(head.getPeer());
         outcomes.await(
             job,
             head.getEpoch(),
             head.getPeer(),
-            outcome -> onOutcome(job, head.getPeer(), outcome));
+            outcome -> onOutcome(job, head.getPeer(), advert, outcome));
       }
       case DISPUTED -> blocked.put(job, Outcomes.disputed().getDetail());
       case HELD -> {
@@ -159,7 +178,13 @@ final class DrainRun {
           return dispatch(job, row, drain, gapMs);
         }
       }
-      case STRANGER, RETIRED, UNRECOGNIZED -> {}
+      case STRANDED -> blocked.put(job, Outcomes.stranded().getDetail());
+      case RETIRED -> {
+        if (!JobView.hasEnded(term.jobs().get(job))) {
+          later.add(job);
+        }
+      }
+      case STRANGER, UNRECOGNIZED -> {}
     }
     return true;
   }
@@ -170,6 +195,10 @@ final class DrainRun {
     for (int tried = 0; tried < outlets.size(); tried++) {
       Outlet outlet = outlets.get((nextOutlet + tried) % outlets.size());
       if (objection(job, row, outlet) != null) {
+        continue;
+      }
+      if (!zones.couldPay(job, outlet.zone)) {
+        silent = true;
         continue;
       }
       if (outlet.hasRoom() && sealer.isOpen(outlet.zone)) {
@@ -213,15 +242,24 @@ final class DrainRun {
   }
 
   private @Nullable String objection(String job, JobRow row, Outlet outlet) {
-    Obstacle obstacle = term.state().routing().obstacle(row.getHead(), outlet.zone);
-    return obstacle != null
-        ? obstacle.detail()
-        : refusals.getOrDefault(job, Map.of()).get(outlet.zone);
+    Obstacle obstacle = zones.obstacle(row.getHead(), outlet.zone);
+    if (obstacle != null) {
+      return obstacle.detail();
+    }
+    Refusal refusal = refusals.getOrDefault(job, Map.of()).get(outlet.zone);
+    return refusal != null && refusal.advertVersion() == advertVersion(outlet.zone)
+        ? refusal.reason()
+        : null;
+  }
+
+  private long advertVersion(String zone) {
+    return term.state().peers().get(zone).getAdvert().getVersion();
   }
 
   private void send(String job, JobRow row, DrainInfo drain, Outlet outlet) {
     String to = outlet.zone;
     long epoch = row.getHead().getEpoch();
+    long advert = advertVersion(to);
     long startMs = term.nowMs();
     long slotWallMs = term.host().wallMs() - (startMs - (long) slotMs);
     int weight = Outlet.weight(row);
@@ -264,20 +302,23 @@ final class DrainRun {
                               .setDoneMs(term.host().wallMs())
                               .build());
                     }
-                    onOutcome(job, to, outcome);
+                    onOutcome(job, to, advert, outcome);
                   });
             }));
   }
 
-  private void onOutcome(String job, String to, MoveReply outcome) {
+  private void onOutcome(String job, String to, long advert, MoveReply outcome) {
     open.remove(job);
     if (outcome.getOutcome() == Outcome.DONE) {
       progressMs = term.nowMs();
+      lookedAgain = false;
     } else if (outcome.getOutcome() != Outcome.RETURNED) {
       blocked.put(job, outcome.getDetail());
     } else {
       if (!outcome.getDetail().equals(Routing.reclaimedMessage(term.state().name()))) {
-        refusals.computeIfAbsent(job, _ -> new HashMap<>()).put(to, outcome.getDetail());
+        refusals
+            .computeIfAbsent(job, _ -> new HashMap<>())
+            .put(to, new Refusal(outcome.getDetail(), advert));
       }
       later.add(job);
     }
@@ -306,19 +347,44 @@ final class DrainRun {
     Stream.of(todo, later, open)
         .flatMap(Collection::stream)
         .forEach(job -> {
-          JobRow row = term.state().jobs().get(job);
-          if (takes(row) && row.getStanding() == JobRow.Standing.SEALED) {
-            blocked.put(
-                job, "sealed to " + row.getHead().getPeer() + ", which has given no verdict");
-          } else if (takes(row) && row.getStanding() == JobRow.Standing.HELD) {
-            blocked.put(
-                job,
-                sink.isReachable()
-                    ? "no destination that may admit it is answering"
-                    : "the sink is not answering");
+          JobRow row = term.jobs().get(job);
+          String reason = takes(row) ? whyUnfinished(job, row) : null;
+          if (reason != null) {
+            blocked.put(job, reason);
           }
         });
     finish();
+  }
+
+  /** R6: a job has not left while its old epoch could pay. */
+  private @Nullable String whyUnfinished(String job, JobRow row) {
+    String unfenced =
+        JobView.hasEnded(row) ? null : "the sink has not ended its epoch, so it may still pay here";
+    return switch (row.getStanding()) {
+      case HELD -> whyHeld(job, row);
+      case SEALED ->
+          links.isAdmitted(row.getHead())
+              ? unfenced
+              : "sealed to " + row.getHead().getPeer() + ", which has given no verdict";
+      case DEPARTED, RETIRED -> unfenced;
+      case DISPUTED -> Outcomes.disputed().getDetail();
+      case STRANDED -> Outcomes.stranded().getDetail();
+      case STRANGER, UNRECOGNIZED -> null;
+    };
+  }
+
+  private String whyHeld(String job, JobRow row) {
+    if (!sink.of(job).isReachable()) {
+      return "the sink is not answering";
+    }
+    return outlets.stream()
+        .filter(outlet ->
+            !isSilent(outlet)
+                && !zones.couldPay(job, outlet.zone)
+                && objection(job, row, outlet) == null)
+        .map(outlet -> Destinations.unknownToSink(outlet.zone))
+        .findFirst()
+        .orElse("no destination that may admit it is answering");
   }
 
   private void finish() {
@@ -331,6 +397,7 @@ final class DrainRun {
         batch.clearJobs();
       }
     });
-    term.proposals().submit(Command.newBuilder().setLeaveBehind(batch.setLast(true)));
+    term.proposals()
+        .submit(Command.newBuilder().setLeaveBehind(batch.setLast(true)), _ -> finished = true);
   }
 }

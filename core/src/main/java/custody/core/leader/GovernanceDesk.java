@@ -3,6 +3,7 @@ package custody.core.leader;
 import custody.api.AbortReply;
 import custody.api.AbortRequest;
 import custody.api.Caller;
+import custody.api.DrainInfo;
 import custody.api.Federation;
 import custody.api.Policy;
 import custody.api.ReopenReply;
@@ -14,6 +15,7 @@ import custody.api.SetRosterReply;
 import custody.api.SetRosterRequest;
 import custody.api.SetSiteReply;
 import custody.api.SetSiteRequest;
+import custody.api.UpdateDrainRequest;
 import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
@@ -23,6 +25,7 @@ import custody.core.zone.Governance;
 import custody.core.zone.Rules;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers operators' requests to change the zone itself, and to abort a transfer. */
 record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrivals) {
@@ -85,15 +88,23 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrival
   private void adopt(SetPolicyRequest request, Answer answer) {
     Policy old = term.state().policy();
     Policy asked = request.getPolicy();
+    Command.Builder newPace = newPace(request);
     if (asked.getEnter().equals(old.getEnter())
         && asked.getLeave().equals(old.getLeave())
         && asked.getStay().equals(old.getStay())) {
-      answer.send(policyInForce());
+      if (newPace == null) {
+        answer.send(policyInForce());
+      } else {
+        term.commit(newPace, answer, this::policyInForce);
+      }
     } else if (request.hasIfVersion() && request.getIfVersion() != old.getVersion()) {
       throw Refused.notNow(
           "the policy is now version " + old.getVersion() + "; read it and try again");
     } else {
       term.commit(term.decide().policy(request), answer, this::policyInForce);
+      if (newPace != null) {
+        term.proposals().submit(newPace);
+      }
     }
   }
 
@@ -104,6 +115,16 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrival
     return Reply.newBuilder()
         .setSetPolicy(
             term.state().drains().find(eviction) == null ? reply : reply.setDrain(eviction));
+  }
+
+  /** A rule that is set again keeps its eviction, which takes the pace that is asked for. */
+  private Command.@Nullable Builder newPace(SetPolicyRequest request) {
+    DrainInfo eviction = term.state().drains().evictionFor(request.getPolicy());
+    if (eviction == null || request.getEvictPerMinute() == 0) {
+      return null;
+    }
+    var pace = UpdateDrainRequest.newBuilder().setId(eviction.getPlan().getId());
+    return Command.newBuilder().setUpdateDrain(pace.setPerMinute(request.getEvictPerMinute()));
   }
 
   private SetPolicyReply.Builder preview(Policy asked) {

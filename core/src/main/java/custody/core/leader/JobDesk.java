@@ -1,8 +1,10 @@
 package custody.core.leader;
 
+import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
+import custody.api.CustodyRecord;
 import custody.api.JobInfo;
 import custody.api.Limits;
 import custody.api.Reply;
@@ -18,6 +20,7 @@ import custody.core.log.RetireJob;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.zone.Applied;
+import custody.lineage.Hashes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -109,12 +112,12 @@ final class JobDesk {
                 term.proposals()
                     .submitBulk(
                         term.decide().create(command, policyVersion),
-                        applied -> onApplied(command, answer, applied));
+                        applied -> onApplied(command, answer, applied, owner));
               } else {
                 reservationsOf(command.getJob()).onUsed(command.getJob());
                 answer.send(
                     owner.hasCreated()
-                        ? created(false, owner.zone())
+                        ? Reply.newBuilder().setCreateJob(ownedBy(owner))
                         : unfinishedIn(owner.zone()).reply());
               }
             });
@@ -126,9 +129,9 @@ final class JobDesk {
             + " has begun to create a job with this id; try again, or send the create there to finish it");
   }
 
-  private void onApplied(CreateJob command, Answer answer, Applied applied) {
+  private void onApplied(
+      CreateJob command, Answer answer, Applied applied, Reservations.Owner owner) {
     String job = command.getJob();
-    String requestId = command.getRequestId();
     reservationsOf(job).onUsed(job);
     if (applied.refusal() != null) {
       Refused refused = applied.isOutdated() ? refusal(command) : applied.refusal();
@@ -139,8 +142,10 @@ final class JobDesk {
       }
       return;
     }
-    boolean ours =
-        !applied.leaves().isEmpty() || (!requestId.isEmpty() && requestId.equals(creatorOf(job)));
+    CreateJobReply.Builder reply =
+        applied.leaves().isEmpty()
+            ? repeated(command, owner)
+            : ownedBy(owner).setCreated(true).setSame(true);
     term.jobs()
         .watch(
             job,
@@ -149,7 +154,7 @@ final class JobDesk {
               boolean confirmed =
                   row.getUnconfirmedCount() == 0 || row.getUnconfirmed(0).getPosition() > 0;
               if (confirmed) {
-                answer.send(created(ours, term.state().name()));
+                answer.send(Reply.newBuilder().setCreateJob(reply));
               }
               return confirmed;
             });
@@ -163,16 +168,30 @@ final class JobDesk {
     return reservations.get(shards.indexOf(job));
   }
 
-  private String creatorOf(String job) {
-    Episode creation = term.state().archive().ending(job, 0);
-    return creation == null
-        ? ""
-        : term.state().archive().record(creation.getRecords(0)).getRequestId();
+  /** Compares the request with the Create, since a request id alone says nothing of its content. */
+  private CreateJobReply.Builder repeated(CreateJob command, Reservations.Owner owner) {
+    Episode creation = term.state().archive().ending(command.getJob(), 0);
+    if (creation == null) {
+      return ownedBy(owner);
+    }
+    CustodyRecord create = term.state().archive().record(creation.getRecords(0));
+    // A Create of 0.2.0 has no salt.
+    ByteString firstState =
+        creation.getFirstStateHash().isEmpty()
+            ? create.getStateHash()
+            : creation.getFirstStateHash();
+    boolean same =
+        create.getKind().equals(command.getKind())
+            && create.getLabels().equals(command.getLabels())
+            && firstState.equals(Hashes.sha256(command.getState()));
+    String requestId = command.getRequestId();
+    return ownedBy(owner)
+        .setSame(same)
+        .setCreated(same && !requestId.isEmpty() && requestId.equals(create.getRequestId()));
   }
 
-  private static Reply.Builder created(boolean created, String zone) {
-    return Reply.newBuilder()
-        .setCreateJob(CreateJobReply.newBuilder().setCreated(created).setZone(zone));
+  private static CreateJobReply.Builder ownedBy(Reservations.Owner owner) {
+    return CreateJobReply.newBuilder().setZone(owner.zone()).setEnded(owner.hasRetired());
   }
 
   void retire(Caller caller, RetireJobRequest request, Answer answer) {
@@ -185,24 +204,32 @@ final class JobDesk {
     if (term.proposals().isBacklogged() || term.jobs().isCrowded()) {
       throw Refused.overloaded("commands are waiting");
     }
+    boolean already = isRetired(term.state().jobs().get(job));
     term.proposals()
         .submit(
             Command.newBuilder().setRetire(retire),
             _ -> {
               if (term.state().jobs().get(job).getStanding() == JobRow.Standing.RETIRED) {
-                term.jobs().awaitEnd(job, _ -> answer.send(retired(job)));
+                term.jobs().awaitEnd(job, _ -> answer.send(retired(job, already)));
               } else {
-                answer.send(retired(job));
+                answer.send(retired(job, already));
               }
             });
   }
 
-  private Reply.Builder retired(String job) {
+  /** A stranded job's chain takes no Retire, so all that can be done is to erase its state. */
+  private static boolean isRetired(JobRow row) {
+    return row.getStanding() == JobRow.Standing.RETIRED
+        || (row.getStanding() == JobRow.Standing.STRANDED && !row.hasStay());
+  }
+
+  private Reply.Builder retired(String job, boolean already) {
     JobInfo info = catalogue.describe(job);
     return Reply.newBuilder()
         .setRetireJob(
             RetireJobReply.newBuilder()
-                .setRetired(info.getStatus() == JobInfo.Status.RETIRED)
+                .setRetired(isRetired(term.jobs().get(job)))
+                .setAlready(already)
                 .setJob(info));
   }
 }

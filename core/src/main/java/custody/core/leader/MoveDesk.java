@@ -26,7 +26,7 @@ final class MoveDesk {
   private static final int MAX_OPEN = 250_000;
   private static final int MAX_COPIES = 1000;
 
-  private record Identity(String job, long epoch, String to, String requestId) {}
+  private record Identity(String job, long epoch, String to, String requestId, String reason) {}
 
   /** How current this leader's knowledge is. Only a refusal needs it to be. */
   private enum Checked {
@@ -38,7 +38,6 @@ final class MoveDesk {
   private record Call(
       Identity identity,
       Caller caller,
-      String reason,
       long askedMs,
       long deadlineMs,
       SequencedSet<Answer> answers) {}
@@ -46,6 +45,7 @@ final class MoveDesk {
   private final Term term;
   private final Links links;
   private final Sealer sealer;
+  private final Destinations destinations;
   private final Outcomes outcomes;
   private final Admission admission;
   private final Latencies latencies;
@@ -55,6 +55,7 @@ final class MoveDesk {
     this.term = term;
     this.links = links;
     this.sealer = sealer;
+    this.destinations = new Destinations(term, links, sink);
     this.outcomes = new Outcomes(term, links);
     this.admission =
         new Admission(
@@ -89,7 +90,12 @@ final class MoveDesk {
 
   private void accept(Caller caller, MoveRequest request, Answer answer) {
     var identity =
-        new Identity(request.getJob(), request.getEpoch(), request.getTo(), request.getRequestId());
+        new Identity(
+            request.getJob(),
+            request.getEpoch(),
+            request.getTo(),
+            request.getRequestId(),
+            request.getReason());
     Call first = open.get(identity);
     if (first != null) {
       // The newest is refused, since the first did change something.
@@ -108,13 +114,7 @@ final class MoveDesk {
             ? DEFAULT_PATIENCE_MS
             : Integer.toUnsignedLong(request.getPatienceMs());
     var call =
-        new Call(
-            identity,
-            caller,
-            request.getReason(),
-            term.nowMs(),
-            term.nowMs() + patienceMs,
-            new LinkedHashSet<>(2));
+        new Call(identity, caller, term.nowMs(), term.nowMs() + patienceMs, new LinkedHashSet<>(2));
     call.answers().add(answer);
     open.put(identity, call);
     decide(call, Checked.NOTHING);
@@ -144,7 +144,8 @@ final class MoveDesk {
     if (end != null
         && end.getType() == RecordType.SEAL
         && end.getRequestId().equals(move.requestId())
-        && end.getPeer().equals(move.to())) {
+        && end.getPeer().equals(move.to())
+        && end.getReason().equals(move.reason())) {
       awaitOutcome(call, () -> {});
     } else if (row.getStanding() == JobRow.Standing.RETIRED) {
       awaitRetirement(call);
@@ -158,7 +159,7 @@ final class MoveDesk {
 
   private void decideHeld(Call call, JobRow row, Checked checked) {
     Identity move = call.identity();
-    Obstacle obstacle = term.state().routing().obstacle(row.getHead(), move.to());
+    Obstacle obstacle = destinations.obstacle(row.getHead(), move.to());
     if (sealer.pending(move.job()) != null) {
       refuse(
           call,
@@ -177,7 +178,7 @@ final class MoveDesk {
               .setEpoch(move.epoch())
               .setTo(move.to())
               .setRequestedBy(call.caller().toString())
-              .setReason(call.reason())
+              .setReason(move.reason())
               .setRequestId(move.requestId());
       Admission.Ticket ticket = admission.take(move.to());
       sealer.begin(
@@ -208,10 +209,14 @@ final class MoveDesk {
   }
 
   private MoveReply gaveUp(Call call, JobRow row) {
-    String cause =
-        Confirmations.hasRoom(row)
-            ? call.identity().to() + " is silent or has too many unsettled transfers"
-            : "the sink has not confirmed the job's last records";
+    String to = call.identity().to();
+    String cause = to + " is silent or has too many unsettled transfers";
+    if (!Confirmations.hasRoom(row)) {
+      cause = "the sink has not confirmed the job's last records";
+    } else if (!links.to(to).neighbour().isSilent()
+        && !destinations.couldPay(call.identity().job(), to)) {
+      cause = Destinations.unknownToSink(to);
+    }
     return here(row, Outcome.GAVE_UP, cause + "; the job has not moved");
   }
 
@@ -240,6 +245,7 @@ final class MoveDesk {
               : here(row, Outcome.IN_ANOTHER_MOVE, "the job is sealed to " + head.getPeer());
       case DEPARTED -> elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build();
       case DISPUTED -> Outcomes.disputed();
+      case STRANDED -> Outcomes.stranded();
       case STRANGER, RETIRED, UNRECOGNIZED ->
           MoveReply.newBuilder().setOutcome(Outcome.EPOCH_NOT_HELD).build();
     };

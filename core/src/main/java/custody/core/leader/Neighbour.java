@@ -24,6 +24,7 @@ final class Neighbour {
   private final Queue<Refresh> refreshes = new ArrayDeque<>();
   private final long metMs;
   private long heardMs = Long.MIN_VALUE / 2;
+  private long heardSinceMs = Long.MAX_VALUE;
   private long echoedMs = Long.MIN_VALUE;
   private long witnessAtMs;
   private int roundTripMs;
@@ -57,6 +58,11 @@ final class Neighbour {
     return term.nowMs() - heardMs;
   }
 
+  /** When its last silence ended. */
+  long heardSinceMs() {
+    return heardSinceMs;
+  }
+
   int roundTripMs() {
     return roundTripMs;
   }
@@ -77,6 +83,10 @@ final class Neighbour {
   }
 
   void onHeard() {
+    if (silenceMs() > term.setting(Setting.SILENT_AFTER_MS)) {
+      heardSinceMs = term.nowMs();
+      shardsReached = 0;
+    }
     heardMs = term.nowMs();
   }
 

@@ -29,6 +29,9 @@ record Outcomes(Term term, Links links) {
 
   private @Nullable MoveReply outcome(String job, long epoch, String to) {
     JobRow row = term.state().jobs().get(job);
+    if (row.getStanding() == JobRow.Standing.STRANDED && row.getHead().getEpoch() == epoch) {
+      return stranded();
+    }
     boolean ended = term.jobs().endedEpoch(job, row) >= epoch;
     if (row.getStanding() == JobRow.Standing.DISPUTED
         && (!ended || row.getHead().getEpoch() == epoch)) {
@@ -51,6 +54,7 @@ record Outcomes(Term term, Links links) {
               .setEpoch(epoch + 1)
               .setDetail(term.state().archive().record(ending.getRecords(1)).getReason())
               .build();
+      case SEAL -> stranded();
       default -> disputed();
     };
   }
@@ -67,6 +71,13 @@ record Outcomes(Term term, Links links) {
 
   private static MoveReply done(String to, long epoch) {
     return MoveReply.newBuilder().setOutcome(Outcome.DONE).setZone(to).setEpoch(epoch + 1).build();
+  }
+
+  static MoveReply stranded() {
+    return MoveReply.newBuilder()
+        .setOutcome(Outcome.STRANDED)
+        .setDetail("a written-off zone has a part in the job, so it never pays again")
+        .build();
   }
 
   static MoveReply disputed() {

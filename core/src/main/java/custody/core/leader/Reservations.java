@@ -20,8 +20,8 @@ final class Reservations {
   /** How long to wait for another zone to use an id that it has reserved, or give it back. */
   private static final int RIVAL_PATIENCE_MS = 5000;
 
-  /** The zone that has reserved an id, and whether the sink has its Create. */
-  record Owner(String zone, boolean hasCreated) {}
+  /** The zone that has reserved an id, and whether the sink has its Create and its Retire. */
+  record Owner(String zone, boolean hasCreated, boolean hasRetired) {}
 
   private record Ask(String job, boolean release, long askedMs, Consumer<Owner> onOwner) {}
 
@@ -102,6 +102,7 @@ final class Reservations {
       if (!reply.hasReserve()
           || owners.size() != request.getJobsCount()
           || owners.size() != reply.getReserve().getCreatedCount()
+          || owners.size() != reply.getReserve().getRetiredCount()
           || owners.contains("")) {
         onLost();
         return;
@@ -109,9 +110,14 @@ final class Reservations {
       int next = 0;
       for (Ask ask : asks) {
         if (ask.release()) {
-          ask.onOwner().accept(new Owner("", false));
+          ask.onOwner().accept(new Owner("", false, false));
         } else {
-          answer(ask, new Owner(owners.get(next), reply.getReserve().getCreated(next)));
+          answer(
+              ask,
+              new Owner(
+                  owners.get(next),
+                  reply.getReserve().getCreated(next),
+                  reply.getReserve().getRetired(next)));
           next++;
         }
       }

@@ -55,6 +55,7 @@ final class Sealer {
 
   private final Term term;
   private final Links links;
+  private final Destinations destinations;
   private final Crew crew;
   private final Map<String, Move> byJob = new HashMap<>();
   private final Map<String, Queue<Move>> awaitingLink = new TreeMap<>();
@@ -67,9 +68,10 @@ final class Sealer {
   private long stoppedBigBytes;
   private long sweptMs;
 
-  Sealer(Term term, Links links, Crew crew) {
+  Sealer(Term term, Links links, Destinations destinations, Crew crew) {
     this.term = term;
     this.links = links;
+    this.destinations = destinations;
     this.crew = crew;
     this.sweptMs = term.nowMs();
   }
@@ -112,8 +114,9 @@ final class Sealer {
         term.host().hurry(to);
       }
       awaitingLink.computeIfAbsent(to, _ -> new ArrayDeque<>()).add(move);
-    } else if (!Confirmations.hasRoom(row)
-        && !Confirmations.hasRoom(term.jobs().get(move.seal.getJob()))) {
+    } else if (!destinations.couldPay(move.seal.getJob(), to)
+        || (!Confirmations.hasRoom(row)
+            && !Confirmations.hasRoom(term.jobs().get(move.seal.getJob())))) {
       awaitingSink.add(move);
     } else if (Lane.isBig(row.getStay()) && stoppedBigBytes >= MAX_STOPPED_BIG_BYTES) {
       awaitingMemory.add(move);
@@ -127,7 +130,7 @@ final class Sealer {
     return !JobView.holds(row, move.seal.getEpoch())
         || term.nowMs() >= move.deadlineMs
         || !(drain.isEmpty() || term.state().drains().isRunning(drain))
-        || term.state().routing().obstacle(row.getHead(), move.seal.getTo()) != null;
+        || destinations.obstacle(row.getHead(), move.seal.getTo()) != null;
   }
 
   private void stop(Move move, JobRow row) {

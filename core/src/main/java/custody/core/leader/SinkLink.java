@@ -4,8 +4,10 @@ import custody.api.AdvanceRequest;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.ShardView;
 import custody.core.Lru;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -41,6 +43,8 @@ final class SinkLink {
   private final Unanswered<Call> relayed = new Unanswered<>();
   private final Lru<Long, Long> probesSentMs = new Lru<>(64);
 
+  private ShardView view = ShardView.getDefaultInstance();
+  private long viewedMs = Long.MIN_VALUE;
   private Optional<Link> lastRelay = Optional.empty();
   private long lastId;
   private long heardMs;
@@ -68,6 +72,32 @@ final class SinkLink {
     return roundTripMs;
   }
 
+  List<String> writtenOff() {
+    return view.getWrittenOffList();
+  }
+
+  /** Whether it has been heard, and did not list the zone among those that can pay. */
+  boolean lacks(String zone) {
+    return view.getVersion() > 0 && !view.getZonesList().contains(zone);
+  }
+
+  /** Whether it answers, and lets this zone's jobs pay. */
+  boolean serves() {
+    return isReachable() && view.getZonesList().contains(term.state().name());
+  }
+
+  /**
+   * Whether its jobs could pay in another zone. That zone's own word will do, so that a leader
+   * which is new, or cut off from the sink, can seal. A zone is written off while it is silent, so
+   * a view from before it was heard again says nothing.
+   */
+  boolean accepts(String zone) {
+    Neighbour neighbour = links.to(zone).neighbour();
+    return neighbour.canRelay(shard)
+        ? !writtenOff().contains(zone)
+        : viewedMs >= neighbour.heardSinceMs() && !lacks(zone);
+  }
+
   /** The weight of the calls that await a reply. */
   long inFlight() {
     return way().weight();
@@ -76,7 +106,8 @@ final class SinkLink {
   AdvanceRequest.Builder emptyAdvance() {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
-        .setRoster(term.state().roster().note());
+        .setRoster(term.state().roster().note())
+        .setViewVersion(view.getVersion());
   }
 
   /** Returns false, and forgets the call, if it could not be sent. */
@@ -105,6 +136,7 @@ final class SinkLink {
   /** R14: what was asked before may have been answered by a sink that has since been restored. */
   void onConnected() {
     heardMs = term.nowMs();
+    probedMs = Long.MIN_VALUE / 2;
     direct.removeAll(this::lose);
     relayed.removeAll(this::lose);
   }
@@ -115,6 +147,12 @@ final class SinkLink {
     Long probeMs = probesSentMs.get(reply.getId());
     if (probeMs != null) {
       roundTripMs = Math.clamp(heardMs - probeMs, 0, Integer.MAX_VALUE);
+      if (reply.getAdvance().getView().getVersion() > view.getVersion()) {
+        view = reply.getAdvance().getView();
+      }
+      if (reply.hasAdvance() && view.getVersion() > 0) {
+        viewedMs = Math.max(viewedMs, probeMs);
+      }
     }
 
     Call call = calls.get(reply.getId());

@@ -16,6 +16,10 @@ record SinkLinks(Shards shards, List<SinkLink> all) {
     return all.get(shard);
   }
 
+  SinkLink of(String job) {
+    return all.get(shards.indexOf(job));
+  }
+
   /** A peer may name any number. */
   boolean has(int shard) {
     return shard >= 0 && shard < all.size();
@@ -26,9 +30,9 @@ record SinkLinks(Shards shards, List<SinkLink> all) {
     return all.stream().allMatch(SinkLink::isReachable);
   }
 
-  /** A bit for each shard that is reachable. */
+  /** A bit for each shard that answers, and lets this zone's jobs pay. */
   long reachable() {
-    return all.stream().filter(SinkLink::isReachable).mapToLong(link -> 1L << link.shard()).sum();
+    return all.stream().filter(SinkLink::serves).mapToLong(link -> 1L << link.shard()).sum();
   }
 
   /** To the farthest shard. */

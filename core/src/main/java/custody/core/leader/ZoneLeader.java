@@ -44,6 +44,7 @@ public final class ZoneLeader implements Leader {
   private final MoveDesk moves;
   private final JobDesk jobs;
   private final DrainDesk drains;
+  private final Evictor evictor;
   private final GovernanceDesk governance;
   private boolean open;
 
@@ -69,10 +70,12 @@ public final class ZoneLeader implements Leader {
         sink.all().stream()
             .map(link -> new Advancer(term, sink.shards(), link, this::onSinkAnswer))
             .toList();
-    sealer = new Sealer(term, links, crew);
+    var destinations = new Destinations(term, links, sink);
+    sealer = new Sealer(term, links, destinations, crew);
+    evictor = new Evictor(term, destinations);
     evidence = new Evidence(term);
     reception = new Reception(term, sink, evidence);
-    catalogue = new Catalogue(term, links, sink, crew, latencies);
+    catalogue = new Catalogue(term, links, sink, crew, evictor, latencies);
     moves = new MoveDesk(term, links, sink, sealer, latencies);
     jobs = new JobDesk(term, sink, catalogue);
     drains = new DrainDesk(term, links, sealer, sink);
@@ -237,6 +240,8 @@ public final class ZoneLeader implements Leader {
     changed.forEach(crew::review);
     changed.forEach(term.jobs()::onChanged);
     settled.forEach(term.jobs()::onChanged);
+    changed.forEach(evictor::onChanged);
+    settled.forEach(evictor::onChanged);
     term.proposals().onApplied(results);
   }
 
@@ -259,6 +264,7 @@ public final class ZoneLeader implements Leader {
       sealer.tick();
       moves.tick();
       drains.tick();
+      evictor.tick();
     }
   }
 

@@ -1,7 +1,6 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
-import custody.api.AdvanceReply;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Reply;
@@ -61,7 +60,7 @@ public final class SinkLeader implements Leader {
       } else if (request.hasWrite()) {
         payers.queue(caller.site(), request, answer);
       } else if (SinkRequests.isProbe(request, this::rosterNote)) {
-        answer.send(Reply.newBuilder().setAdvance(AdvanceReply.getDefaultInstance()));
+        answer.send(Reply.newBuilder().setAdvance(state.emptyReply(request.getAdvance())));
       } else if (proposals.isBacklogged()) {
         throw Refused.overloaded("calls are waiting at the sink");
       } else {

@@ -7,14 +7,17 @@ import custody.api.Advanced;
 import custody.api.Bundle;
 import custody.api.Head;
 import custody.api.Payment;
+import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ReserveReply;
 import custody.api.ReserveRequest;
 import custody.api.SetSiteReply;
+import custody.api.ShardView;
 import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.api.Write;
 import custody.api.WriteReply;
 import custody.api.WriteRequest;
@@ -136,7 +139,10 @@ public final class SinkState {
                 .build();
         ledger.putJob(job);
       }
-      reply.addZones(job.getReleased() ? "" : job.getReservedBy()).addCreated(job.hasHead());
+      reply
+          .addZones(job.getReleased() ? "" : job.getReservedBy())
+          .addCreated(job.hasHead())
+          .addRetired(job.getHead().getType() == RecordType.RETIRE);
     }
     return reply;
   }
@@ -147,8 +153,27 @@ public final class SinkState {
         && job.getReserveSerial() < request.getSerial();
   }
 
+  /** The reply to an advance with no records, which tells the zone of the others. */
+  AdvanceReply.Builder emptyReply(AdvanceRequest request) {
+    var view = ShardView.newBuilder();
+    for (Site site : trust.sites()) {
+      if (site.getWrittenOff()) {
+        view.addWrittenOff(site.getName());
+      } else if (!Shards.isSink(site.getName())) {
+        view.addZones(site.getName());
+      }
+    }
+    // A zone is never forgotten, and a write-off is never undone.
+    view.setVersion(1 + view.getZonesCount() + 2 * view.getWrittenOffCount());
+    var reply = AdvanceReply.newBuilder();
+    return view.getVersion() == request.getViewVersion() ? reply : reply.setView(view);
+  }
+
   private AdvanceReply.Builder advance(AdvanceRequest request, Committed entry) {
     trust.learn(request.getZone(), request.getRoster());
+    if (request.getBundlesCount() == 0) {
+      return emptyReply(request);
+    }
     var byJob = new LinkedHashMap<String, List<HashedRecord>>();
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = entry.opened(bundle);
@@ -187,6 +212,8 @@ public final class SinkState {
     }
     if (advanced.getResult() == Advanced.Result.FORKED) {
       totals.setForksRefused(totals.getForksRefused() + 1);
+    } else if (head != null && trust.isStranded(head)) {
+      advanced.setResult(Advanced.Result.STRANDED);
     }
     if (head != null) {
       advanced.setHeadPosition(head.getPosition()).setEndedEpoch(Succession.endedEpoch(head));

@@ -7,17 +7,22 @@ import custody.api.DrainPlan;
 import custody.api.GetDrainReply;
 import custody.api.LeftJob;
 import custody.api.Limits;
+import custody.api.Policy;
 import custody.api.UpdateDrainRequest;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.log.LeaveBehind;
 import custody.core.rows.DrainRow;
-import custody.core.rows.Transfer;
+import custody.core.rows.JobRow;
+import custody.core.rows.UncountedMove;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +34,9 @@ public final class Drains {
 
   private final Store store;
   private final Map<String, DrainRow> recent = new TreeMap<>();
+
+  /** The jobs that each drain has moved in the entry that is being applied. */
+  private final Map<String, List<String>> moved = new TreeMap<>();
 
   Drains(Store store) {
     this.store = store;
@@ -49,7 +57,35 @@ public final class Drains {
     return drain.getState() == State.FINISHED || drain.getState() == State.CANCELLED;
   }
 
-  /** Every unfinished drain, and the last few others. */
+  /** Whether the two take the same jobs. */
+  public static boolean selectAlike(DrainPlan one, DrainPlan other) {
+    return one.getLabelsMap().equals(other.getLabelsMap())
+        && one.getUnless().equals(other.getUnless());
+  }
+
+  public static boolean isSamePlan(DrainPlan one, DrainPlan other) {
+    return one.toBuilder().clearTo().build().equals(other.toBuilder().clearTo().build())
+        && Set.copyOf(one.getToList()).equals(Set.copyOf(other.getToList()));
+  }
+
+  /** The drain that enforces the policy's {@code stay} rule, ended or not, if there is a rule. */
+  public @Nullable DrainInfo evictionFor(Policy policy) {
+    return newestEviction()
+        .filter(drain -> drain.getPlan().getUnless().equals(policy.getStay()))
+        .orElse(null);
+  }
+
+  private Optional<DrainInfo> newestEviction() {
+    // The ids differ only in a number.
+    Comparator<String> byVersion =
+        Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+    return recent.keySet().stream()
+        .filter(Governance::isEviction)
+        .max(byVersion)
+        .map(id -> get(id).getInfo());
+  }
+
+  /** Every unfinished drain, the newest eviction, and the last few others. */
   public Collection<DrainRow> recent() {
     return recent.values();
   }
@@ -84,7 +120,7 @@ public final class Drains {
     return last == null ? reply : reply.setNext(reply.getLeftJobs(Limits.PAGE_ITEMS - 1).getJob());
   }
 
-  Stream<DrainInfo> unfinished() {
+  public Stream<DrainInfo> unfinished() {
     return recent.values().stream().map(DrainRow::getInfo).filter(drain -> !hasEnded(drain));
   }
 
@@ -101,13 +137,19 @@ public final class Drains {
   void update(UpdateDrainRequest request, long timeMs) {
     DrainRow row = get(request.getId());
     var drain = row.getInfo().toBuilder();
-    if (hasEnded(row.getInfo())) {
+    // An eviction may start again, and so still has a pace.
+    boolean onlyPaces =
+        Governance.isEviction(request.getId()) && request.getState() == State.STATE_UNSPECIFIED;
+    if (hasEnded(row.getInfo()) && !onlyPaces) {
       if (request.getState() == drain.getState()) {
         return;
       }
       throw Refused.notNow("drain " + request.getId() + " has ended; start another");
     }
     if (request.hasPerMinute()) {
+      if (!row.hasFirstPerMinute()) {
+        row = row.toBuilder().setFirstPerMinute(drain.getPlan().getPerMinute()).build();
+      }
       drain.getPlanBuilder().setPerMinute(request.getPerMinute());
     }
     if (request.getState() != State.STATE_UNSPECIFIED) {
@@ -134,12 +176,47 @@ public final class Drains {
     forgetOldest();
   }
 
-  /** A job can be admitted after its drain gave up on it, and then is no longer left behind. */
-  void countMoved(String id, List<Transfer> admitted) {
+  void restartEviction(String id, Policy policy, long horizon) {
+    DrainInfo drain = evictionFor(policy);
+    if (drain == null || !drain.getPlan().getId().equals(id) || !hasEnded(drain)) {
+      return;
+    }
+    var named = new ArrayList<ByteString>();
+    store.forEach(Key.of(Keys.LEFT_JOBS, id), LeftJob.parser(), (key, _) -> named.add(key));
+    named.forEach(store::delete);
+    put(
+        get(id).toBuilder().setHorizon(horizon).build(),
+        drain.toBuilder().setState(State.RUNNING).clearLeft().clearEndedMs());
+  }
+
+  /** R6: counts the job's admitted moves whose epochs the sink has ended. Returns its new row. */
+  JobRow countEnded(JobRow row) {
+    if (row.getUncountedCount() == 0) {
+      return row;
+    }
+    var next = row.toBuilder().clearUncounted();
+    for (UncountedMove move : row.getUncountedList()) {
+      if (move.getEpoch() <= row.getEndedEpoch()) {
+        moved.computeIfAbsent(move.getDrain(), _ -> new ArrayList<>()).add(row.getHead().getJob());
+      } else {
+        next.addUncounted(move);
+      }
+    }
+    return next.build();
+  }
+
+  /** Stores the counts, once for each entry. */
+  void flush() {
+    moved.forEach(this::countMoved);
+    moved.clear();
+  }
+
+  /** A move can end after its drain gave up on it, and then the job is no longer left behind. */
+  private void countMoved(String id, List<String> jobs) {
     DrainRow row = get(id);
-    var drain = row.getInfo().toBuilder().setMoved(row.getInfo().getMoved() + admitted.size());
-    for (int i = 0; i < admitted.size() && drain.getLeft() > 0; i++) {
-      ByteString key = Keys.leftJob(id, admitted.get(i).getSeal().getJob());
+    var drain = row.getInfo().toBuilder().setMoved(row.getInfo().getMoved() + jobs.size());
+    for (int i = 0; i < jobs.size() && drain.getLeft() > 0; i++) {
+      ByteString key = Keys.leftJob(id, jobs.get(i));
       if (store.get(key, LeftJob.parser()) != null) {
         store.delete(key);
         drain.setLeft(drain.getLeft() - 1);
@@ -157,11 +234,13 @@ public final class Drains {
   }
 
   private void forgetOldest() {
+    DrainInfo eviction = newestEviction().orElse(null);
     recent.values().stream()
         .map(DrainRow::getInfo)
         .filter(Drains::hasEnded)
         .sorted(Comparator.comparingLong(DrainInfo::getEndedMs).reversed())
         .skip(ENDED_IN_MEMORY)
+        .filter(drain -> !drain.equals(eviction))
         .toList()
         .forEach(old -> recent.remove(old.getPlan().getId()));
   }

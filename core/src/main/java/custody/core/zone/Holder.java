@@ -39,7 +39,13 @@ record Holder(ZoneState zone, Scribe scribe) {
                 .setRequestedBy(command.getRequestedBy())
                 .setRequestId(command.getRequestId())
                 .setPolicyVersion(command.getPolicyVersion()));
-    zone.archive().putEnding(job, 0, Episode.newBuilder().addRecords(create.place()));
+    zone.archive()
+        .putEnding(
+            job,
+            0,
+            Episode.newBuilder()
+                .addRecords(create.place())
+                .setFirstStateHash(Hashes.sha256(command.getState())));
     scribe.open(
         row,
         create.head(),
@@ -80,6 +86,9 @@ record Holder(ZoneState zone, Scribe scribe) {
       scribe.save(
           command.getJob(),
           next.setStanding(Standing.RETIRED).setHead(retire).clearStay().clearWorker());
+    } else if (row.getStanding() == Standing.STRANDED && row.hasStay()) {
+      zone.jobs().eraseState(row.getStay());
+      scribe.save(command.getJob(), row.toBuilder().clearStay());
     }
   }
 

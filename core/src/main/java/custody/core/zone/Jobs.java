@@ -123,6 +123,10 @@ public final class Jobs {
     return counts[Standing.DISPUTED_VALUE];
   }
 
+  public int countStranded() {
+    return counts[Standing.STRANDED_VALUE];
+  }
+
   public int countUnconfirmed() {
     return unconfirmed;
   }
@@ -131,6 +135,7 @@ public final class Jobs {
     boolean isActive =
         switch (row.getStanding()) {
           case HELD, SEALED, DISPUTED -> true;
+          case STRANDED -> row.hasStay() || row.getUnconfirmedCount() > 0;
           case STRANGER, DEPARTED, RETIRED, UNRECOGNIZED -> row.getUnconfirmedCount() > 0;
         };
     JobRow wasBusy = busy.remove(job);

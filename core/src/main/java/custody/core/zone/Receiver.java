@@ -130,7 +130,7 @@ final class Receiver {
           case SEALED, DEPARTED ->
               seal.getEpoch() > row.getHead().getEpoch()
                   && seal.getPosition() > row.getHead().getPosition();
-          case HELD, RETIRED, UNRECOGNIZED -> false;
+          case HELD, RETIRED, STRANDED, UNRECOGNIZED -> false;
         };
   }
 

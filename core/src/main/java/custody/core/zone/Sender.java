@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Head;
 import custody.api.RecordType;
@@ -12,6 +13,7 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
 import custody.core.rows.Transfer;
+import custody.core.rows.UncountedMove;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
@@ -19,7 +21,6 @@ import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** The sending end of a move: seal, then settle by the receiver's verdict and nothing else (R2). */
 record Sender(ZoneState zone, Scribe scribe) {
@@ -92,7 +93,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   void settle(OpenBundle verdicts, Map<Integer, String> workers) {
     Archive.Copy copy = zone.archive().new Copy(verdicts);
     var settled = new ArrayList<Transfer>();
-    var admitted = new ArrayList<Transfer>();
+    int admitted = 0;
     for (int offset = 0; offset < verdicts.records().size(); offset++) {
       HashedRecord verdict = verdicts.records().get(offset);
       Transfer transfer = zone.transfers().decidedBy(verdict);
@@ -103,7 +104,7 @@ record Sender(ZoneState zone, Scribe scribe) {
       boolean stillAway = row.getHead().getHash().equals(transfer.getSeal().getHash());
       if (verdict.record().getType() == RecordType.ADMIT) {
         depart(transfer, row, stillAway, copy.place(offset));
-        admitted.add(transfer);
+        admitted++;
       } else if (row.getStanding() == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
         bringBack(transfer, row, verdict, copy.place(offset), workers.getOrDefault(offset, ""));
       } else if (stillAway || row.getUnconfirmedCount() == 0) {
@@ -117,22 +118,53 @@ record Sender(ZoneState zone, Scribe scribe) {
     }
     zone.peers()
         .countSettled(
-            verdicts.bundle().getCertificate().getZone(),
-            admitted.size(),
-            settled.size() - admitted.size());
-    admitted.stream()
-        .filter(transfer -> !transfer.getDrain().isEmpty())
-        .collect(Collectors.groupingBy(Transfer::getDrain))
-        .forEach(zone.drains()::countMoved);
+            verdicts.bundle().getCertificate().getZone(), admitted, settled.size() - admitted);
   }
 
-  private void depart(Transfer transfer, JobRow row, boolean stillAway, Place admit) {
-    zone.jobs().eraseState(transfer.getStay());
-    if (stillAway && row.getStanding() == Standing.SEALED) {
-      zone.jobs()
-          .put(transfer.getSeal().getJob(), row.toBuilder().setStanding(Standing.DEPARTED).build());
+  /**
+   * Stands in for the verdict of a written-off zone, which the sink has and this zone never gets.
+   */
+  void closeAsAdmitted(Head seal) {
+    Transfer transfer = zone.transfers().get(seal.getJob(), seal.getEpoch());
+    if (transfer != null) {
+      JobRow row = zone.jobs().get(seal.getJob());
+      depart(transfer, row, row.getHead().getHash().equals(seal.getHash()));
     }
+  }
 
+  /** The job never pays again, so nothing about it is awaited any more. Its state is kept. */
+  void strand(Advanced answer) {
+    String job = answer.getJob();
+    long epoch = zone.jobs().get(job).getHead().getEpoch();
+    for (Transfer transfer : zone.transfers().of(job)) {
+      if (transfer.getSeal().getEpoch() < epoch) {
+        closeAsAdmitted(transfer.getSeal());
+      } else {
+        close(transfer, RecordType.SEAL);
+      }
+    }
+    JobRow row = zone.jobs().get(job);
+    var next = row.toBuilder().clearUnconfirmed().clearUncounted().clearWorker();
+    if (row.getStanding() == Standing.HELD || row.getStanding() == Standing.SEALED) {
+      next.setStanding(Standing.STRANDED);
+    } else if (row.getStanding() == Standing.DEPARTED && answer.getEndedEpoch() < epoch) {
+      next.setStanding(Standing.STRANDED).clearStay();
+    }
+    scribe.save(job, next.setEndedEpoch(Math.max(row.getEndedEpoch(), epoch)));
+  }
+
+  private void depart(Transfer transfer, JobRow row, boolean stillAway, Place... admit) {
+    zone.jobs().eraseState(transfer.getStay());
+    Head seal = transfer.getSeal();
+    var next = row.toBuilder();
+    if (stillAway && row.getStanding() == Standing.SEALED) {
+      next.setStanding(Standing.DEPARTED);
+    }
+    if (!transfer.getDrain().isEmpty()) {
+      next.addUncounted(
+          UncountedMove.newBuilder().setDrain(transfer.getDrain()).setEpoch(seal.getEpoch()));
+    }
+    zone.jobs().put(seal.getJob(), zone.drains().countEnded(next.build()));
     close(transfer, RecordType.ADMIT, admit);
   }
 

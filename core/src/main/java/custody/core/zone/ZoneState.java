@@ -83,6 +83,7 @@ public final class ZoneState {
         results.add(new Applied(refused, List.of()));
       }
     }
+    drains.flush();
     archive.flush();
     row.setTreeSize(archive.tree().size()).setCopies(archive.copies());
     store.put(Keys.ZONE, row.clearWorkers().addAllWorkers(workers.all()).build());
@@ -130,7 +131,10 @@ public final class ZoneState {
               certified(entry.opened(command.getSettle().getVerdicts())),
               command.getSettle().getWorkersMap());
       case RECLAIM -> sender.reclaim(command.getReclaim());
-      case CONFIRM -> command.getConfirm().getJobsList().forEach(this::confirm);
+      case CONFIRM -> command.getConfirm().getJobsList().forEach(answer -> confirm(answer, sender));
+      case CLOSE_AS_ADMITTED -> sender.closeAsAdmitted(command.getCloseAsAdmitted());
+      case RESTART_EVICTION ->
+          drains.restartEviction(command.getRestartEviction(), policy(), archive.tree().size());
       case ASSIGN -> holder.assign(command.getAssign());
       case CHECKPOINT -> holder.checkpoint(command.getCheckpoint());
       case RETIRE -> holder.retire(command.getRetire());
@@ -173,10 +177,12 @@ public final class ZoneState {
     return bundle;
   }
 
-  private void confirm(Advanced answer) {
+  private void confirm(Advanced answer, Sender sender) {
     JobRow job = jobs.get(answer.getJob());
-    if (job.getUnconfirmedCount() > 0) {
-      jobs.put(answer.getJob(), Confirmations.after(job, answer));
+    if (answer.getResult() == Advanced.Result.STRANDED) {
+      sender.strand(answer);
+    } else if (job.getUnconfirmedCount() > 0) {
+      jobs.put(answer.getJob(), drains.countEnded(Confirmations.after(job, answer)));
     }
   }
 

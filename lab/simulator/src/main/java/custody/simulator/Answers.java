@@ -4,6 +4,7 @@ import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
 import custody.api.CustodyRecord;
 import custody.api.DrainedJob;
+import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
 import custody.api.RecordType;
@@ -22,12 +23,19 @@ final class Answers {
   /** For each move, how many of its attempts have arrived and not been told "nothing is sealed". */
   private final Map<String, Integer> openAttempts = new HashMap<>();
 
+  /** The first create that had each request id. */
+  private final Map<String, CreateJobRequest> creates = new HashMap<>();
+
+  private boolean anyZoneIsWrittenOff;
+
   Answers(Lineages lineages, Books books) {
     this.lineages = lineages;
     this.books = books;
   }
 
   void onRequest(Request request) {
+    anyZoneIsWrittenOff |= request.getSetSite().getSite().getWrittenOff();
+    creates.putIfAbsent(request.getCreateJob().getRequestId(), request.getCreateJob());
     if (request.hasMove()) {
       openAttempts.merge(request.getMove().getRequestId(), 1, Integer::sum);
     }
@@ -45,10 +53,14 @@ final class Answers {
     if (!lineages.isHonest()) {
       return;
     }
-    if (reply.hasMove()) {
+    if (reply.getMove().getOutcome() == MoveReply.Outcome.STRANDED) {
+      checkStranded(request.getMove().getJob());
+    } else if (reply.hasMove()) {
       onMove(request.getMove(), reply.getMove());
     } else if (reply.hasCreateJob()) {
       onCreate(zone, request.getCreateJob(), reply.getCreateJob());
+    } else if (reply.getRetireJob().getJob().getStatus() == JobInfo.Status.STRANDED) {
+      checkStranded(request.getRetireJob().getJob());
     } else if (reply.getRetireJob().getRetired()) {
       checkRetired(request.getRetireJob().getJob());
     }
@@ -60,7 +72,10 @@ final class Answers {
   private void onMove(MoveRequest move, MoveReply reply) {
     String job = move.getJob();
     List<CustodyRecord> hop = lineages.fromSeal(job, move.getEpoch());
-    boolean sealed = !hop.isEmpty() && hop.getFirst().getRequestId().equals(move.getRequestId());
+    boolean sealed =
+        !hop.isEmpty()
+            && hop.getFirst().getRequestId().equals(move.getRequestId())
+            && hop.getFirst().getReason().equals(move.getReason());
     MoveReply.Outcome outcome = reply.getOutcome();
     Promise.TRUTHFUL_ANSWERS.require(
         sealed == (outcome == MoveReply.Outcome.DONE || outcome == MoveReply.Outcome.RETURNED),
@@ -90,10 +105,12 @@ final class Answers {
 
   private void onCreate(String zone, CreateJobRequest create, CreateJobReply reply) {
     boolean made =
-        lineages.of(create.getJob()).stream()
-            .limit(1)
-            .anyMatch(first ->
-                first.getZone().equals(zone) && first.getRequestId().equals(create.getRequestId()));
+        create.equals(creates.get(create.getRequestId()))
+            && lineages.of(create.getJob()).stream()
+                .limit(1)
+                .anyMatch(first ->
+                    first.getZone().equals(zone)
+                        && first.getRequestId().equals(create.getRequestId()));
     Promise.TRUTHFUL_ANSWERS.require(
         made == reply.getCreated(),
         "%s heard created=%b for %s",
@@ -113,6 +130,10 @@ final class Answers {
         epoch,
         to);
     checkFenced(job, epoch);
+  }
+
+  private void checkStranded(String job) {
+    Promise.NO_FALSE_ALARM.require(anyZoneIsWrittenOff, "%s was called stranded", job);
   }
 
   private void checkRetired(String job) {

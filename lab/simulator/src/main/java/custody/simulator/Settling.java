@@ -68,7 +68,9 @@ final class Settling {
     await(
         Promise.SETTLES,
         REST_MS,
-        () -> Stream.of(unanswered(), runningDrains(), misplaced()).flatMap(Function.identity()));
+        () ->
+            Stream.of(unanswered(), runningDrains(), outOfPlace(), misplaced())
+                .flatMap(Function.identity()));
     world.zones().forEach(this::checkAtRest);
     checkVerifiable();
   }
@@ -111,6 +113,13 @@ final class Settling {
             zone.view().drains().stream()
                 .filter(drain -> drain.getState() == DrainInfo.State.RUNNING)
                 .map(drain -> zone.name + " still runs " + drain.getPlan().getId()));
+  }
+
+  private Stream<String> outOfPlace() {
+    return world.zones().stream()
+        .flatMap(zone ->
+            zone.view().awaitingEviction().stream()
+                .map(job -> job + " stays against the rule of " + zone.name));
   }
 
   private Stream<String> unanswered() {

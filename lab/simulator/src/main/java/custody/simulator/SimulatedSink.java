@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import custody.api.Advanced;
+import custody.api.Federation;
 import custody.api.Payment;
 import custody.api.Reply;
+import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Written;
 import custody.core.Committed;
@@ -16,11 +18,16 @@ import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.core.sink.StoredLedger;
 import custody.promises.Promise;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of the real sink, with every row that it writes shown to the {@link Books}. */
 final class SimulatedSink extends SimulatedSite<Term> {
+  /** The zones that its federation file lacks. */
+  final Set<String> unannounced = new HashSet<>();
+
   private final Shard shard;
   private @Nullable SinkState state;
 
@@ -65,16 +72,20 @@ final class SimulatedSink extends SimulatedSite<Term> {
     return new Term(world, this, number) {
       private final Leader leader =
           new SinkLeader(
-              requireNonNull(state),
-              world.federation(),
-              this,
-              ByteString.copyFromUtf8(name + number));
+              requireNonNull(state), federation(), this, ByteString.copyFromUtf8(name + number));
 
       @Override
       Leader leader() {
         return leader;
       }
     };
+  }
+
+  private Federation federation() {
+    return Shards.federationOf(
+        Shards.sitesIn(world.federation()).stream()
+            .filter(site -> !unannounced.contains(site.getName()))
+            .toList());
   }
 
   @Override

@@ -110,6 +110,21 @@ final class ZoneView {
         .toList();
   }
 
+  /** The held jobs that the stay rule forbids and another zone would take, unless it is paused. */
+  List<String> awaitingEviction() {
+    DrainInfo eviction = state.drains().evictionFor(state.policy());
+    if (eviction == null || eviction.getState() == DrainInfo.State.PAUSED) {
+      return List.of();
+    }
+    return heads().stream()
+        .filter(head -> holds(head.getJob()))
+        .filter(state.routing().selector(eviction.getPlan()))
+        .filter(head ->
+            state.otherZones().stream().anyMatch(to -> state.routing().obstacle(head, to) == null))
+        .map(Head::getJob)
+        .toList();
+  }
+
   boolean isClosed() {
     return state.isClosed();
   }

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
+import custody.api.GetDrainReply;
 import custody.api.LeftJob;
 import custody.api.PeerCall;
 import custody.api.Policy;
+import custody.core.Setting;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -195,6 +197,75 @@ class DrainTest extends Script {
     assertThat(awaitEnd(z1, eviction).getDrain().getMoved()).isOne();
     assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL, z3 ADMIT");
     assertThat(world.lineages.of(JOB).get(1).getReason()).contains("labels.region != 'eu'");
+  }
+
+  @Test
+  void aRuleIsEnforcedUntilNoJobIsOutOfPlaceAndCannotBeCancelled() {
+    var _ = createJobs(z1, "us", 5, 5000);
+    List.of(z2, z3)
+        .forEach(zone -> zone.operator.setPolicy(Policy.newBuilder().setEnter("false")).await());
+    String eviction =
+        z1.operator
+            .setPolicy(Policy.newBuilder().setStay("labels.region == 'eu'"))
+            .await()
+            .getSetPolicy()
+            .getDrain();
+    assertThat(awaitEnd(z1, eviction).getLeftJobsList()).hasSize(5);
+    assertThat(
+            z1.operator
+                .updateDrain(eviction, DrainInfo.State.CANCELLED)
+                .await()
+                .getRefusal()
+                .getMessage())
+        .contains("stay rule");
+    z1.replaceLeader();
+    seconds(600);
+    assertThat(z1.operator.getZone().await().getGetZone().getOutOfPlace()).isEqualTo(5);
+
+    z3.operator.setPolicy(Policy.newBuilder());
+
+    within(5000, () -> held(z3) == 5);
+    assertThat(awaitEnd(z1, eviction).getLeftJobsList()).isEmpty();
+    assertThat(z1.operator.getZone().await().getGetZone().getOutOfPlace()).isZero();
+  }
+
+  @Test
+  void aDrainNeitherCountsNorOverlooksAJobWhoseOldEpochCanStillPay() {
+    world.settings.put(Setting.DRAIN_PATIENCE_MS, 10_000);
+    z1.operator.create("retiring", "eu").await();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.retire("retiring");
+    seconds(1);
+    z1.operator.drain(plan("night"));
+
+    GetDrainReply end = awaitEnd(z1, "night");
+
+    assertThat(held(z1)).isZero();
+    assertThat(end.getDrain().getMoved()).isZero();
+    assertThat(end.getLeftJobsList())
+        .hasSize(2)
+        .allMatch(left -> left.getReason().contains("may still pay"));
+    advances.remove();
+    seconds(10);
+    GetDrainReply later = z1.operator.getDrain("night").await().getGetDrain();
+    assertThat(later.getDrain().getMoved()).isOne();
+    assertThat(later.getLeftJobsList()).extracting(LeftJob::getJob).doesNotContain(JOB);
+  }
+
+  @Test
+  void aDrainForgetsARefusalOnceItsRuleIsLifted() {
+    var _ = createJobs(z1, "us", 29, 5000);
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z1.operator.drain(plan("night").addTo("z2").setPerMinute(120));
+    awaitPacket(envelopes);
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("labels.region == 'us'")).await();
+    envelopes.deliver();
+    until(() -> lineage().endsWith("z1 RETURN"));
+    seconds(2);
+
+    z2.operator.setPolicy(Policy.newBuilder());
+
+    assertThat(awaitEnd(z1, "night").getLeftJobsList()).isEmpty();
   }
 
   @Test

@@ -111,6 +111,14 @@ final class Metrics {
     gauge("jobs_failed", "Jobs that threw, hung or were not deterministic.", zone.getFailed());
     gauge("jobs_disputed", "Jobs of which the sink holds another branch.", zone.getDisputed());
     gauge(
+        "jobs_out_of_place",
+        "Jobs that the stay rule forbids, and that have yet to leave.",
+        zone.getOutOfPlace());
+    gauge(
+        "jobs_stranded",
+        "Jobs that a write-off has stopped, whose state the zone keeps.",
+        zone.getStranded());
+    gauge(
         "jobs_unconfirmed",
         "Jobs with records that the sink has yet to confirm.",
         zone.getUnconfirmed());
@@ -148,7 +156,11 @@ final class Metrics {
 
   private void addLink(LinkInfo link) {
     String[] peer = {"peer", link.getZone()};
-    gauge("link_silent", "1 if the peer does not answer.", bit(link.getSilent()), peer);
+    gauge(
+        "link_silent",
+        "1 if the peer does not answer, and is not written off.",
+        bit(link.getSilent() && !link.getWrittenOff()),
+        peer);
     gauge(
         "link_round_trip_seconds",
         "The round trip to the peer.",

@@ -47,7 +47,13 @@ record MoveTally(Timeline timeline, Findings findings) {
         case RETURNED -> findings.returned.increment();
         case ALREADY_THERE, IN_ANOTHER_MOVE, FORBIDDEN, DESTINATION_CLOSED ->
             findings.refused.merge(name(MoveAttempts.outcome(ending)), 1L, Long::sum);
-        case EPOCH_NOT_HELD, GAVE_UP, RETIRED, DISPUTED, OUTCOME_UNSPECIFIED, UNRECOGNIZED ->
+        case EPOCH_NOT_HELD,
+            GAVE_UP,
+            RETIRED,
+            DISPUTED,
+            STRANDED,
+            OUTCOME_UNSPECIFIED,
+            UNRECOGNIZED ->
             findings.failed.merge(name(MoveAttempts.outcome(ending)), 1L, Long::sum);
       }
     }

@@ -22,6 +22,7 @@ import custody.drill.scenario.Scenario;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** Carries out one line of a scenario at a time, without waiting for it. */
@@ -34,6 +35,8 @@ final class Traffic {
   private final Creator creator;
   private final Auditor auditor;
   private final Runnable onProgress;
+  private final Map<Map.Entry<String, Map<String, String>>, Object> turns =
+      new ConcurrentHashMap<>();
 
   /** Calls {@code onProgress} whenever a drain that is under way has moved more jobs. */
   Traffic(Scenario scenario, Stage stage, Calls calls, Probes probes, Runnable onProgress) {
@@ -51,7 +54,7 @@ final class Traffic {
           moves.move(cue, calls.requestId(cue), move.job(), move.to(), move.copies());
       case Op.Create create -> inBackground(() -> creator.create(cue, create));
       case Op.Policy policy -> setPolicy(cue, policy);
-      case Op.Drain drain -> inBackground(() -> drain(cue, drain));
+      case Op.Drain drain -> inBackground(() -> drainInTurn(cue, drain));
       case Op.Audit audit -> inBackground(() -> audit(cue, audit));
       case Op.Fault fault -> inflict(cue, fault);
       case Op.Link link -> {
@@ -88,6 +91,14 @@ final class Traffic {
             "!(%1$s in labels && labels[%1$s] == %2$s)"
                 .formatted(new JsonPrimitive(label.getKey()), new JsonPrimitive(label.getValue())))
         .collect(joining(" && "));
+  }
+
+  /** A zone refuses a second drain of the same jobs while the first runs. */
+  private void drainInTurn(Cue cue, Op.Drain drain) {
+    synchronized (
+        turns.computeIfAbsent(Map.entry(drain.zone(), drain.labels()), _ -> new Object())) {
+      drain(cue, drain);
+    }
   }
 
   private void drain(Cue cue, Op.Drain drain) {

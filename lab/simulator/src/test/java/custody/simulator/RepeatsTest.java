@@ -1,0 +1,147 @@
+package custody.simulator;
+
+import static custody.api.MoveReply.Outcome.DONE;
+import static custody.api.MoveReply.Outcome.EPOCH_NOT_HELD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.CreateJobReply;
+import custody.api.CreateJobRequest;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.MoveRequest;
+import custody.api.Policy;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SetPolicyRequest;
+import custody.api.UpdateDrainRequest;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The same request hears its first outcome. Another takes effect or is refused. */
+class RepeatsTest extends Script {
+  private CreateJobReply create(CreateJobRequest.Builder create) {
+    return z1.operator.call(Request.newBuilder().setCreateJob(create)).await().getCreateJob();
+  }
+
+  private static List<Boolean> createdSameEnded(CreateJobReply reply) {
+    return List.of(reply.getCreated(), reply.getSame(), reply.getEnded());
+  }
+
+  private static DrainPlan.Builder slowPlan(String id) {
+    return DrainPlan.newBuilder().setId(id).addTo("z2").setPerMinute(60).setReason("disks");
+  }
+
+  private String refusalOf(DrainPlan.Builder plan) {
+    return z1.operator.drain(plan).await().getRefusal().getMessage();
+  }
+
+  @Test
+  void aCreateIsComparedWithTheFirstWhereverItsJobHasGone() {
+    ByteString state = PayingJob.firstState("first", 1000, PayingJob.FOR_EVER, PayingJob.SMALL);
+    world.books.expectCreate(state);
+    var loan =
+        CreateJobRequest.newBuilder()
+            .setJob("loan")
+            .setKind(PayingJob.KIND)
+            .setState(state)
+            .setRequestId("first");
+    assertThat(createdSameEnded(create(loan))).containsExactly(true, true, false);
+    awaitPayment("loan");
+    assertThat(z1.operator.move("loan", "z2").outcome()).isEqualTo(DONE);
+
+    assertThat(createdSameEnded(create(loan))).containsExactly(true, true, false);
+    assertThat(createdSameEnded(create(loan.clone().setRequestId("second"))))
+        .containsExactly(false, true, false);
+    for (var other :
+        List.of(
+            loan.clone().setState(state.concat(state)),
+            loan.clone().setKind("other"),
+            loan.clone().putLabels("desk", "fx"))) {
+      assertThat(createdSameEnded(create(other))).containsOnly(false);
+    }
+
+    assertThat(z2.operator.retire("loan").await().getRetireJob().getAlready()).isFalse();
+    assertThat(z2.operator.retire("loan").await().getRetireJob().getAlready()).isTrue();
+    assertThat(createdSameEnded(create(loan.clone().setRequestId("third"))))
+        .containsExactly(false, true, true);
+  }
+
+  @Test
+  void aMoveWithAnOldIdAndAnotherReasonDoesNotHearTheOldSuccess() {
+    var move =
+        MoveRequest.newBuilder()
+            .setJob(JOB)
+            .setEpoch(1)
+            .setTo("z2")
+            .setRequestId("r")
+            .setReason("disks");
+    Call first = z1.operator.call(Request.newBuilder().setMove(move));
+    assertThat(first.outcome()).isEqualTo(DONE);
+
+    assertThat(z1.operator.call(Request.newBuilder().setMove(move.setReason("law"))).outcome())
+        .isEqualTo(EPOCH_NOT_HELD);
+    assertThat(first.again().outcome()).isEqualTo(DONE);
+  }
+
+  @Test
+  void aDrainsIdAnswersOnlyItsOwnPlanEvenAfterItsPaceHasChanged() {
+    var _ = createJobs(z1, "us", 9, 5000);
+    Call first = z1.operator.drain(slowPlan("night"));
+    first.await();
+    var faster = UpdateDrainRequest.newBuilder().setId("night").setPerMinute(0);
+    z1.operator.call(Request.newBuilder().setUpdateDrain(faster));
+    awaitEnd(z1, "night");
+
+    assertThat(first.again().await().getStartDrain().getState())
+        .isEqualTo(DrainInfo.State.FINISHED);
+    assertThat(
+            Stream.of(
+                    slowPlan("night").addTo("z3"),
+                    slowPlan("night").setPerMinute(30),
+                    slowPlan("night").setReason("power"),
+                    slowPlan("night").putLabels("region", "us"))
+                .map(this::refusalOf))
+        .allMatch(message -> message.contains("another plan"));
+  }
+
+  @Test
+  void aSecondDrainOfTheSameJobsIsRefusedByTheFirstsNameEvenAtTheSameMoment() {
+    var _ = createJobs(z1, "us", 9, 5000);
+    List<Call> rivals =
+        List.of(z1.operator.drain(slowPlan("one")), z1.operator.drain(slowPlan("two")));
+    List<Reply> replies = rivals.stream().map(Call::await).toList();
+    assertThat(replies).filteredOn(Reply::hasStartDrain).hasSize(1);
+    String first = replies.getFirst().hasStartDrain() ? "one" : "two";
+
+    assertThat(refusalOf(slowPlan("corrected").clearTo().addTo("z3"))).contains("drain " + first);
+    assertThat(refusalOf(slowPlan("us").putLabels("region", "us"))).isEmpty();
+    z1.operator.updateDrain(first, DrainInfo.State.CANCELLED).await();
+    assertThat(refusalOf(slowPlan("corrected").clearTo().addTo("z3"))).isEmpty();
+  }
+
+  @Test
+  void aRuleThatIsSetAgainTakesItsNewPace() {
+    var _ = createJobs(z1, "us", 9, 5000);
+    var set = SetPolicyRequest.newBuilder().setPolicy(Policy.newBuilder().setStay("false"));
+    z1.operator.call(Request.newBuilder().setSetPolicy(set.setEvictPerMinute(120))).await();
+
+    String eviction =
+        z1.operator
+            .call(Request.newBuilder().setSetPolicy(set.setEvictPerMinute(30)))
+            .await()
+            .getSetPolicy()
+            .getDrain();
+
+    assertThat(
+            z1.operator
+                .getDrain(eviction)
+                .await()
+                .getGetDrain()
+                .getDrain()
+                .getPlan()
+                .getPerMinute())
+        .isEqualTo(30);
+  }
+}
