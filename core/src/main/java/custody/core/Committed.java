@@ -26,10 +26,7 @@ public final class Committed {
   private final List<OpenBundle> toCertify = new ArrayList<>();
 
   public Committed(Entry entry) {
-    if (entry.getFormat() < 1 || entry.getFormat() > FORMAT) {
-      throw new IllegalStateException(
-          "the log has an entry of format " + entry.getFormat() + "; run a newer release");
-    }
+    checkFormat(entry.getFormat());
     this.entry = entry;
     for (Command command : entry.getCommandsList()) {
       if (command.hasReceive()) {
@@ -48,6 +45,14 @@ public final class Committed {
             .getBundlesList()
             .forEach(this::openToCertify);
       }
+    }
+  }
+
+  /** Stops a replica that cannot apply entries of this format. */
+  public static void checkFormat(int format) {
+    if (format < 0 || format > FORMAT) {
+      throw new IllegalStateException(
+          "the log has entries of format " + format + "; run a newer release");
     }
   }
 

@@ -13,9 +13,11 @@ import custody.core.Store;
 import custody.core.Trust;
 import custody.core.leader.Lane;
 import custody.core.leader.ZoneLeader;
+import custody.core.log.Presence;
 import custody.core.log.Signing;
 import custody.core.zone.Changes;
 import custody.core.zone.Drains;
+import custody.core.zone.RollCall;
 import custody.core.zone.ZoneState;
 import custody.transport.Dialer;
 import java.util.Map;
@@ -42,6 +44,7 @@ final class ZoneMachine implements Machine {
   private long preparedNanos = System.nanoTime();
   private @Nullable SiteStreams streams;
   private @Nullable ZoneState state;
+  private @Nullable RollCall rollCall;
   private @Nullable ZoneWiring wiring;
 
   ZoneMachine(
@@ -69,6 +72,7 @@ final class ZoneMachine implements Machine {
   @Override
   public void load(Store store) {
     state = new ZoneState(name, store, PAST_JOBS_CACHE_BYTES);
+    rollCall = new RollCall(state);
   }
 
   @Override
@@ -134,7 +138,15 @@ final class ZoneMachine implements Machine {
     } catch (InvalidProtocolBufferException _) {
       return;
     }
-    if (!signing.hasCosignature()) {
+    if (signing.hasRollCall()) {
+      Presence own = requireNonNull(rollCall).begin(signing.getRollCall());
+      siblings.tellAll(Signing.newBuilder().setPresence(own).build());
+    } else if (signing.hasPresence()) {
+      requireNonNull(rollCall).hear(from, signing.getPresence());
+      if (wiring != null) {
+        wiring.leader().onCommonFormat(rollCall.commonFormat());
+      }
+    } else if (!signing.hasCosignature()) {
       notary.ask(
           signing.getSize(),
           cosignature ->

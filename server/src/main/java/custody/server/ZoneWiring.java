@@ -86,6 +86,11 @@ final class ZoneWiring implements ZoneHost {
   }
 
   @Override
+  public void callRoll(long size) {
+    siblings.tellAll(Signing.newBuilder().setRollCall(size).build());
+  }
+
+  @Override
   public long monotonicMs() {
     return host.monotonicMs();
   }

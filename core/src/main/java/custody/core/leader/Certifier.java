@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Certifier {
   private static final int ASK_AGAIN_MS = 100;
 
+  private static final int ROLL_CALL_EVERY_MS = 2000;
+
   private record Waiter(long size, Consumer<Certificate> action) {}
 
   private final ZoneState state;
@@ -21,10 +23,14 @@ final class Certifier {
   private @Nullable Certificate newest;
   private Certificate.@Nullable Builder round;
   private long askedMs;
+  private long calledMs;
+  private long sizeToCall;
 
   Certifier(ZoneState state, ZoneHost host) {
     this.state = state;
     this.host = host;
+    this.calledMs = host.monotonicMs();
+    this.sizeToCall = state.archive().tree().size();
   }
 
   /** The newest certificate, unless the roster that signed it has been replaced. */
@@ -54,6 +60,18 @@ final class Certifier {
     if (round.addSignatures(cosignature).getSignaturesCount() == roster.quorum()) {
       newest = round.build();
       round = null;
+    }
+  }
+
+  /**
+   * A replica that signs another root is found out here. It is asked about a size that it has had
+   * time to reach.
+   */
+  void tick() {
+    if (host.monotonicMs() - calledMs >= ROLL_CALL_EVERY_MS) {
+      calledMs = host.monotonicMs();
+      host.callRoll(sizeToCall);
+      sizeToCall = state.archive().tree().size();
     }
   }
 

@@ -9,6 +9,9 @@ public interface ZoneHost extends Host {
   /** Asks every replica, this one too, to sign the tree at this size once it has applied so far. */
   void askForSignatures(long size);
 
+  /** Has the replicas compare their roots at this size, and say which formats they can apply. */
+  void callRoll(long size);
+
   /** Returns false if the message was dropped at once. */
   boolean toPeer(String zone, Lane lane, PeerCall call);
 

@@ -17,6 +17,7 @@ import custody.core.Committed;
 import custody.core.Inputs;
 import custody.core.Leader;
 import custody.core.Setting;
+import custody.core.log.Command;
 import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
 import custody.core.zone.Applied;
@@ -202,6 +203,13 @@ public final class ZoneLeader implements Leader {
     }
   }
 
+  /** Every replica of the zone can apply entries of this format. */
+  public void onCommonFormat(int format) {
+    if (format > term.state().format()) {
+      term.proposals().submit(Command.newBuilder().setUseFormat(format));
+    }
+  }
+
   /** Pass the same {@code stream} with every report that came on it. It must be reliable. */
   public void onWorkerReport(Consumer<WorkerOrders> stream, WorkerReport report) {
     crew.onReport(stream, report);
@@ -257,6 +265,7 @@ public final class ZoneLeader implements Leader {
   @Override
   public void tick() {
     if (open) {
+      term.certifier().tick();
       links.tick();
       sink.all().forEach(SinkLink::tick);
       advancers.forEach(Advancer::tick);

@@ -61,6 +61,7 @@ public final class ZoneState {
             store.get(Keys.ZONE, ZoneRow.parser()), ZoneRow.getDefaultInstance());
     var sites = new ArrayList<TrustRow>();
     store.forEach(Key.of(Keys.TRUST), TrustRow.parser(), (_, site) -> sites.add(site));
+    Committed.checkFormat(stored.getFormat());
     row = stored.toBuilder();
     trust = new Trust(sites, site -> store.put(Key.of(Keys.TRUST, site.getSite().getName()), site));
     archive = new Archive(store, stored);
@@ -141,6 +142,10 @@ public final class ZoneState {
       case JOIN_WORKER -> workers.join(command.getJoinWorker());
       case DROP_WORKER -> workers.drop(command.getDropWorker());
       case ADOPT_POLICY -> governance.adopt(command.getAdoptPolicy());
+      case USE_FORMAT -> {
+        Committed.checkFormat(command.getUseFormat());
+        row.setFormat(Math.max(format(), command.getUseFormat()));
+      }
       case START_DRAIN -> governance.startDrain(command.getStartDrain());
       case UPDATE_DRAIN -> drains.update(command.getUpdateDrain(), entry.timeMs());
       case LEAVE_BEHIND -> drains.leaveBehind(command.getLeaveBehind(), entry.timeMs());
@@ -223,6 +228,11 @@ public final class ZoneState {
 
   public String name() {
     return name;
+  }
+
+  /** A leader may write no kind of entry newer than format 2 until this has reached its format. */
+  public int format() {
+    return row.getFormat();
   }
 
   public Policy policy() {

@@ -131,6 +131,13 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
           seals != null && i < Math.min(seals.records().size(), envelopes.getParcelsCount());
           i++) {
         CustodyRecord seal = seals.records().get(i).record();
+        Head job = Succession.headAfter(null, seals.records().get(i));
+        Promise.RESIDENCY.require(
+            !envelopes.getParcels(i).hasState()
+                || rules.objectionToEntry(view().policy(), job, seal.getZone(), name) == null,
+            "%s logged the state of %s, which its policy refuses",
+            name,
+            seal.getJob());
         long epoch = view().head(seal.getJob()).getEpoch();
         world.trace.reachIf(
             epoch == seal.getEpoch() + 1 && !envelopes.getParcels(i).hasState(),

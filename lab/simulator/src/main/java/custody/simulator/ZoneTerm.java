@@ -4,6 +4,7 @@ import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.PeerCall;
 import custody.api.Request;
+import custody.core.Committed;
 import custody.core.leader.Heard;
 import custody.core.leader.Lane;
 import custody.core.leader.ZoneHost;
@@ -61,6 +62,11 @@ final class ZoneTerm extends Term implements ZoneHost {
                     .ifPresent(signed -> loop().run(() -> leader.onCosignature(size, signed))));
       }
     }
+  }
+
+  @Override
+  public void callRoll(long size) {
+    loop().run(() -> leader.onCommonFormat(Committed.FORMAT));
   }
 
   @Override

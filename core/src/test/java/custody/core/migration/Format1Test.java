@@ -1,0 +1,150 @@
+package custody.core.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.Parcel;
+import custody.api.Policy;
+import custody.api.RecordType;
+import custody.api.SetPolicyRequest;
+import custody.core.Committed;
+import custody.core.MemoryStore;
+import custody.core.log.Command;
+import custody.core.log.CreateJob;
+import custody.core.log.Entry;
+import custody.core.zone.Changes;
+import custody.core.zone.ZoneState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The logs are of zones in 0.2.0's simulator, as delimited entries. Each is named for its seed, its
+ * zone and the root that 0.2.0 reached.
+ */
+class Format1Test {
+  private static final String OVERSIZED = "kind.matches('((a{1000}){1000}){1000}')";
+
+  private record Replayed(ZoneState zone, String expectedRoot) {}
+
+  private final ZoneState zone = new ZoneState("z1", new MemoryStore());
+
+  @Test
+  void everyLogLeadsToTheRootThatWasSigned() throws IOException {
+    List<Replayed> zones = replayAll(UnaryOperator.identity());
+
+    assertThat(zones)
+        .allSatisfy(one -> {
+          var tree = one.zone().archive().tree();
+          assertThat(HexFormat.of().formatHex(tree.root(tree.size()).toByteArray()))
+              .isEqualTo(one.expectedRoot());
+        });
+    assertThat(String.join("\n", reasons(zones, RecordType.ABORT)))
+        .contains("reclaimed by", "is closed", "enter rule", "stay rule", "another branch");
+    assertThat(String.join("\n", reasons(zones, RecordType.REASSIGN)))
+        .contains("was fenced", "went silent");
+  }
+
+  @Test
+  void aWrongStateIsTheReasonEvenIfTheZoneWouldRefuseTheJob() throws IOException {
+    List<Replayed> zones = replayAll(Format1Test::withWrongStates);
+
+    assertThat(reasons(zones, RecordType.ADMIT)).isEmpty();
+    assertThat(reasons(zones, RecordType.ABORT))
+        .contains("the state does not match its seal")
+        .noneMatch(reason -> reason.contains("rule") || reason.contains("closed"));
+  }
+
+  @Test
+  void aLogWithARuleThatKilledEveryReplicaIsApplied() {
+    create("before");
+    setStay(OVERSIZED);
+    var plan = DrainPlan.newBuilder().setId("night").setUnless(OVERSIZED);
+    apply(Command.newBuilder().setStartDrain(DrainInfo.newBuilder().setPlan(plan)));
+    create("after");
+
+    assertThat(zone.policy().getStay()).isEqualTo(OVERSIZED);
+    assertThat(zone.drains().isRunning("night")).isTrue();
+    assertThat(zone.jobs().activeIds()).containsExactly("before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kind.matches(labels.pattern)",
+        "kind.matches('(?!x)') || true",
+        OVERSIZED + " || true"
+      })
+  void aRuleThatIsNowRefusedStillAllowsWhatItAllowed(String rule) {
+    setStay(rule);
+    create("job");
+
+    assertThat(zone.jobs().activeIds()).containsExactly("job");
+  }
+
+  private void create(String job) {
+    var create = CreateJob.newBuilder().setJob(job).setKind("loan").setLabels("pattern=^lo");
+    apply(Command.newBuilder().setCreate(create));
+  }
+
+  private void setStay(String rule) {
+    var request = SetPolicyRequest.newBuilder().setPolicy(Policy.newBuilder().setStay(rule));
+    apply(Command.newBuilder().setUndecidedPolicy(request));
+  }
+
+  private void apply(Command.Builder command) {
+    Entry entry = Entry.newBuilder().setFormat(1).addCommands(command).build();
+    zone.apply(new Committed(entry), Changes.IGNORED);
+  }
+
+  private static Entry withWrongStates(Entry entry) {
+    Entry.Builder changed = entry.toBuilder();
+    changed.getCommandsBuilderList().stream()
+        .filter(Command.Builder::hasUndecidedReceive)
+        .flatMap(command -> command.getUndecidedReceiveBuilder().getParcelsBuilderList().stream())
+        .filter(Parcel.Builder::hasState)
+        .forEach(parcel -> parcel.setState(ByteString.copyFromUtf8("wrong")));
+    return changed.build();
+  }
+
+  private static List<Replayed> replayAll(UnaryOperator<Entry> change) throws IOException {
+    var zones = new ArrayList<Replayed>();
+    try (var zip =
+        new ZipInputStream(
+            Objects.requireNonNull(Format1Test.class.getResourceAsStream("logs-of-0.2.0.zip")))) {
+      for (ZipEntry log; (log = zip.getNextEntry()) != null; ) {
+        String[] name = log.getName().split("-", -1);
+        var replayed = new ZoneState(name[1], new MemoryStore());
+        for (Entry entry; (entry = Entry.parseDelimitedFrom(zip)) != null; ) {
+          replayed.apply(new Committed(change.apply(entry)), Changes.IGNORED);
+        }
+        zones.add(new Replayed(replayed, name[2]));
+      }
+    }
+    return zones;
+  }
+
+  private static List<String> reasons(List<Replayed> zones, RecordType type) {
+    return zones.stream()
+        .map(one -> one.zone().archive())
+        .flatMap(archive ->
+            LongStream.range(0, archive.tree().size())
+                .filter(leaf -> archive.leaf(leaf) != null)
+                .mapToObj(archive::record))
+        .filter(record -> record.getType() == type)
+        .map(CustodyRecord::getReason)
+        .toList();
+  }
+}
