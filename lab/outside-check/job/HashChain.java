@@ -23,7 +23,7 @@ public final class HashChain implements Job {
   public Step step(ByteString state, long number) {
     HashCode hash = Hashing.sha256().hashBytes(state.toByteArray());
     Effect payment =
-        Effect.newBuilder().setAmount(number).setCurrency("EUR").setReference("" + hash).build();
+        Effect.newBuilder().setPayer("a").setPayee("b").setAmount(number).setCurrency("EUR").setReference("" + hash).build();
     if (state.size() == SHORT_LIVED_BYTES && number == LAST_STEP) {
       return new Step.Finish(List.of(payment));
     }

@@ -27,7 +27,7 @@ public final class Misbehaving implements Job {
   }
 
   private static Effect payment(long amount) {
-    return Effect.newBuilder().setAmount(amount).setCurrency("EUR").build();
+    return Effect.newBuilder().setPayer("a").setPayee("b").setAmount(amount).setCurrency("EUR").build();
   }
 
   private static Step hang() {

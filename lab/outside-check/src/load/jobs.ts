@@ -115,7 +115,7 @@ export class Jobs {
       epoch: head?.epoch,
       opening: head?.hash,
       step: lastStep + 1,
-      effects: [{ amount: 1, currency: 'EUR', reference: 'stray' }],
+      effects: [{ payer: 'a', payee: 'b', amount: 1, currency: 'EUR', reference: 'stray' }],
     }));
     const intent = { expect: 'INVALID_ARGUMENT', stray };
     const as = `${heads[0].head?.zone ?? ZONES[0]}/worker`;
@@ -161,7 +161,7 @@ export class Jobs {
   }
 
   private write(zone: string, write: NonNullable<Asked<'write'>['writes']>[0] & { job: string }) {
-    const writes = [{ ...write, effects: [{ amount: 1, currency: 'EUR', reference: 'stale' }] }];
+    const writes = [{ ...write, effects: [{ payer: 'a', payee: 'b', amount: 1, currency: 'EUR', reference: 'stale' }] }];
     const options = { as: `${zone}/worker`, expect: 'STALE' };
     return this.client.call(
       this.cluster.homeOf(write.job),

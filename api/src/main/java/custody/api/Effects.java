@@ -3,7 +3,7 @@ package custody.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one step may pay. Workers ask first, so that a bad step fails only its own job. */
+/** What one step may pay. Workers ask too, so that a bad step is never sent. */
 public final class Effects {
   private Effects() {}
 
@@ -13,22 +13,41 @@ public final class Effects {
       return "made " + effects.size() + " effects: the limit is " + Limits.EFFECTS_PER_STEP;
     }
     long bytes = 0;
-    // A ledger in SQL has no way to keep either, and must hold exactly what was paid.
     for (Effect effect : effects) {
-      if (hasNul(effect.getPayer())
-          || hasNul(effect.getPayee())
-          || hasNul(effect.getCurrency())
-          || hasNul(effect.getReference())) {
-        return "made an effect with a NUL character in its text: leave it out";
-      }
-      if (!effect.getUnknownFields().isEmpty()) {
-        return "made an effect with a field that this release does not know: leave it out";
-      }
       bytes += effect.getSerializedSize();
     }
-    return bytes > Limits.EFFECT_BYTES_PER_STEP
-        ? "made " + bytes + " bytes of effects: the limit is " + Limits.EFFECT_BYTES_PER_STEP
-        : null;
+    if (bytes > Limits.EFFECT_BYTES_PER_STEP) {
+      return "made " + bytes + " bytes of effects: the limit is " + Limits.EFFECT_BYTES_PER_STEP;
+    }
+    for (Effect effect : effects) {
+      String objection = objection(effect);
+      if (objection != null) {
+        return "made an effect " + objection;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String objection(Effect effect) {
+    // SQL can keep neither of the first two, and must hold exactly what was paid.
+    if (hasNul(effect.getPayer())
+        || hasNul(effect.getPayee())
+        || hasNul(effect.getCurrency())
+        || hasNul(effect.getReference())) {
+      return "with a NUL character in its text: leave it out";
+    }
+    if (!effect.getUnknownFields().isEmpty()) {
+      return "with a field that this release does not know: leave it out";
+    }
+    if (effect.getAmount() < 0) {
+      return "with a negative amount: to pay the other way, swap its payer and payee";
+    }
+    if (effect.getPayer().isBlank()
+        || effect.getPayee().isBlank()
+        || effect.getCurrency().isBlank()) {
+      return "that lacks a payer, a payee or a currency: give all three";
+    }
+    return null;
   }
 
   private static boolean hasNul(String text) {

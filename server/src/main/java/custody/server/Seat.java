@@ -1,6 +1,7 @@
 package custody.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -196,6 +197,11 @@ final class Seat implements StateMachine<Committed>, Siblings {
   @Override
   public void onMessage(int from, ByteString message) {
     machine.onMessage(from, message);
+  }
+
+  @Override
+  public Set<Integer> others() {
+    return replica.members().keySet().stream().filter(member -> member != number).collect(toSet());
   }
 
   @Override

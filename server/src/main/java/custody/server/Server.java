@@ -120,7 +120,8 @@ public final class Server implements AutoCloseable {
                         Shard.named(site),
                         federation,
                         config.settings().get(Setting.LEDGER),
-                        settings)
+                        settings,
+                        siblings)
                     : new ZoneMachine(
                         site,
                         federation,
@@ -165,11 +166,19 @@ public final class Server implements AutoCloseable {
   }
 
   private static Machine sink(
-      Shard shard, Federation federation, @Nullable String ledger, Map<Setting, Integer> settings) {
+      Shard shard,
+      Federation federation,
+      @Nullable String ledger,
+      Map<Setting, Integer> settings,
+      Siblings siblings) {
     long cacheBytes = (long) Setting.JOB_CACHE_MIB.in(settings) << 20;
     return new MigratingSink(
         new SinkMachine(
-            shard, federation, Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3), ledger));
+            shard,
+            federation,
+            Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3),
+            ledger,
+            siblings));
   }
 
   private static Member find(

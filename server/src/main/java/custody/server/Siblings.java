@@ -1,9 +1,13 @@
 package custody.server;
 
 import com.google.protobuf.MessageLite;
+import java.util.Set;
 
 /** The replicas of this site, this one included. Messages may be lost. Any thread may send. */
-interface Siblings {
+public interface Siblings {
+  /** The numbers of the voting replicas, less this one. */
+  Set<Integer> others();
+
   void tell(int member, MessageLite message);
 
   void tellAll(MessageLite message);

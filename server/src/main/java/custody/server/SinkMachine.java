@@ -25,12 +25,18 @@ public final class SinkMachine implements Machine {
   private final Shard shard;
   private final Federation federation;
   private final long cacheBytes;
+  private final ClockExchange clocks;
   private final @Nullable Connector database;
   private @Nullable SinkState state;
 
   public SinkMachine(
-      Shard shard, Federation federation, long cacheBytes, @Nullable String databaseUrl) {
+      Shard shard,
+      Federation federation,
+      long cacheBytes,
+      @Nullable String databaseUrl,
+      Siblings siblings) {
     this.database = databaseUrl == null ? null : new Connector(databaseUrl);
+    this.clocks = new ClockExchange(siblings);
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -68,7 +74,19 @@ public final class SinkMachine implements Machine {
     var secret = new byte[32];
     new SecureRandom().nextBytes(secret);
     var leader =
-        new SinkLeader(requireNonNull(state), federation, host, ByteString.copyFrom(secret));
+        new SinkLeader(
+            requireNonNull(state), federation, host, clocks, ByteString.copyFrom(secret));
+    clocks.onLeading(term, leader);
     return database == null ? leader : new FeedingLeader(leader, database, loop);
+  }
+
+  @Override
+  public void onDeposed() {
+    clocks.onDeposed();
+  }
+
+  @Override
+  public void onMessage(int from, ByteString message) {
+    clocks.onMessage(from, message);
   }
 }

@@ -87,7 +87,7 @@ class InboundTest {
         config,
         new Directory(federation),
         loop,
-        _ -> new SinkMachine(Shard.WHOLE, federation, 1 << 20, null));
+        siblings -> new SinkMachine(Shard.WHOLE, federation, 1 << 20, null, siblings));
   }
 
   /** Its outcome is OK once it is accepted. */

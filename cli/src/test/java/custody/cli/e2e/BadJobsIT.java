@@ -50,7 +50,13 @@ class BadJobsIT {
         case "varies 1" -> amount = calls.incrementAndGet();
         default -> {}
       }
-      var payment = Effect.newBuilder().setAmount(amount).build();
+      var payment =
+          Effect.newBuilder()
+              .setPayer("a")
+              .setPayee("b")
+              .setCurrency("EUR")
+              .setAmount(amount)
+              .build();
       return new Step.Continue(List.of(payment), state, Duration.ofMillis(100));
     }
   }

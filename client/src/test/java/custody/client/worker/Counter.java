@@ -22,7 +22,13 @@ record Counter(Duration delay, long lastStep) implements Job {
   }
 
   static List<Effect> pay(long amount) {
-    return List.of(Effect.newBuilder().setAmount(amount).build());
+    return List.of(
+        Effect.newBuilder()
+            .setPayer("a")
+            .setPayee("b")
+            .setCurrency("EUR")
+            .setAmount(amount)
+            .build());
   }
 
   @Override

@@ -3,8 +3,10 @@ package custody.core.sink;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
+import custody.core.Barriers;
 import custody.core.Proposals;
 import custody.core.Refused;
+import custody.core.log.Command;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,14 +34,23 @@ final class Payers {
 
   private record Waiting(Label label, Request request, List<Answer> answers) {}
 
+  private record Screened(Waiting waiting, Screening screening) {}
+
+  private final Steps steps;
+  private final Calendar calendar;
   private final Proposals<Reply.Builder> proposals;
+  private final Barriers barriers;
+  private final Queue<Screened> awaitingClocks = new ArrayDeque<>();
   private final Map<Label, Waiting> waiting = new HashMap<>();
   private final Line arrivals = new Line();
   private final Line periodic = new Line();
   private long submittedBytes;
 
-  Payers(Proposals<Reply.Builder> proposals) {
+  Payers(Steps steps, Calendar calendar, Proposals<Reply.Builder> proposals, Barriers barriers) {
+    this.steps = steps;
+    this.calendar = calendar;
     this.proposals = proposals;
+    this.barriers = barriers;
   }
 
   void queue(String zone, Request request, Answer answer) {
@@ -61,18 +72,42 @@ final class Payers {
       arrivals.takeTurn();
       periodic.takeTurn();
     }
+    calendar.flush();
+    while (!awaitingClocks.isEmpty() && awaitingClocks.element().screening().isReady()) {
+      decide(awaitingClocks.remove());
+    }
   }
 
   private void submit(Waiting next) {
-    int bytes = next.request().getSerializedSize();
-    submittedBytes += bytes;
-    proposals.submitBulk(
-        SinkRequests.command(next.label().zone(), next.request()),
-        reply -> {
-          submittedBytes -= bytes;
-          waiting.remove(next.label());
-          next.answers().forEach(each -> each.send(reply));
-        });
+    submittedBytes += next.request().getSerializedSize();
+    var screened =
+        new Screened(next, new Screening(steps, calendar, next.label().zone(), next.request()));
+    if (screened.screening().isReady()) {
+      decide(screened);
+    } else {
+      awaitingClocks.add(screened);
+    }
+  }
+
+  private void decide(Screened screened) {
+    Command.Builder command = screened.screening().decide();
+    if (command == null) {
+      // A deposed leader would confirm a repeat in an epoch that has ended.
+      barriers.after(() -> answer(screened, Reply.newBuilder()));
+    } else {
+      proposals.submitBulk(command, reply -> answer(screened, reply));
+    }
+  }
+
+  private void answer(Screened screened, Reply.Builder ofLogged) {
+    Waiting done = screened.waiting();
+    submittedBytes -= done.request().getSerializedSize();
+    waiting.remove(done.label());
+    Reply.Builder reply =
+        ofLogged.hasRefusal()
+            ? ofLogged
+            : screened.screening().reply(ofLogged.getWrite().getResultsList());
+    done.answers().forEach(each -> each.send(reply));
   }
 
   private final class Line {

@@ -24,17 +24,25 @@ import org.jspecify.annotations.Nullable;
 public final class SinkLeader implements Leader {
   private final SinkState state;
   private final Proposals<Reply.Builder> proposals;
+  private final Calendar calendar;
   private final Payers payers;
   private final Barriers barriers;
   private final MarkDesk marks;
 
-  /** The secret must be random. It becomes the key of the shard's marks, if there is none yet. */
+  /** The leader of a sink that has one replica. */
   public SinkLeader(SinkState state, Federation federation, Host host, ByteString secret) {
+    this(state, federation, host, Clocks.NONE, secret);
+  }
+
+  /** The secret must be random. It becomes the key of the shard's marks, if there is none yet. */
+  public SinkLeader(
+      SinkState state, Federation federation, Host host, Clocks clocks, ByteString secret) {
     this.state = state;
     this.proposals = new Proposals<>(host);
-    this.payers = new Payers(proposals);
     this.barriers = new Barriers(host);
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret);
+    this.calendar = new Calendar(host, clocks);
+    this.payers = new Payers(state.steps(), calendar, proposals, barriers);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     proposals.submit(learn(Shards.sinksIn(federation).getFirst()), _ -> barriers.release());
   }
@@ -67,6 +75,11 @@ public final class SinkLeader implements Leader {
         proposals.submit(SinkRequests.command(caller.site(), request), answer::send);
       }
     });
+  }
+
+  /** Takes another replica's answer to {@link Clocks#ask}. */
+  public void onClock(int replica, long round, long timeMs) {
+    calendar.onReading(replica, round, timeMs);
   }
 
   private @Nullable String rosterNote(String zone) {

@@ -2,7 +2,6 @@ package custody.core.sink;
 
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
-import custody.api.Effects;
 import custody.api.Limits;
 import custody.api.Request;
 import custody.api.Write;
@@ -53,12 +52,6 @@ public final class SinkRequests {
   private static void check(WriteRequest request) {
     Inputs.name("the worker's id", request.getWorker());
     Inputs.atMost("the request", request.getWritesCount(), Limits.WRITES_PER_REQUEST, "writes");
-    for (Write write : request.getWritesList()) {
-      String objection = Effects.objection(write.getEffectsList());
-      if (objection != null) {
-        throw Refused.invalid("a step " + objection);
-      }
-    }
   }
 
   /** Whether the request goes to {@link SinkState#apply}, rather than {@link SinkState#read}. */

@@ -6,7 +6,6 @@ import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Bundle;
 import custody.api.Head;
-import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
@@ -18,15 +17,12 @@ import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
-import custody.api.Write;
-import custody.api.WriteReply;
-import custody.api.WriteRequest;
-import custody.api.Written;
 import custody.core.Committed;
 import custody.core.Refused;
 import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.log.SinkCall;
+import custody.core.migration.Format1Writes;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
@@ -43,12 +39,18 @@ public final class SinkState {
   private final Ledger ledger;
   private final Trust trust;
   private final SinkInfo.Builder totals;
+  private final Steps steps;
 
   public SinkState(Shard shard, Ledger ledger) {
     this.shard = shard;
     this.ledger = ledger;
     this.trust = new Trust(ledger.trust(), ledger::putTrust);
     this.totals = ledger.totals().toBuilder();
+    this.steps = new Steps(ledger, trust, totals);
+  }
+
+  Steps steps() {
+    return steps;
   }
 
   Shard shard() {
@@ -90,7 +92,9 @@ public final class SinkState {
     return switch (request.getCallCase()) {
       case RESERVE -> reply.setReserve(reserve(call.getSite(), request.getReserve()));
       case ADVANCE -> reply.setAdvance(advance(request.getAdvance(), entry));
-      case WRITE -> reply.setWrite(write(call.getSite(), request.getWrite(), entry.timeMs()));
+      case WRITE ->
+          reply.setWrite(
+              steps.apply(Format1Writes.translate(call, entry.timeMs()), entry.timeMs()));
       case SET_SITE -> {
         trust.learn(request.getSetSite().getSite());
         yield reply.setSetSite(SetSiteReply.getDefaultInstance());
@@ -221,7 +225,7 @@ public final class SinkState {
         ledger.putJob(stored.toBuilder().setHead(head).clearReserveSerial().build());
       }
     }
-    return advanced.setLastStep(stored.getLastStep());
+    return advanced.setLastStep(stored.getLastStep()).setDueMs(stored.getDueMs());
   }
 
   private Advanced.Result judge(SinkJob job, @Nullable Head head, HashedRecord record) {
@@ -245,64 +249,5 @@ public final class SinkState {
                   || (record.record().getZone().equals(job.getReservedBy()) && !job.getReleased()));
     }
     return fits ? Advanced.Result.TAKEN : Advanced.Result.FORKED;
-  }
-
-  private WriteReply.Builder write(String zone, WriteRequest request, long timeMs) {
-    var reply = WriteReply.newBuilder();
-    for (Write write : request.getWritesList()) {
-      SinkJob job =
-          Objects.requireNonNullElse(ledger.job(write.getJob()), SinkJob.getDefaultInstance());
-      Written.Result result = judge(job, zone, write);
-      long lastStep = job.getLastStep();
-      if (result == Written.Result.PAID) {
-        lastStep = write.getStep();
-        totals.setPayments(totals.getPayments() + 1);
-        ledger.putJob(
-            job.toBuilder().setLastStep(lastStep).setLastSequence(totals.getPayments()).build());
-        ledger.addPayment(
-            Payment.newBuilder()
-                .setJob(write.getJob())
-                .setStep(lastStep)
-                .setEpoch(write.getEpoch())
-                .setZone(zone)
-                .setWorker(request.getWorker())
-                .setSequence(totals.getPayments())
-                .setPreviousSequence(job.getLastSequence())
-                .setTimeMs(timeMs)
-                .addAllEffects(write.getEffectsList())
-                .build());
-      } else if (result == Written.Result.STALE) {
-        totals.setStaleRejected(totals.getStaleRejected() + 1);
-      }
-      reply.addResults(Written.newBuilder().setResult(result).setLastStep(lastStep));
-    }
-    return reply;
-  }
-
-  /** The epoch is checked before the step, so a stale writer never hears that it was right. */
-  private Written.Result judge(SinkJob job, String zone, Write write) {
-    Head head = job.getHead();
-    if (!job.hasHead()
-        || !Succession.opensEpoch(head.getType())
-        || head.getEpoch() != write.getEpoch()
-        || !head.getHash().equals(write.getOpening())
-        || !head.getZone().equals(zone)
-        || trust.isStranded(head)) {
-      return Written.Result.STALE;
-    }
-    if (write.getStep() == job.getLastStep() + 1) {
-      return Written.Result.PAID;
-    }
-    if (write.getStep() < 1 || write.getStep() > job.getLastStep()) {
-      return Written.Result.OUT_OF_ORDER;
-    }
-    Payment paid = ledger.payment(write.getJob(), write.getStep());
-    if (!paid.getEffectsList().equals(write.getEffectsList())) {
-      return Written.Result.CONFLICT;
-    }
-    // A worker that took an earlier epoch's payment for its own would sleep instead of resuming.
-    return paid.getEpoch() == write.getEpoch()
-        ? Written.Result.REPEATED
-        : Written.Result.OUT_OF_ORDER;
   }
 }

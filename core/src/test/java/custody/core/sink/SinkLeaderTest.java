@@ -153,7 +153,7 @@ final class SinkLeaderTest implements Host {
 
   @Override
   public long wallMs() {
-    return 0;
+    return PayingSink.START_MS;
   }
 
   @Override

@@ -19,6 +19,9 @@ final class PayingJob implements Job {
   /** A state is this, a balance, a period, a number of steps, and padding. */
   private static final String MARK = "private state";
 
+  private static final Effect PAYMENT =
+      Effect.newBuilder().setPayer("a").setPayee("b").setCurrency("EUR").build();
+
   static boolean hasStateIn(ByteString bytes) {
     return bytes.toString(ISO_8859_1).contains(MARK);
   }
@@ -48,7 +51,7 @@ final class PayingJob implements Job {
     ByteBuffer fields = ByteBuffer.wrap(state.toByteArray()).position(MARK.length());
     long balance = fields.getLong() * 31 + number;
     Duration period = Duration.ofMillis(fields.getInt());
-    List<Effect> effects = List.of(Effect.newBuilder().setAmount(balance).build());
+    List<Effect> effects = List.of(PAYMENT.toBuilder().setAmount(balance & Long.MAX_VALUE).build());
     return number == fields.getInt()
         ? new Step.Finish(effects)
         : new Step.Continue(

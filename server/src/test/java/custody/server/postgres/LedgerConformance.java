@@ -2,6 +2,7 @@ package custody.server.postgres;
 
 import static custody.api.Advanced.Result.BEHIND;
 import static custody.api.Advanced.Result.FORKED;
+import static custody.api.Advanced.Result.STRANDED;
 import static custody.api.Advanced.Result.TAKEN;
 import static custody.api.RecordType.ABORT;
 import static custody.api.RecordType.ADMIT;
@@ -152,9 +153,9 @@ abstract class LedgerConformance {
     changeLeader();
 
     assertThat(calls.write(z2, step(held, 1))).containsExactly(STALE);
-    assertThat(advance(z2, z2.after(held, SEAL, "z01"))).isEqualTo(BEHIND);
-    assertThat(advance(z2, z2.after(arriving, ABORT, "z01"))).isEqualTo(BEHIND);
-    assertThat(advance(z1, z1.after(leaving, ADMIT, "z02"))).isEqualTo(BEHIND);
+    assertThat(advance(z2, z2.after(held, SEAL, "z01"))).isEqualTo(STRANDED);
+    assertThat(advance(z2, z2.after(arriving, ABORT, "z01"))).isEqualTo(STRANDED);
+    assertThat(advance(z1, z1.after(leaving, ADMIT, "z02"))).isEqualTo(STRANDED);
     assertThat(calls.write(z1, step(safe, 1))).containsExactly(PAID);
     assertThat(setSite(z2.site().toBuilder().setVersion(3).build()).getRefusal().getMessage())
         .contains("written off");
@@ -207,13 +208,13 @@ abstract class LedgerConformance {
     Effect[] effects =
         texts.stream()
             .flatMap(text ->
-                LongStream.of(Long.MIN_VALUE, 0, Long.MAX_VALUE)
+                LongStream.of(0, Long.MAX_VALUE)
                     .mapToObj(amount ->
                         Effect.newBuilder()
-                            .setPayer(text)
+                            .setPayer(text + 3)
                             .setPayee(text + 1)
                             .setCurrency(text + 2)
-                            .setReference(3 + text)
+                            .setReference(text)
                             .setAmount(amount)
                             .build()))
             .toArray(Effect[]::new);
@@ -245,8 +246,7 @@ abstract class LedgerConformance {
         List.of(
             effect(1).toBuilder().setReference("a\0b"),
             effect(1).toBuilder().setUnknownFields(unknown))) {
-      assertThat(calls.writeOnce(z1, step(job, 1, effect.build())).join().getRefusal().getCode())
-          .isEqualTo(Refusal.Code.INVALID_ARGUMENT);
+      assertThat(calls.write(z1, step(job, 1, effect.build()))).containsExactly(CONFLICT);
     }
     for (var request :
         List.of(

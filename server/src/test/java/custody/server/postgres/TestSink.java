@@ -3,6 +3,7 @@ package custody.server.postgres;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Reply;
@@ -15,11 +16,13 @@ import custody.core.Leader;
 import custody.core.MemoryStore;
 import custody.core.log.Entry;
 import custody.core.sink.Shard;
+import custody.server.Siblings;
 import custody.server.SinkMachine;
 import custody.server.migration.MigratingSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -63,6 +66,19 @@ final class TestSink implements AutoCloseable {
     loop.close();
   }
 
+  private static final class NoSiblings implements Siblings {
+    @Override
+    public Set<Integer> others() {
+      return Set.of();
+    }
+
+    @Override
+    public void tell(int member, MessageLite message) {}
+
+    @Override
+    public void tellAll(MessageLite message) {}
+  }
+
   final class Term implements Host {
     /** What would have stopped the replica. */
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -72,7 +88,9 @@ final class TestSink implements AutoCloseable {
 
     private Term(@Nullable String url, long number) {
       var machine =
-          new MigratingSink(new SinkMachine(Shard.WHOLE, federation, CachedRows.TINY_BYTES, url));
+          new MigratingSink(
+              new SinkMachine(
+                  Shard.WHOLE, federation, CachedRows.TINY_BYTES, url, new NoSiblings()));
       machine.load(rows);
       leader = machine.lead(number, this, this::run);
     }

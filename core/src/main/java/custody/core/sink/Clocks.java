@@ -1,0 +1,27 @@
+package custody.core.sink;
+
+import java.util.Set;
+
+/** The clocks of the sink's other replicas, as its leader reaches them. */
+public interface Clocks {
+  /** Clocks agree if they are no further apart than this. */
+  long TOLERANCE_MS = 1000;
+
+  /** Those of a sink that has one replica. */
+  Clocks NONE =
+      new Clocks() {
+        @Override
+        public Set<Integer> replicas() {
+          return Set.of();
+        }
+
+        @Override
+        public void ask(long round) {}
+      };
+
+  /** The numbers of the voting replicas, less the leader. */
+  Set<Integer> replicas();
+
+  /** Asks each to read its clock. Answers, which may be lost, go to {@link SinkLeader#onClock}. */
+  void ask(long round);
+}

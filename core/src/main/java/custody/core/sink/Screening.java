@@ -1,0 +1,185 @@
+package custody.core.sink;
+
+import custody.api.Effects;
+import custody.api.Payment;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.api.Write;
+import custody.api.WriteReply;
+import custody.api.WriteRequest;
+import custody.api.Written;
+import custody.api.Written.Result;
+import custody.core.Refused;
+import custody.core.log.Command;
+import custody.lineage.Hashes;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request of writes at the sink's leader, which answers repeats, bad steps and early ones
+ * itself. The rest are logged, and judged again when they are applied.
+ */
+final class Screening {
+  /** How soon an early write is sent again while the clocks disagree. */
+  private static final long RETRY_IN_DOUBT_MS = 1000;
+
+  /** A write with no hash may hold up its request for this long. */
+  private static final long UNHASHED_WAIT_MS = 3000;
+
+  /** How many past payments show a job's pace. */
+  private static final int PACE_STEPS = 8;
+
+  private static final class Item {
+    Write write;
+    long dueMs;
+    boolean needsAnchor;
+    Written.@Nullable Builder answer;
+
+    Item(Write write) {
+      this.write = write;
+    }
+  }
+
+  private final Steps steps;
+  private final Calendar calendar;
+  private final String zone;
+  private final Request request;
+  private final List<Item> items = new ArrayList<>();
+  private final long round;
+  private boolean altered;
+
+  Screening(Steps steps, Calendar calendar, String zone, Request request) {
+    this.steps = steps;
+    this.calendar = calendar;
+    this.zone = zone;
+    this.request = request;
+    boolean needsClocks = calendar.isOld();
+    for (Write write : request.getWrite().getWritesList()) {
+      Item item = screen(write);
+      items.add(item);
+      needsClocks |= item.needsAnchor || item.dueMs > calendar.reachedMs();
+    }
+    round = needsClocks ? calendar.nextRound() : 0;
+  }
+
+  /** Whether it needs no newer reading of the clocks than the calendar has. */
+  boolean isReady() {
+    return calendar.reachedMs() > 0 && (round == 0 || calendar.isOver(round));
+  }
+
+  /** Once it is ready: what to log, or null if every write has its answer. */
+  Command.@Nullable Builder decide() {
+    long anchorMs = round == 0 ? 0 : calendar.anchorMs(round);
+    WriteRequest.Builder logged = request.getWrite().toBuilder().clearWrites();
+    for (Item item : items) {
+      if (item.dueMs > calendar.reachedMs() || (item.needsAnchor && anchorMs == 0)) {
+        item.answer = Written.newBuilder().setResult(Result.EARLY).setDueMs(item.dueMs);
+        item.answer.setLastStep(item.write.getStep() - 1);
+      }
+      if (item.answer == null) {
+        logged.addWrites(item.write);
+      }
+    }
+    if (logged.getWritesCount() == 0) {
+      return null;
+    }
+    boolean whole = !altered && logged.getWritesCount() == items.size();
+    Request rest = whole ? request : request.toBuilder().setWrite(logged).build();
+    Command.Builder command = SinkRequests.command(zone, rest);
+    command.getSinkCallBuilder().setCalendarMs(calendar.reachedMs()).setAnchorMs(anchorMs);
+    return command;
+  }
+
+  /** The reply to the whole request, given the results of the writes that were logged. */
+  Reply.Builder reply(List<Written> ofLogged) {
+    Iterator<Written> logged = ofLogged.iterator();
+    var reply = WriteReply.newBuilder();
+    for (Item item : items) {
+      Written.Builder written = item.answer == null ? logged.next().toBuilder() : item.answer;
+      complete(item.write, written);
+      if (Steps.isHashed(item.write)) {
+        reply.addResults(written);
+      } else if (written.getResult() == Result.EARLY && written.getWaitMs() <= UNHASHED_WAIT_MS) {
+        return Refused.unavailable("a step of " + item.write.getJob() + " is not due yet").reply();
+      } else {
+        reply.addResults(written.setResult(withoutHash(written.getResult())));
+      }
+    }
+    return Reply.newBuilder().setWrite(reply);
+  }
+
+  private Item screen(Write write) {
+    var item = new Item(write);
+    SinkJob job = steps.job(write.getJob());
+    Written.Builder verdict = steps.judge(job, zone, write);
+    Result result = verdict.getResult();
+    if (result == Result.REPEATED || result == Result.CONFLICT || result == Result.INVALID) {
+      item.answer = verdict;
+    } else if (result != Result.STALE && write.getStep() > job.getLastStep()) {
+      // Entries in flight may yet open its epoch, or pay the step before it.
+      String objection = objection(write);
+      if (objection != null) {
+        item.answer = verdict.setResult(Result.INVALID).setProblem(objection);
+      } else if (write.getStep() == job.getLastStep() + 1 && job.hasHead()) {
+        if (Steps.followsUnhashed(job, write) && !write.hasPreviousDelayMs()) {
+          item.write = write.toBuilder().setPreviousDelayMs(guessDelayMs(job, write)).build();
+          altered = true;
+        }
+        item.dueMs = steps.dueMs(job, item.write);
+        item.needsAnchor = Steps.needsAnchor(job, write);
+      }
+    }
+    return item;
+  }
+
+  private static @Nullable String objection(Write write) {
+    return Steps.isHashed(write) && write.getStateHash().size() != Hashes.BYTES
+        ? "has a state hash of " + write.getStateHash().size() + " bytes: use SHA-256"
+        : Effects.objection(write.getEffectsList());
+  }
+
+  /**
+   * A delay that nobody recorded is taken to be the job's pace: the longest recent gap between its
+   * payments. An outage lengthens a gap, so the write's own delay is a cap.
+   */
+  private long guessDelayMs(SinkJob job, Write write) {
+    long fromStep = Math.max(1, job.getLastStep() - PACE_STEPS + 1);
+    List<Payment> paid = steps.payments(job.getJob(), fromStep, PACE_STEPS);
+    if (paid.size() == 1) {
+      return Steps.delayMs(write);
+    }
+    long gapMs = 0;
+    for (int i = 1; i < paid.size(); i++) {
+      gapMs = Math.max(gapMs, paid.get(i).getTimeMs() - paid.get(i - 1).getTimeMs());
+    }
+    return write.getFinishes() ? gapMs : Math.min(gapMs, Steps.delayMs(write));
+  }
+
+  /** Adds what only the caller needs, and followers therefore leave out. */
+  private void complete(Write write, Written.Builder written) {
+    if (written.getResult() == Result.EARLY) {
+      long waitMs = Math.max(1, calendar.waitMs(written.getDueMs()));
+      written.setWaitMs(calendar.isAgreed() ? waitMs : RETRY_IN_DOUBT_MS);
+    } else if (written.getDueMs() > 0) {
+      long waitMs = calendar.waitMs(written.getDueMs());
+      written.setWaitMs(calendar.isAgreed() ? waitMs : Math.min(waitMs, Steps.delayMs(write)));
+      if (written.getResult() == Result.PAID) {
+        written.setReceipt(Steps.receipt(write, written.getDueMs()));
+      }
+    }
+  }
+
+  /** The result that makes a worker which sends no hashes do the safe thing. */
+  private static Result withoutHash(Result result) {
+    return switch (result) {
+      case NOT_YET -> Result.STALE;
+      case INVALID -> Result.CONFLICT;
+      case EARLY -> Result.OUT_OF_ORDER;
+      case PAID, REPEATED, STALE, OUT_OF_ORDER, CONFLICT, RESULT_UNSPECIFIED, UNRECOGNIZED ->
+          result;
+    };
+  }
+}

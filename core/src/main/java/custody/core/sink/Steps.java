@@ -1,0 +1,233 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.Head;
+import custody.api.Payment;
+import custody.api.RecordType;
+import custody.api.SinkInfo;
+import custody.api.SinkJob;
+import custody.api.Write;
+import custody.api.WriteReply;
+import custody.api.WriteRequest;
+import custody.api.Written;
+import custody.api.Written.Result;
+import custody.core.Trust;
+import custody.core.log.SinkCall;
+import custody.lineage.Receipts;
+import custody.lineage.Succession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The rules of `write`: which steps are paid, and when. */
+final class Steps {
+  /** Longer than any job lives, and short enough that times cannot overflow. */
+  private static final long LONGEST_DELAY_MS = 1L << 50;
+
+  /** A replay asks for consecutive steps, and the ledger finds many as fast as one. */
+  private static final int READ_AHEAD_STEPS = 64;
+
+  private final Ledger ledger;
+  private final Trust trust;
+  private final SinkInfo.Builder totals;
+  private List<Payment> readAhead = List.of();
+
+  Steps(Ledger ledger, Trust trust, SinkInfo.Builder totals) {
+    this.ledger = ledger;
+    this.trust = trust;
+    this.totals = totals;
+  }
+
+  static boolean isHashed(Write write) {
+    return !write.getStateHash().isEmpty();
+  }
+
+  SinkJob job(String id) {
+    return Objects.requireNonNullElse(ledger.job(id), SinkJob.getDefaultInstance());
+  }
+
+  /** Judges a logged request, and pays what is due by the calendar that was logged with it. */
+  WriteReply.Builder apply(SinkCall call, long leaderMs) {
+    // The leader's clock is fresher than the calendar, and is believed as far as they agree.
+    long timeMs =
+        Math.clamp(leaderMs, call.getCalendarMs(), call.getCalendarMs() + Clocks.TOLERANCE_MS);
+    var reply = WriteReply.newBuilder();
+    for (Write write : call.getRequest().getWrite().getWritesList()) {
+      SinkJob job = job(write.getJob());
+      Written.Builder written = judge(job, call.getSite(), write);
+      Result result = written.getResult();
+      if (result == Result.PAID) {
+        payIfDue(call, job, write, timeMs, written);
+      } else if (result == Result.STALE || (result == Result.NOT_YET && !isHashed(write))) {
+        totals.setStaleRejected(totals.getStaleRejected() + 1);
+      }
+      reply.addResults(written);
+    }
+    return reply;
+  }
+
+  /**
+   * Says PAID of a write that lacks nothing but, perhaps, its time. The epoch is checked before the
+   * step, so a stale writer never hears that it was right.
+   */
+  Written.Builder judge(SinkJob job, String zone, Write write) {
+    var written = Written.newBuilder().setLastStep(job.getLastStep());
+    if (!isOpen(job, zone, write)) {
+      return written.setResult(mayOpen(job, write.getEpoch()) ? Result.NOT_YET : Result.STALE);
+    }
+    if (write.getStep() == job.getLastStep() + 1) {
+      return job.getFinished()
+          ? written.setResult(Result.INVALID).setProblem("follows the job's final step")
+          : written.setResult(Result.PAID);
+    }
+    if (write.getStep() < 1 || write.getStep() > job.getLastStep()) {
+      return written.setResult(Result.OUT_OF_ORDER);
+    }
+    return compare(payment(job, write.getStep()), write, written);
+  }
+
+  /**
+   * When the job's next step falls due, or 0 if at once. A step with no hash set no due time, so
+   * the write after it says what its delay was.
+   */
+  long dueMs(SinkJob job, Write write) {
+    return followsUnhashed(job, write)
+        ? payment(job, job.getLastStep()).getTimeMs() + bounded(write.getPreviousDelayMs())
+        : job.getDueMs();
+  }
+
+  /** Whether the write's delay has no due time to count from. */
+  static boolean needsAnchor(SinkJob job, Write write) {
+    return isHashed(write) && job.getDueMs() == 0;
+  }
+
+  static boolean followsUnhashed(SinkJob job, Write write) {
+    return needsAnchor(job, write) && job.getLastStep() > 0;
+  }
+
+  /** Up to so many of the job's payments, from a step on. */
+  List<Payment> payments(String job, long fromStep, int limit) {
+    var payments = new ArrayList<Payment>();
+    ledger.visitPayments(
+        job, fromStep - 1, payment -> payments.add(payment) && payments.size() < limit);
+    return payments;
+  }
+
+  private boolean isOpen(SinkJob job, String zone, Write write) {
+    Head head = job.getHead();
+    return job.hasHead()
+        && Succession.opensEpoch(head.getType())
+        && head.getEpoch() == write.getEpoch()
+        && head.getHash().equals(write.getOpening())
+        && head.getZone().equals(zone)
+        && !trust.isStranded(head);
+  }
+
+  private boolean mayOpen(SinkJob job, long epoch) {
+    Head head = job.getHead();
+    return epoch > head.getEpoch()
+        && head.getType() != RecordType.RETIRE
+        && !(job.hasHead() && trust.isStranded(head));
+  }
+
+  /** R13. */
+  private static Written.Builder compare(Payment paid, Write write, Written.Builder written) {
+    if (!paid.getEffectsList().equals(write.getEffectsList())) {
+      return written.setResult(Result.CONFLICT).setProblem("was paid with other effects");
+    }
+    if (!isHashed(write)) {
+      // A worker that took an earlier epoch's payment for its own would sleep instead of resuming.
+      boolean own = paid.getEpoch() == write.getEpoch();
+      return written.setResult(own ? Result.REPEATED : Result.OUT_OF_ORDER);
+    }
+    if (paid.getStateHash().isEmpty()) {
+      return written.setResult(Result.REPEATED).setDueMs(paid.getTimeMs() + delayMs(write));
+    }
+    if (paid.getFinishes() != write.getFinishes()) {
+      String problem = paid.getFinishes() ? "ended the job" : "did not end the job";
+      return written.setResult(Result.CONFLICT).setProblem(problem + " when it was paid");
+    }
+    if (!paid.getStateHash().equals(write.getStateHash())) {
+      return written.setResult(Result.CONFLICT).setProblem("left another state when it was paid");
+    }
+    return written
+        .setResult(Result.REPEATED)
+        .setDueMs(paid.getNextDueMs())
+        .setReceipt(receipt(write, paid.getNextDueMs()));
+  }
+
+  /** R12. */
+  private void payIfDue(
+      SinkCall call, SinkJob job, Write write, long timeMs, Written.Builder written) {
+    long dueMs = dueMs(job, write);
+    // The leader supplies these unless the job changed after it looked.
+    boolean unprepared =
+        (needsAnchor(job, write) && call.getAnchorMs() == 0)
+            || (followsUnhashed(job, write) && !write.hasPreviousDelayMs());
+    if (dueMs > call.getCalendarMs() || unprepared) {
+      written.setResult(Result.EARLY).setDueMs(dueMs);
+      return;
+    }
+    long nextDueMs = 0;
+    if (isHashed(write)) {
+      long fromMs = needsAnchor(job, write) ? Math.max(call.getAnchorMs(), timeMs) : dueMs;
+      nextDueMs = fromMs + delayMs(write);
+      written.setDueMs(nextDueMs);
+    }
+    written.setLastStep(write.getStep());
+    pay(call.getSite(), call.getRequest().getWrite(), job, write, timeMs, nextDueMs);
+  }
+
+  private void pay(
+      String zone, WriteRequest request, SinkJob job, Write write, long timeMs, long nextDueMs) {
+    boolean finishes = isHashed(write) && write.getFinishes();
+    totals.setPayments(totals.getPayments() + 1);
+    ledger.putJob(
+        job.toBuilder()
+            .setLastStep(write.getStep())
+            .setLastSequence(totals.getPayments())
+            .setStateHash(write.getStateHash())
+            .setFinished(finishes)
+            .setDueMs(nextDueMs)
+            .build());
+    ledger.addPayment(
+        Payment.newBuilder()
+            .setJob(write.getJob())
+            .setStep(write.getStep())
+            .setEpoch(write.getEpoch())
+            .setZone(zone)
+            .setWorker(request.getWorker())
+            .setSequence(totals.getPayments())
+            .setPreviousSequence(job.getLastSequence())
+            .setTimeMs(timeMs)
+            .addAllEffects(write.getEffectsList())
+            .setStateHash(write.getStateHash())
+            .setFinishes(finishes)
+            .setNextDueMs(nextDueMs)
+            .build());
+  }
+
+  private Payment payment(SinkJob job, long step) {
+    long index = readAhead.isEmpty() ? -1 : step - readAhead.getFirst().getStep();
+    if (index < 0
+        || index >= readAhead.size()
+        || !readAhead.getFirst().getJob().equals(job.getJob())) {
+      readAhead = payments(job.getJob(), step, READ_AHEAD_STEPS);
+      index = 0;
+    }
+    return readAhead.get((int) index);
+  }
+
+  static ByteString receipt(Write write, long nextDueMs) {
+    return Receipts.of(
+        write.getJob(), write.getStep(), write.getStateHash(), nextDueMs, write.getFinishes());
+  }
+
+  static long delayMs(Write write) {
+    return bounded(write.getDelayMs());
+  }
+
+  private static long bounded(long unsignedMs) {
+    return Long.compareUnsigned(unsignedMs, LONGEST_DELAY_MS) > 0 ? LONGEST_DELAY_MS : unsignedMs;
+  }
+}

@@ -1,0 +1,161 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.Caller;
+import custody.api.Effect;
+import custody.api.Federation;
+import custody.api.Head;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.api.Site;
+import custody.api.Write;
+import custody.api.WriteRequest;
+import custody.api.Written;
+import custody.core.Committed;
+import custody.core.Host;
+import custody.core.MemoryStore;
+import custody.core.log.Entry;
+import custody.lineage.Hashes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/** A sink of three replicas whose clocks a test sets. Replica 0 leads. */
+final class PayingSink implements Host, Clocks {
+  static final long START_MS = 1_800_000_000_000L;
+  static final long DAY_MS = 86_400_000;
+  static final String ZONE = "z01";
+
+  final long[] skewMs = new long[3];
+  final Set<Integer> down = new HashSet<>();
+  final List<Entry> log = new ArrayList<>();
+  final Ledger ledger = new StoredLedger(new MemoryStore());
+  final SinkState state = new SinkState(Shard.WHOLE, ledger);
+
+  /** Commits, barriers and readings that have yet to reach the leader. */
+  private final Queue<Runnable> pending = new ArrayDeque<>();
+
+  private final SinkLeader leader;
+  private long elapsedMs;
+  private long lastId;
+
+  PayingSink() {
+    var federation = Federation.newBuilder().setSink(Site.newBuilder().setName(Caller.SINK));
+    leader = new SinkLeader(state, federation.build(), this, this, hash("secret"));
+    settle();
+    log.clear();
+  }
+
+  static Effect.Builder effect(long amount) {
+    return Effect.newBuilder().setPayer("a").setPayee("b").setCurrency("EUR").setAmount(amount);
+  }
+
+  /** A step in epoch 1 as a worker that sends no hashes writes it. */
+  static Write.Builder unhashed(String job, long step) {
+    return Write.newBuilder().setJob(job).setEpoch(1).setStep(step).addEffects(effect(step));
+  }
+
+  static Write.Builder step(String job, long step, long delayMs) {
+    return unhashed(job, step).setStateHash(hash("after " + step)).setDelayMs(delayMs);
+  }
+
+  static ByteString hash(String state) {
+    return Hashes.sha256(ByteString.copyFromUtf8(state));
+  }
+
+  static Request request(Write.Builder... writes) {
+    var request = WriteRequest.newBuilder().setWorker("w");
+    List.of(writes).forEach(request::addWrites);
+    return Request.newBuilder().setWrite(request).build();
+  }
+
+  void setHead(String job, RecordType type, long epoch) {
+    SinkJob known = ledger.job(job);
+    var row = known == null ? SinkJob.newBuilder().setJob(job) : known.toBuilder();
+    ledger.putJob(
+        row.setHead(Head.newBuilder().setType(type).setEpoch(epoch).setZone(ZONE)).build());
+  }
+
+  void open(String... jobs) {
+    List.of(jobs).forEach(job -> setHead(job, RecordType.CREATE, 1));
+  }
+
+  long nowMs() {
+    return START_MS + elapsedMs;
+  }
+
+  void pass(long ms) {
+    elapsedMs += ms;
+  }
+
+  /** Returns the list that will hold the reply. Nothing is committed until {@link #settle}. */
+  List<Reply> send(Write.Builder... writes) {
+    var replies = new ArrayList<Reply>();
+    Request request = request(writes).toBuilder().setId(++lastId).build();
+    leader.onRequest(new Caller(ZONE, Caller.Role.WORKER, "w"), request, replies::add);
+    leader.flush();
+    return replies;
+  }
+
+  /** Lets a second pass at most, and only if the reply waits for a silent replica. */
+  Reply call(Write.Builder... writes) {
+    List<Reply> replies = send(writes);
+    settle();
+    for (int i = 0; i < 100 && replies.isEmpty(); i++) {
+      pass(10);
+      settle();
+    }
+    return replies.getFirst();
+  }
+
+  Written write(Write.Builder write) {
+    return call(write).getWrite().getResults(0);
+  }
+
+  void settle() {
+    for (leader.flush(); !pending.isEmpty(); leader.flush()) {
+      pending.remove().run();
+    }
+  }
+
+  @Override
+  public Set<Integer> replicas() {
+    return Set.of(1, 2);
+  }
+
+  @Override
+  public void ask(long round) {
+    for (int replica : List.of(1, 2)) {
+      long timeMs = nowMs() + skewMs[replica];
+      if (!down.contains(replica)) {
+        pending.add(() -> leader.onClock(replica, round, timeMs));
+      }
+    }
+  }
+
+  @Override
+  public long monotonicMs() {
+    return elapsedMs;
+  }
+
+  @Override
+  public long wallMs() {
+    return nowMs() + skewMs[0];
+  }
+
+  @Override
+  public void propose(Entry entry) {
+    log.add(entry);
+    pending.add(() -> leader.apply(new Committed(entry)));
+  }
+
+  @Override
+  public void afterBarrier(Runnable action) {
+    pending.add(action);
+  }
+}

@@ -1,0 +1,88 @@
+package custody.server;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import custody.core.log.ClockReading;
+import custody.core.sink.Clocks;
+import custody.core.sink.SinkLeader;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads this replica's clock for the sink's leader, and the others' while it leads. On the loop.
+ */
+final class ClockExchange implements Clocks {
+  private static final Logger LOG = LoggerFactory.getLogger(ClockExchange.class);
+
+  /** Long enough that a pause or a slow answer is not taken for a wrong clock. */
+  private static final Duration WARN_AFTER = Duration.ofSeconds(30);
+
+  private final Siblings siblings;
+
+  /** For each replica whose clock differs from this one's: since when, or the last warning. */
+  private final Map<Integer, Long> apartSinceNanos = new HashMap<>();
+
+  private @Nullable SinkLeader leader;
+  private long term;
+
+  ClockExchange(Siblings siblings) {
+    this.siblings = siblings;
+  }
+
+  void onLeading(long newTerm, SinkLeader newLeader) {
+    term = newTerm;
+    leader = newLeader;
+  }
+
+  void onDeposed() {
+    leader = null;
+    apartSinceNanos.clear();
+  }
+
+  @Override
+  public Set<Integer> replicas() {
+    return siblings.others();
+  }
+
+  @Override
+  public void ask(long round) {
+    var question = ClockReading.newBuilder().setTerm(term).setRound(round).build();
+    replicas().forEach(replica -> siblings.tell(replica, question));
+  }
+
+  void onMessage(int from, ByteString message) {
+    ClockReading reading;
+    try {
+      reading = ClockReading.parseFrom(message);
+    } catch (InvalidProtocolBufferException _) {
+      return;
+    }
+    long nowMs = System.currentTimeMillis();
+    if (!reading.hasTimeMs()) {
+      siblings.tell(from, reading.toBuilder().setTimeMs(nowMs).build());
+    } else if (leader != null && reading.getTerm() == term) {
+      leader.onClock(from, reading.getRound(), reading.getTimeMs());
+      warnIfApart(from, reading.getTimeMs() - nowMs);
+    }
+  }
+
+  private void warnIfApart(int replica, long aheadMs) {
+    long nowNanos = System.nanoTime();
+    if (Math.abs(aheadMs) <= TOLERANCE_MS) {
+      apartSinceNanos.remove(replica);
+    } else if (nowNanos - apartSinceNanos.computeIfAbsent(replica, _ -> nowNanos)
+        > WARN_AFTER.toNanos()) {
+      apartSinceNanos.put(replica, nowNanos);
+      LOG.warn(
+          "The clock of replica {} is {} ms {} this one's; set the wrong one, or steps may be late",
+          replica,
+          Math.abs(aheadMs),
+          aheadMs > 0 ? "ahead of" : "behind");
+    }
+  }
+}
