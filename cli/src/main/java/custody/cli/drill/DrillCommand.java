@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "drill",
     description = {
       "Run a scenario of traffic and faults, and check the promises.",
-      "Exits with 0 only if they held. Speed is reported, never judged."
+      "Exits with 0 only if they held and it played the scenario as written. Speed is reported, never judged."
     })
 public final class DrillCommand implements Callable<Integer> {
   @Parameters(
@@ -69,7 +69,7 @@ public final class DrillCommand implements Callable<Integer> {
     narrate("Checking the record");
     Report report = Checker.check(record);
     output.show(report, () -> Summary.print(report, record));
-    return report.promisesHeld() ? Exit.OK : Exit.FAILED;
+    return report.passed() ? Exit.OK : Exit.FAILED;
   }
 
   private static String read(Path file) throws IOException {

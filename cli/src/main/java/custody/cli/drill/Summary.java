@@ -36,6 +36,9 @@ final class Summary {
         count(report.checked().jobs(), "job"),
         count(report.checked().records(), "record"),
         new RecordFiles(record).report());
+    if (!report.problems().isEmpty()) {
+      System.out.println("The drill failed: it could not play the scenario as written.");
+    }
   }
 
   private static Table figures(Report report) {

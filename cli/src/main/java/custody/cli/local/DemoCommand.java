@@ -4,7 +4,6 @@ import custody.drill.Directories;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
 import custody.drill.proxy.Network;
-import custody.transport.Route;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,7 +25,7 @@ public final class DemoCommand implements Runnable {
         var network = new Network(cluster.federation(), Map.of(), Set.of(), 0)) {
       // A hook runs on Ctrl-C too.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> erase(cluster)));
-      cluster.routeBy(node -> new Route(network.gate(node.site(), node.name()), false));
+      cluster.routeBy(node -> network.route(node.site(), node.name(), false));
       new Demo(cluster, network).run();
     }
   }

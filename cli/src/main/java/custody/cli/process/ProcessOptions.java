@@ -44,10 +44,15 @@ final class ProcessOptions {
   @Option(names = "--proxy-own-site", description = "Reach this site through the proxy too.")
   boolean proxyOwnSite;
 
+  @Option(
+      names = "--proxy-udp",
+      description = "The proxy relays UDP too, as a drill's does. Otherwise a proxy means gRPC only.")
+  boolean proxyUdp;
+
   Route route() {
     if (proxy == null) {
-      if (proxyOwnSite) {
-        throw Failure.badInput("--proxy-own-site needs --proxy HOST:PORT");
+      if (proxyOwnSite || proxyUdp) {
+        throw Failure.badInput("--proxy-%s needs --proxy HOST:PORT", proxyUdp ? "udp" : "own-site");
       }
       return Route.DIRECT;
     }
@@ -55,7 +60,7 @@ final class ProcessOptions {
     if (!address.hasPort()) {
       throw Failure.badInput("--proxy %s has no port. Write HOST:PORT", proxy);
     }
-    return new Route(new InetSocketAddress(address.getHost(), address.getPort()), proxyOwnSite);
+    return new Route(new InetSocketAddress(address.getHost(), address.getPort()), proxyOwnSite, proxyUdp);
   }
 
   /** Checks that the directory suits the command, and turns to a server's way of logging. */

@@ -61,6 +61,7 @@ class DrillIT {
   @ParameterizedTest
   @CsvSource({
     "frozen-leaders, 500",
+    "ill-leaders, 300",
     "silent-destination, 2000",
     "cut-from-the-sink, 300",
     "everything-killed, 500",

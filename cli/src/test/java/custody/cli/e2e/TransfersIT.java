@@ -13,7 +13,6 @@ import custody.drill.Node;
 import custody.drill.job.SettlementJob;
 import custody.drill.proxy.Fault;
 import custody.drill.proxy.Network;
-import custody.transport.Route;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,7 @@ class TransfersIT {
     processes =
         LocalCluster.create(directory.resolve(".custody"), plan, Launcher.likeThisProcess());
     network = new Network(processes.federation(), Map.of(), Set.of(), 1);
-    processes.routeBy(node -> new Route(network.gate(node.site(), node.name()), false));
+    processes.routeBy(node -> network.route(node.site(), node.name(), false));
     processes.startAll();
     processes.awaitReady();
     custody = Custody.in(directory);

@@ -61,6 +61,9 @@ final class Processes implements AutoCloseable {
       if (route.proxyOwnSite()) {
         command.add("--proxy-own-site");
       }
+      if (route.proxyUdp()) {
+        command.add("--proxy-udp");
+      }
     }
     return command;
   }

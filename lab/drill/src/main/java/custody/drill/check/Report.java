@@ -92,6 +92,11 @@ public record Report(
     return violationCount == 0;
   }
 
+  /** A run with a problem was not the one that its scenario describes, so it proves nothing. */
+  public boolean passed() {
+    return promisesHeld() && problems.isEmpty();
+  }
+
   public String toJson() {
     return new GsonBuilder()
         .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)

@@ -2,50 +2,114 @@ package custody.drill.proxy;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Splitter;
+import custody.drill.DrillException;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketProtocolFamily;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The proxy ports, and the threads that serve all their connections. */
+/** The proxy ports, each for TCP and for UDP, and the threads that serve them all. */
 final class Gates implements AutoCloseable {
   // Epoll's timers are exact to microseconds; those of NIO, the fallback, to a millisecond.
   private static final boolean EPOLL = Epoll.isAvailable();
+
+  private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+  private static final int ATTEMPTS = 100;
+  private static final int SOCKET_BUFFER_BYTES = 16 << 20;
+  private static final int READ_BYTES = 2048;
+  private static final int PACKETS_PER_READ = 64;
 
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
           new DefaultThreadFactory("proxy", true),
           EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private final LongAdder unsent = new LongAdder();
 
-  /** Opens a free loopback port, from which {@code wayTo} decides what can be reached. */
-  InetSocketAddress open(Function<String, @Nullable Way> wayTo) {
-    return (InetSocketAddress)
-        new ServerBootstrap()
-            .group(loops)
-            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel caller) {
-                    Tunnel.serve(caller, wayTo);
-                  }
-                })
-            .bind(InetAddress.getLoopbackAddress(), 0)
-            .syncUninterruptibly()
-            .channel()
-            .localAddress();
+  /** As /proc/net/udp writes their ports. */
+  private final Set<String> ports = ConcurrentHashMap.newKeySet();
+
+  /** Opens a free loopback port, from which the two functions decide what can be reached. */
+  InetSocketAddress open(Function<String, @Nullable Way> wayTo, PacketRelay.Ways packetWays) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      Channel listener = listen(wayTo);
+      var address = (InetSocketAddress) listener.localAddress();
+      if (relay(address, packetWays).awaitUninterruptibly().isSuccess()) {
+        ports.add(":%04X".formatted(address.getPort()));
+        return address;
+      }
+      var _ = listener.close();
+    }
+    throw new DrillException("No loopback port is free for both TCP and UDP. Stop other drills.");
+  }
+
+  private Channel listen(Function<String, @Nullable Way> wayTo) {
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel caller) {
+                Tunnel.serve(caller, wayTo);
+              }
+            })
+        .bind(LOOPBACK, 0)
+        .syncUninterruptibly()
+        .channel();
+  }
+
+  private ChannelFuture relay(InetSocketAddress address, PacketRelay.Ways ways) {
+    var ipv4 = SocketProtocolFamily.INET;
+    return new Bootstrap()
+        .group(loops)
+        .channelFactory(() -> EPOLL ? new EpollDatagramChannel(ipv4) : new NioDatagramChannel(ipv4))
+        .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+        .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(PACKETS_PER_READ))
+        .handler(new PacketRelay(ways, unsent))
+        .bind(address);
+  }
+
+  /** How many packets were lost here, and not by any link's settings. Only Linux tells of all. */
+  long packetsMishandled() {
+    try (var sockets = Files.lines(Path.of("/proc/net/udp"))) {
+      return unsent.sum()
+          + sockets
+              .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
+              .filter(row -> ports.contains(row.get(1).replaceFirst("^0100007F", "")))
+              .mapToLong(row -> Long.parseLong(row.getLast()))
+              .sum();
+    } catch (IOException notLinux) {
+      return unsent.sum();
+    }
   }
 
   @Override

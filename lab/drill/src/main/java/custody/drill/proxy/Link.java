@@ -8,16 +8,22 @@ final class Link {
   private static final long MIN_RETRANSMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_RETRANSMIT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
+  private static final long PACKET_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int IP_AND_UDP_HEADER_BYTES = 28;
+
   private final Outage outage = new Outage();
   // Apart, so that how the bytes happen to be split does not change which messages are lost.
   private final Random jitter;
   private final Random fates;
+  private final Random packetFates;
   private volatile LinkSettings settings = LinkSettings.PERFECT;
   private long busyUntilNanos = System.nanoTime();
+  private boolean lostLastPacket;
 
   Link(long seed) {
     fates = new Random(seed);
     jitter = new Random(fates.nextLong());
+    packetFates = new Random(~seed);
   }
 
   void set(LinkSettings settings) {
@@ -54,6 +60,30 @@ final class Link {
       return 0;
     }
     return fates.nextDouble() < now.duplicate() ? 2 : 1;
+  }
+
+  boolean carriesUdp() {
+    return settings.udp();
+  }
+
+  /** Draws how many times one packet arrives. A loss makes the next likelier: Gilbert's model. */
+  synchronized int packetCopies() {
+    double loss = settings.loss();
+    double afterLoss = loss == 0 ? 0 : Math.max(loss, 1 - 1 / settings.burst());
+    double afterArrival = loss == 1 ? 1 : loss * (1 - afterLoss) / (1 - loss);
+    lostLastPacket = packetFates.nextDouble() < (lostLastPacket ? afterLoss : afterArrival);
+    if (lostLastPacket) {
+      return 0;
+    }
+    return packetFates.nextDouble() < settings.duplicate() ? 2 : 1;
+  }
+
+  /** Returns how long the cap holds a packet back, or -1 if the queue has no room for it. */
+  synchronized long queuePacket(long nowNanos, int payloadBytes) {
+    if (settings.mbitPerSecond() > 0 && busyUntilNanos - nowNanos > PACKET_QUEUE_NANOS) {
+      return -1;
+    }
+    return departureNanos(nowNanos, payloadBytes + IP_AND_UDP_HEADER_BYTES) - nowNanos;
   }
 
   /** How long Linux waits to resend a segment that has been lost {@code losses} times in a row. */

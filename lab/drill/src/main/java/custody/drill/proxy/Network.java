@@ -9,6 +9,7 @@ import custody.api.Site;
 import custody.keys.SiteDirectory;
 import custody.transport.Addresses;
 import custody.transport.Directory;
+import custody.transport.Route;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The links between a drill's sites. Each process dials through a {@link #gate} of its own, which
+ * The links between a drill's sites. Each process dials and sends through a {@link #gate} of its own, which
  * is how the network knows who is calling. Thread-safe.
  */
 public final class Network implements AutoCloseable {
@@ -33,6 +34,11 @@ public final class Network implements AutoCloseable {
   private final Map<SitePair, Link> links = new HashMap<>();
   private final Map<String, Target> targets = new HashMap<>();
   private final Map<Host, Outage> isolations = new ConcurrentHashMap<>();
+  private final Map<Host, Outage> maroonings = new ConcurrentHashMap<>();
+
+  /** Who has each UDP socket: a replica its own port, and anybody those that it has sent from. */
+  private final Map<InetSocketAddress, Host> sockets = new ConcurrentHashMap<>();
+
   private final Map<Host, InetSocketAddress> ports = new ConcurrentHashMap<>();
   private final Gates gates = new Gates();
   private final Disguises disguises;
@@ -73,10 +79,15 @@ public final class Network implements AutoCloseable {
     }
   }
 
-  /** The HTTP CONNECT proxy for one process, such as "replica-2". It is the same each time. */
+  /** The HTTP CONNECT proxy and UDP relay of one process, such as "replica-2". It never changes. */
   public InetSocketAddress gate(String site, String process) {
     return ports.computeIfAbsent(
-        host(site, process), caller -> gates.open(address -> way(caller, address)));
+        host(site, process), caller -> gates.open(address -> way(caller, address), (sender, recipient) -> packetWay(caller, sender, recipient)));
+  }
+
+  /** How a process sends through its gate, by TCP and by UDP. */
+  public Route route(String site, String process, boolean proxyOwnSite) {
+    return new Route(gate(site, process), proxyOwnSite, /* proxyUdp= */ true);
   }
 
   /** Sets the link between two different sites, both ways. */
@@ -102,6 +113,16 @@ public final class Network implements AutoCloseable {
     return isolation(host(site, process)).begin();
   }
 
+  /** The same, but only between the process and other sites. */
+  public Fault maroon(String site, String process) {
+    return marooning(host(site, process)).begin();
+  }
+
+  /** How many UDP packets the gates themselves lost, by falling behind. */
+  public long packetsMishandled() {
+    return gates.packetsMishandled();
+  }
+
   @Override
   public void close() {
     gates.close();
@@ -119,8 +140,9 @@ public final class Network implements AutoCloseable {
     for (Member member : site.getReplicasList()) {
       var host = new Host(name, SiteDirectory.replicaName(member.getNumber()));
       Impostor impostor = needsImpostors ? new Impostor(name, member, disguises, this::link) : null;
-      targets.put(
-          member.getAddress(), new Target(host, Addresses.resolve(member.getAddress()), impostor));
+      InetSocketAddress address = Addresses.resolve(member.getAddress());
+      targets.put(member.getAddress(), new Target(host, address, impostor));
+      sockets.put(address, host);
     }
   }
 
@@ -131,13 +153,26 @@ public final class Network implements AutoCloseable {
     }
     var pair = new SitePair(caller.site(), target.host().site());
     Impostor impostor = intercepted.contains(pair) ? target.impostor() : null;
-    return new Way(
-        isolation(caller),
-        isolation(target.host()),
-        link(pair.from(), pair.to()),
-        link(pair.to(), pair.from()),
-        impostor == null ? target.address() : impostor.address(),
-        impostor != null);
+    return impostor == null
+        ? way(caller, target.host(), target.address(), false)
+        : way(caller, target.host(), impostor.address(), true);
+  }
+
+  private @Nullable Way packetWay(Host caller, InetSocketAddress from, InetSocketAddress to) {
+    if (!caller.equals(sockets.get(from))) {
+      sockets.put(from, caller);
+    }
+    Host callee = sockets.get(to);
+    return callee == null ? null : way(caller, callee, to, false);
+  }
+
+  private Way way(Host caller, Host callee, InetSocketAddress destination, boolean intercepted) {
+    List<Outage> ends =
+        caller.site().equals(callee.site())
+            ? List.of(isolation(caller), isolation(callee))
+            : List.of(isolation(caller), isolation(callee), marooning(caller), marooning(callee));
+    Link out = link(caller.site(), callee.site());
+    return new Way(ends, out, link(callee.site(), caller.site()), destination, intercepted);
   }
 
   private Host host(String site, String process) {
@@ -152,6 +187,10 @@ public final class Network implements AutoCloseable {
           "there is no link from %s to %s: name two sites of the federation".formatted(from, to));
     }
     return link;
+  }
+
+  private Outage marooning(Host host) {
+    return maroonings.computeIfAbsent(host, _ -> new Outage());
   }
 
   private Outage isolation(Host host) {

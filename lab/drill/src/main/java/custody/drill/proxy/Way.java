@@ -1,26 +1,35 @@
 package custody.drill.proxy;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /**
- * What lies between a process and a replica that it dials.
+ * What lies between a process and another that it sends to.
  *
- * @param destination the replica itself, or its {@link Impostor} if {@code intercepted}
+ * @param ends the outages of the two processes that bear on this way
+ * @param destination the recipient itself, or its {@link Impostor} if {@code intercepted}
  */
 record Way(
-    Outage caller,
-    Outage callee,
-    Link out,
-    Link back,
-    InetSocketAddress destination,
-    boolean intercepted) {
+    List<Outage> ends, Link out, Link back, InetSocketAddress destination, boolean intercepted) {
 
   /** Whether bytes sent over {@code out} or {@code back} vanish just now. */
   boolean swallows(Link link) {
-    if (caller.dark() || callee.dark()) {
-      return true;
-    }
     // A one-way cut would stall TCP both ways, so it is left to the impostor, which drops messages.
-    return intercepted ? out.outage().dark() && back.outage().dark() : link.outage().dark();
+    return anEndIsDark()
+        || (intercepted ? out.outage().dark() && back.outage().dark() : link.outage().dark());
+  }
+
+  /** Whether UDP packets sent over {@code out} vanish just now. */
+  boolean dropsPackets() {
+    return anEndIsDark() || out.outage().dark() || !out.carriesUdp();
+  }
+
+  private boolean anEndIsDark() {
+    for (Outage end : ends) {
+      if (end.dark()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

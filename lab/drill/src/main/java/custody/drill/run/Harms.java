@@ -48,7 +48,7 @@ final class Harms {
       cluster.crash(node).ifPresent(crashes::add);
       meter.sample(node);
       long beginUs = Clock.nowUs();
-      Fault fault = begin(harm.kind(), node);
+      Fault fault = begin(harm, node, beginUs);
       Clock.sleepUntil(beginUs + harm.forMs() * 1000);
       fault.heal();
       return Outage.newBuilder()
@@ -84,14 +84,30 @@ final class Harms {
         .map(node -> new Victim(node, node.equals(leader)));
   }
 
-  private Fault begin(Harm.Kind kind, Node node) {
-    return switch (kind) {
+  private Fault begin(Harm harm, Node node, long beginUs) {
+    return switch (harm.kind()) {
       case KILL -> until(node, cluster::kill, this::restart);
       case WIPE -> until(node, cluster::wipe, this::restart);
       case ROLLBACK -> until(node, cluster::restoreDisk, this::restart);
       case PAUSE -> until(node, cluster::pause, cluster::resume);
       case ISOLATE -> wiring.isolate(node);
+      case MAROON -> wiring.maroon(node);
+      case SLOW -> {
+        stutter(harm, node, beginUs);
+        yield () -> {};
+      }
     };
+  }
+
+  /** Blocks until the harm is over, and leaves the process running. */
+  private void stutter(Harm harm, Node node, long beginUs) {
+    long endUs = beginUs + harm.forMs() * 1000;
+    while (Clock.nowUs() < endUs) {
+      cluster.pause(node);
+      Clock.sleepUntil(Math.min(endUs, Clock.nowUs() + harm.stopMs() * 1000));
+      cluster.resume(node);
+      Clock.sleepUntil(Math.min(endUs, Clock.nowUs() + harm.runMs() * 1000));
+    }
   }
 
   /** A replica is still out of action while its JVM starts, so no other harm may take it. */

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A fresh cluster on this machine, behind the drill's proxies. Only its logs outlive it. */
@@ -136,8 +137,8 @@ final class LocalStage implements Stage {
   }
 
   @Override
-  public List<String> crashes() {
-    return harms.crashes();
+  public List<String> mishaps() {
+    return Stream.concat(harms.crashes().stream(), wiring.problem().stream()).toList();
   }
 
   @Override

@@ -65,7 +65,7 @@ final class Runner implements AutoCloseable {
     settle();
     narrator.accept("Fetching the ledger and the lineages");
     List<String> missing = new Evidence(observer, files, scenario.jobs()).collect();
-    stage.crashes().forEach(recorder::problem);
+    stage.mishaps().forEach(recorder::problem);
     var ended = Ended.newBuilder().setTimeUs(Clock.nowUs()).setSharedClock(stage.sharesClock());
     recorder.add(Event.newBuilder().setEnded(ended.addAllMissing(missing)));
   }
@@ -93,7 +93,7 @@ final class Runner implements AutoCloseable {
   /** Waits for a line of the set-up, which a crash could otherwise hold up for long. */
   private void finish(CompletableFuture<?> line) {
     while (!Await.poll(POLL_INTERVAL, Duration.ofMillis(1), line::isDone, done -> done)) {
-      failIfCrashed();
+      failOnMishap();
     }
     CustodyClient.await(line);
   }
@@ -114,15 +114,15 @@ final class Runner implements AutoCloseable {
         PATIENCE,
         POLL_INTERVAL,
         () -> {
-          failIfCrashed();
+          failOnMishap();
           return lookout.unfinishedWork();
         });
   }
 
-  private void failIfCrashed() {
-    List<String> crashes = stage.crashes();
-    if (!crashes.isEmpty()) {
-      throw new DrillException(crashes.getFirst());
+  private void failOnMishap() {
+    List<String> mishaps = stage.mishaps();
+    if (!mishaps.isEmpty()) {
+      throw new DrillException(mishaps.getFirst());
     }
   }
 

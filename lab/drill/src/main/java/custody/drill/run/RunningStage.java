@@ -64,7 +64,7 @@ record RunningStage(Federation federation, ClusterLayout layout) implements Stag
   }
 
   @Override
-  public List<String> crashes() {
+  public List<String> mishaps() {
     return List.of();
   }
 

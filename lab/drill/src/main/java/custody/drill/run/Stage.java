@@ -35,8 +35,8 @@ interface Stage extends AutoCloseable {
   /** What was used since {@link #startMeter}, if that can be known. */
   Optional<Usage> readMeter();
 
-  /** How each process ended that was not told to. */
-  List<String> crashes();
+  /** What has happened that no line asked for, such as a process that crashed. */
+  List<String> mishaps();
 
   @Override
   void close();

@@ -15,6 +15,7 @@ import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
 import custody.transport.Route;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -35,7 +36,7 @@ final class Wiring implements AutoCloseable {
             .flatMap(harm -> harm.sites().stream())
             .collect(toSet());
     proxied =
-        !sitesWithIsolations.isEmpty() || scenario.ops(Op.Between.class).findAny().isPresent();
+        !sitesWithIsolations.isEmpty() || scenario.ops(Op.Between.class).findAny().isPresent() || scenario.ops(Op.Harm.class).anyMatch(harm -> harm.kind() == Op.Harm.Kind.MAROON);
     Set<SitePair> messageLevel =
         scenario
             .ops(Op.Between.class)
@@ -60,13 +61,13 @@ final class Wiring implements AutoCloseable {
 
   private static LinkSettings settings(Op.Link link) {
     return new LinkSettings(
-        link.rttMs(), link.jitterMs(), link.loss(), link.duplicate(), link.mbitPerSecond());
+        link.rttMs(), link.jitterMs(), link.loss(), link.burst(), link.duplicate(), link.mbitPerSecond(), link.udp());
   }
 
   Route route(Node node) {
     String site = node.site();
     return proxied
-        ? new Route(network.gate(site, node.name()), sitesWithIsolations.contains(site))
+        ? network.route(site, node.name(), sitesWithIsolations.contains(site))
         : Route.DIRECT;
   }
 
@@ -100,6 +101,17 @@ final class Wiring implements AutoCloseable {
 
   Fault isolate(Node node) {
     return network.isolate(node.site(), node.name());
+  }
+
+  Fault maroon(Node node) {
+    return network.maroon(node.site(), node.name());
+  }
+
+  /** How the proxies have failed to be the links that the scenario describes, if they have. */
+  Optional<String> problem() {
+    return Optional.of(network.packetsMishandled())
+        .filter(count -> count > 0)
+        .map(count -> "The drill fell behind, and lost %,d UDP packets that the scenario spares. Use more cores.".formatted(count));
   }
 
   @Override

@@ -66,8 +66,10 @@ public sealed interface Op {
       double rttMs,
       double jitterMs,
       double loss,
+      double burst,
       double duplicate,
-      double mbitPerSecond)
+      double mbitPerSecond,
+      boolean udp)
       implements Between {}
 
   /** Drops traffic for a while. */
@@ -120,8 +122,9 @@ public sealed interface Op {
    * @param sites one, or every shard of the sink
    * @param who {@link #LEADER}, {@link #FOLLOWER}, {@link #WORKER}, {@link #DATABASE} or a
    *     replica's number
+   * @param stopMs with {@code runMs}, the turns of a slow process; otherwise 0
    */
-  record Harm(Kind kind, List<String> sites, String who, long forMs) implements Fault {
+  record Harm(Kind kind, List<String> sites, String who, long forMs, long stopMs, long runMs) implements Fault {
     public static final String LEADER = "leader";
     public static final String FOLLOWER = "follower";
     public static final String WORKER = "worker";
@@ -131,7 +134,9 @@ public sealed interface Op {
     public enum Kind {
       KILL,
       PAUSE,
+      SLOW,
       ISOLATE,
+      MAROON,
       WIPE,
       ROLLBACK;
 

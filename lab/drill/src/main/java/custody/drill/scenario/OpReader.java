@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 final class OpReader {
   private static final int MAX_JOBS_PER_LINE = 100_000_000;
   private static final int MAX_COPIES = 100;
+  private static final int MAX_BURST = 10_000;
   private static final int MAX_DELAY_MS = 60_000;
 
   private final Op.Cluster cluster;
@@ -66,6 +67,8 @@ final class OpReader {
           new Op.Cut(sites(fields, "a"), sites(fields, "b"), forMs(fields), fields.flag("one_way"));
       case "kill" -> harm(Harm.Kind.KILL, fields, timed);
       case "pause" -> harm(Harm.Kind.PAUSE, fields, timed);
+      case "slow" -> harm(Harm.Kind.SLOW, fields, timed);
+      case "maroon" -> harm(Harm.Kind.MAROON, fields, timed);
       case "isolate" -> harm(Harm.Kind.ISOLATE, fields, timed);
       case "wipe" -> harm(Harm.Kind.WIPE, fields, timed);
       case "rollback" -> harm(Harm.Kind.ROLLBACK, fields, timed);
@@ -74,8 +77,8 @@ final class OpReader {
           throw new BadLine(
               "there is no op "
                   + Fields.quote(op)
-                  + ". Use link, create, policy, move, drain, audit, cut, kill, pause, isolate,"
-                  + " wipe or rollback.");
+                  + ". Use link, create, policy, move, drain, audit, cut, kill, pause, slow,"
+                  + " isolate, maroon, wipe or rollback.");
     };
   }
 
@@ -87,8 +90,13 @@ final class OpReader {
             fields.number("rtt_ms", MAX_DELAY_MS, 0),
             fields.number("jitter_ms", MAX_DELAY_MS, 0),
             fields.number("loss", 1, 0),
+            fields.number("burst", MAX_BURST, 1),
             fields.number("duplicate", 1, 0),
-            fields.number("mbit_s", MAX_VALUE, 0));
+            fields.number("mbit_s", MAX_VALUE, 0),
+            !fields.has("udp") || fields.flag("udp"));
+    if (link.burst() < 1) {
+      throw new BadLine("\"burst\" is how many packets are lost in a row. Make it 1 or more.");
+    }
     if (fields.has("mbit_s") && link.mbitPerSecond() == 0) {
       throw new BadLine("\"mbit_s\" is 0. Leave it out for no cap, or use a cut.");
     }
@@ -134,8 +142,15 @@ final class OpReader {
   }
 
   private Harm harm(Harm.Kind kind, Fields fields, boolean timed) {
+    boolean slow = kind == Harm.Kind.SLOW;
     var harm =
-        new Harm(kind, sites(fields.text("zone")), fields.textOrNumber("who"), forMs(fields));
+        new Harm(
+            kind,
+            sites(fields.text("zone")),
+            fields.textOrNumber("who"),
+            forMs(fields),
+            slow ? fields.whole("stop_ms", 1, MAX_VALUE) : 0,
+            slow ? fields.whole("run_ms", 1, MAX_VALUE) : 0);
     if (harm.who().equals(Harm.DATABASE)) {
       if (kind != Harm.Kind.KILL
           || !harm.sites().equals(sites(Caller.SINK))

@@ -292,7 +292,7 @@ class CheckerTest {
     Report report = check(new Story(shards));
 
     assertThat(report.violations()).isEmpty();
-    assertThat(report.promisesHeld()).isTrue();
+    assertThat(report.passed()).isTrue();
     assertThat(report.moves().done()).isEqualTo(1);
     assertThat(report.handoffMs().max()).isEqualTo(1050);
     assertThat(report.overheadMs().max()).isEqualTo(1010);
@@ -368,6 +368,17 @@ class CheckerTest {
 
     assertThat(report.promisesHeld()).isFalse();
     assertThat(report.violations()).extracting(Report.Violation::check).contains(flaw.check());
+  }
+
+  @Test
+  void aScenarioThatWasNotPlayedAsWrittenDoesNotPass() throws IOException {
+    var story = new Story(Shards.ONE);
+    story.problems.add("z02 has no leader free to kill.");
+
+    Report report = check(story);
+
+    assertThat(report.promisesHeld()).isTrue();
+    assertThat(report.passed()).isFalse();
   }
 
   @Test

@@ -91,6 +91,7 @@ final class Story {
   Consumer<List<HashedRecord>> spoilRecords = _ -> {};
   Consumer<SinkJob.Builder> spoilSink = _ -> {};
   int signatures = 2;
+  final List<String> problems = new ArrayList<>();
   String moreLines = "";
 
   /** When a worker might step the job, by epoch. */
@@ -229,6 +230,7 @@ final class Story {
             Event.newBuilder().setBegun(Begun.newBuilder().setTimeUs(ms(0) * 1000)),
             Event.newBuilder().setAudit(audit),
             Event.newBuilder().setEnded(ended)),
+        problems.stream().map(problem -> Event.newBuilder().setProblem(problem)),
         outages.stream().map(outage -> Event.newBuilder().setOutage(outage)),
         Stream.concat(Stream.of(create, move, probe, count, watch), moreCalls.stream())
             .map(call -> Event.newBuilder().setCall(call)));

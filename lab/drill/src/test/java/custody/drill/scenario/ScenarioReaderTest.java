@@ -48,7 +48,7 @@ class ScenarioReaderTest {
             new Line(3, 0, new Op.Move("eu-17", "z02", 1)),
             new Line(5, 500, new Op.Drain("z01", List.of(), Map.of(), 30_000)),
             new Line(6, 900, new Op.Cut(List.of("z01"), List.of("z03", "sink"), 8000, false)),
-            new Line(7, 900, new Op.Harm(Op.Harm.Kind.WIPE, List.of("sink"), "2", 1)));
+            new Line(7, 900, new Op.Harm(Op.Harm.Kind.WIPE, List.of("sink"), "2", 1, 0, 0)));
   }
 
   @Test
@@ -110,6 +110,8 @@ class ScenarioReaderTest {
           {"op":"create","zone":"z01","prefix":"a","count":1,"hops":3} | Make it even
           {"op":"link","a":["z01"],"b":["z02"],"loss":2}              | a number from 0 to 1
           {"op":"drain","zone":"z01","to":["z01"]}                    | cannot drain into itself
+          {"op":"slow","zone":"z01","who":"leader","for_ms":1}        | stop_ms
+          {"op":"link","a":["z01"],"b":["z02"],"burst":0.5}           | 1 or more
           {"op":"wipe","zone":"z01","who":"worker","for_ms":1}        | a worker has no disk
           {"op":"kill","zone":"z01","who":4,"for_ms":1}               | a number from 1 to 3
           """)
