@@ -77,3 +77,23 @@ collapsed cluster's disks settled every transfer, and the zones held exactly the
 
 **Forty zones did not fit.** At bbcc55c `full-size` held the load average above 100 on 32 cores, and its 41
 sites had 1,638 elections. It had not settled 170 s after its traffic ended.
+
+## When a move stopped making a job pay
+
+The first payment after an arrival had been the proof that a job ran, the end of its blackout and the end of a stall. Once due times
+travel, that payment may be a month away.
+
+| Option | Why not |
+| --- | --- |
+| Ask the zone whether the job is running | It is the zone's word, and says only that an order was sent. Polling 150,000 jobs is a load of its own. |
+| Give drills short steps | 2 million jobs would pay many times the real rate. |
+| Have the worker write to the sink on arrival | It puts a cost in every real move, for a test's sake. |
+| **A line in the worker's log, and waiting for the payment where it is within a minute** | Chosen. A drill of jobs that pay each minute takes up to a minute longer. |
+
+The line is the product's own word, so it only ends the blackout. A job that is due must still pay within the 30 s, and one that falls
+due later is timed again from then.
+
+**A rolled-back sink could pass.** It pays the lost steps again, so its ledger has no gap and soon outgrows every count that the drill read. Only
+the payments' times differ. The drill now keeps the newest payment at each look, and the final ledger must hold them all.
+
+**Salts cost a check.** The checker can no longer compute a Seal's state hash. It compares it with the ledger's for that step, and the next payment shows that the state was right.

@@ -56,3 +56,20 @@ The median is about two wake-ups, one to read and one to deliver. The aim of wel
 shown: on that machine a bare sleep missed it too. The profile's top is the kernel's task switches and TCP.
 Fewer threads save a third of the CPU and queue more, so there is one for every four cores, up to eight.
 The error only ever adds to a reported latency.
+
+## Real packets
+
+Behind the tunnels p99 was under 500 ms, and on separate machines with 1% loss it was 1 to 61 s. A carrier over UDP does its own
+recovery, so a proxy can be honest with it: lose the packet. The question was how a datagram finds its gate, when `--proxy` alone means that there is no UDP.
+
+| Option | Why not |
+| --- | --- |
+| A port for each sender and recipient | No header, but 40 zones of five replicas need some 50,000 sockets. |
+| A port for each recipient, with the sender known by its address | Workers send from ports that the drill cannot know, so it could not tell their site. |
+| SOCKS5 in full | Its UDP association lives on a TCP connection, which is one more thing that a cut must not close. |
+| **A port for each sender, and SOCKS5's datagram header alone** | Chosen: one socket a process, and one handler in the product. It rules out segmentation offload. |
+
+The sender's gate delivers, so a packet stays on one thread. Each gate has one heap of packets and one timer, and those due within 0.2 ms
+leave together. Loss follows Gilbert's two states. For a `burst` of 1 that model would never lose two packets in a row, so the chance of a second loss is at least `loss`.
+
+A gate that falls behind overflows its socket, which would pass for the link's loss. The drill reads the kernel's count of drops, and fails if there are any.

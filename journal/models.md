@@ -47,3 +47,23 @@ The handoff model found no flaw in the design.
 Messages from a leader that has since restarted, snapshots, membership changes, signing, and an
 operator's vouching. The handoff model has one job, and no Retire, relay or limit on unconfirmed
 records. The simulator runs those on the real code.
+
+## Due times, replays, marks, the early start and suspension
+
+These five are C++ and not Promela. They were written before their code, with a checker of under 200 lines that
+also asks whether the goal can still be reached from every state, and whether each situation that the
+model exists for was ever met. `suspension.cc` has its own, which keeps only a hash of each state, and can walk at random.
+`start.cc`, the instructions in `steps.cc`, and suspension itself are ahead of the code.
+
+Each rule is taken out in turn. The ones that looked needless:
+
+| Without | What breaks | Found within |
+| --- | --- | --- |
+| A digest that covers the state as well as the effects | A wrong step that pays nothing passes its replay | 8,846 states |
+| Counting a first delay from the highest of a majority's clocks, read after the write arrived | One slow clock makes the second step early | 46,029 and 59,960 |
+| A mark that hashes the log, and covers records too | A restored sink that has caught up in count is served | 55,707 and 32,991 |
+| Asking learners in way 1 | A term is won twice, with one disk lost during a promotion | 3.3 million |
+
+**Fitting two cores.** The widest searches have 6 to 27 million states each, and need up to 5 GiB. They are
+in `long-cases`. Every rule's counterexample is within the bounds that remain, and the 98 cases take 174 s, or 333 s of CPU,
+on a busy machine.

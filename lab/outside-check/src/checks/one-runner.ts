@@ -48,11 +48,12 @@ export const oneRunner: Check[] = [
           const references = payment.effects.map((effect) => effect.reference).join();
           if (references !== hashes[payment.step - 1]?.toString('hex')) yield quote(payment);
         }
-        for (const link of view.chain(asked.job)) {
-          if (link.type !== 'SEAL' && link.type !== 'CREATE') continue;
-          const wasPaid = link.step === 0 || paid[link.step - 1]?.epoch <= link.epoch;
-          if (!wasPaid || link.stateHash !== hashes[link.step]?.toString('base64'))
-            yield show(link);
+        // Salts are secret, so a sealed state is known only by the Create's hash or the ledger's.
+        const chain = view.chain(asked.job);
+        for (const seal of chain.filter(({ type }) => type === 'SEAL')) {
+          const source = seal.step === 0 ? chain[0] : paid[seal.step - 1];
+          const hash = source?.stateHash || hashes[seal.step]?.toString('base64');
+          if (!(source?.epoch <= seal.epoch) || seal.stateHash !== hash) yield show(seal);
         }
       }
     },

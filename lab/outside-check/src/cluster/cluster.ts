@@ -201,7 +201,13 @@ export class Cluster {
   ) {
     const dir = `${this.home}/${site}/${keys}`;
     const proxy = await this.network.proxyFor({ site, name: `${site}/${name}` });
-    const args = [...command, `--dir=${dir}`, `--proxy=${proxy}`, '--proxy-own-site'];
+    const args = [
+      ...command,
+      `--dir=${dir}`,
+      `--proxy=${proxy}`,
+      '--proxy-own-site',
+      '--proxy-udp',
+    ];
     const log = `${this.dir}/logs/${site}-${name}.log`;
     const process = new Process(
       site,

@@ -1,3 +1,4 @@
+import { createSocket, type RemoteInfo, type Socket as UdpSocket } from 'node:dgram';
 import { once } from 'node:events';
 import { createServer } from 'node:http';
 import { type AddressInfo, connect, type Socket } from 'node:net';
@@ -12,12 +13,14 @@ export interface End {
 export type Cut = (from: End, to: End) => boolean;
 
 /**
- * An HTTP CONNECT proxy for each process. A cut closes nothing: as on a dark link under TCP, bytes
- * wait, and arrive late if the connection is still there when it heals.
+ * An HTTP CONNECT proxy and a UDP relay for each process. A cut closes nothing: as on a dark link
+ * under TCP, bytes wait, and arrive late if the connection is still there when it heals. Datagrams
+ * are lost.
  */
 export class Network {
   readonly cuts = new Set<Cut>();
   readonly replicas = new Map<string, End>();
+  private readonly udpSenders = new Map<string, End>();
   private readonly tunnels = new Set<{ from: End; to: End; socket: Duplex }>();
 
   constructor(private readonly roundTripMs: (a: string, b: string) => number) {}
@@ -26,7 +29,16 @@ export class Network {
     const server = createServer().listen(0, '127.0.0.1');
     server.on('connect', (request, socket) => this.tunnel(from, request.url ?? '', socket));
     await once(server, 'listening');
-    return `127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const { port } = server.address() as AddressInfo;
+    const relay = createSocket('udp4').bind(port, '127.0.0.1');
+    try {
+      await once(relay, 'listening');
+    } catch {
+      server.close();
+      return this.proxyFor(from);
+    }
+    relay.on('message', (packet, sender) => this.forward(relay, from, packet, sender));
+    return `127.0.0.1:${port}`;
   }
 
   /** Breaks the connections, so that whatever was on its way is lost. */
@@ -34,6 +46,26 @@ export class Network {
     for (const { from, to, socket } of this.tunnels) {
       if (which(from, to) || which(to, from)) socket.destroy();
     }
+  }
+
+  /** A datagram's header names its recipient on the way in, and its sender on the way out. */
+  private forward(relay: UdpSocket, from: End, packet: Buffer, sender: RemoteInfo): void {
+    if (packet.length < 10) return;
+    this.udpSenders.set(`${sender.address}:${sender.port}`, from);
+    const [host, port] = [packet.subarray(4, 8).join('.'), packet.readUInt16BE(8)];
+    const to = this.replicas.get(`${host}:${port}`) ?? this.udpSenders.get(`${host}:${port}`);
+    if (!to) return;
+    packet.set(sender.address.split('.').map(Number), 4);
+    packet.writeUInt16BE(sender.port, 8);
+    setTimeout(() => this.isCut(from, to) || relay.send(packet, port, host), this.delay(from, to));
+  }
+
+  private delay(from: End, to: End): number {
+    return from.site === to.site ? 0 : this.roundTripMs(from.site, to.site) / 2;
+  }
+
+  private isCut(from: End, to: End): boolean {
+    return [...this.cuts].some((cut) => cut(from, to));
   }
 
   private async tunnel(from: End, address: string, near: Duplex): Promise<void> {
@@ -54,7 +86,7 @@ export class Network {
   }
 
   private relay(source: Duplex, target: Duplex, from: End, to: End): void {
-    const delay = from.site === to.site ? 0 : this.roundTripMs(from.site, to.site) / 2;
+    const delay = this.delay(from, to);
     let inOrder = Promise.resolve();
     const deliver = (action: () => void) => {
       const due = Date.now() + delay;
@@ -70,6 +102,6 @@ export class Network {
   }
 
   private async lit(from: End, to: End): Promise<void> {
-    while ([...this.cuts].some((cut) => cut(from, to))) await sleep(50);
+    while (this.isCut(from, to)) await sleep(50);
   }
 }
