@@ -4,6 +4,7 @@ import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.Cosignature;
 import custody.api.RecordsReply;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
@@ -25,7 +26,7 @@ record Notary(Site site, String roster, List<NoteSigner> signers) {
     List<String> addresses =
         IntStream.range(0, 3).mapToObj(i -> "127.0.0.1:" + (firstPort + 2 * i)).toList();
     Site site = SiteKeys.create(keys, name, addresses);
-    if (site.getRootKey().isEmpty()) {
+    if (Shards.isSink(name)) {
       return new Notary(site, "", List.of());
     }
     return new Notary(
