@@ -46,7 +46,8 @@ final class ProcessOptions {
 
   @Option(
       names = "--proxy-udp",
-      description = "The proxy relays UDP too, as a drill's does. Otherwise a proxy means gRPC only.")
+      description =
+          "The proxy relays UDP too, as a drill's does. Otherwise a proxy means gRPC only.")
   boolean proxyUdp;
 
   Route route() {
@@ -60,7 +61,8 @@ final class ProcessOptions {
     if (!address.hasPort()) {
       throw Failure.badInput("--proxy %s has no port. Write HOST:PORT", proxy);
     }
-    return new Route(new InetSocketAddress(address.getHost(), address.getPort()), proxyOwnSite, proxyUdp);
+    return new Route(
+        new InetSocketAddress(address.getHost(), address.getPort()), proxyOwnSite, proxyUdp);
   }
 
   /** Checks that the directory suits the command, and turns to a server's way of logging. */

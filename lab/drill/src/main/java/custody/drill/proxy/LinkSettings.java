@@ -12,7 +12,13 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param mbitPerSecond the cap that all the link's connections share, or 0 for none
  */
 public record LinkSettings(
-    double rttMs, double jitterMs, double loss, double burst, double duplicate, double mbitPerSecond, boolean udp) {
+    double rttMs,
+    double jitterMs,
+    double loss,
+    double burst,
+    double duplicate,
+    double mbitPerSecond,
+    boolean udp) {
   /** A link that nobody has set. */
   public static final LinkSettings PERFECT = new LinkSettings(0, 0, 0, 0, 0);
 

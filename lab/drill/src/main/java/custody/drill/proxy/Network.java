@@ -22,8 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The links between a drill's sites. Each process dials and sends through a {@link #gate} of its own, which
- * is how the network knows who is calling. Thread-safe.
+ * The links between a drill's sites. Each process dials and sends through a {@link #gate} of its
+ * own, which is how the network knows who is calling. Thread-safe.
  */
 public final class Network implements AutoCloseable {
   private record Host(String site, String process) {}
@@ -82,7 +82,11 @@ public final class Network implements AutoCloseable {
   /** The HTTP CONNECT proxy and UDP relay of one process, such as "replica-2". It never changes. */
   public InetSocketAddress gate(String site, String process) {
     return ports.computeIfAbsent(
-        host(site, process), caller -> gates.open(address -> way(caller, address), (sender, recipient) -> packetWay(caller, sender, recipient)));
+        host(site, process),
+        caller ->
+            gates.open(
+                address -> way(caller, address),
+                (sender, recipient) -> packetWay(caller, sender, recipient)));
   }
 
   /** How a process sends through its gate, by TCP and by UDP. */

@@ -36,7 +36,9 @@ final class Wiring implements AutoCloseable {
             .flatMap(harm -> harm.sites().stream())
             .collect(toSet());
     proxied =
-        !sitesWithIsolations.isEmpty() || scenario.ops(Op.Between.class).findAny().isPresent() || scenario.ops(Op.Harm.class).anyMatch(harm -> harm.kind() == Op.Harm.Kind.MAROON);
+        !sitesWithIsolations.isEmpty()
+            || scenario.ops(Op.Between.class).findAny().isPresent()
+            || scenario.ops(Op.Harm.class).anyMatch(harm -> harm.kind() == Op.Harm.Kind.MAROON);
     Set<SitePair> messageLevel =
         scenario
             .ops(Op.Between.class)
@@ -61,7 +63,13 @@ final class Wiring implements AutoCloseable {
 
   private static LinkSettings settings(Op.Link link) {
     return new LinkSettings(
-        link.rttMs(), link.jitterMs(), link.loss(), link.burst(), link.duplicate(), link.mbitPerSecond(), link.udp());
+        link.rttMs(),
+        link.jitterMs(),
+        link.loss(),
+        link.burst(),
+        link.duplicate(),
+        link.mbitPerSecond(),
+        link.udp());
   }
 
   Route route(Node node) {
@@ -111,7 +119,9 @@ final class Wiring implements AutoCloseable {
   Optional<String> problem() {
     return Optional.of(network.packetsMishandled())
         .filter(count -> count > 0)
-        .map(count -> "The drill fell behind, and lost %,d UDP packets that the scenario spares. Use more cores.".formatted(count));
+        .map(count ->
+            "The drill fell behind, and lost %,d UDP packets that the scenario spares. Use more cores."
+                .formatted(count));
   }
 
   @Override

@@ -124,7 +124,8 @@ public sealed interface Op {
    *     replica's number
    * @param stopMs with {@code runMs}, the turns of a slow process; otherwise 0
    */
-  record Harm(Kind kind, List<String> sites, String who, long forMs, long stopMs, long runMs) implements Fault {
+  record Harm(Kind kind, List<String> sites, String who, long forMs, long stopMs, long runMs)
+      implements Fault {
     public static final String LEADER = "leader";
     public static final String FOLLOWER = "follower";
     public static final String WORKER = "worker";

@@ -1,8 +1,8 @@
 package custody.drill.proxy;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.transport.RelayedDatagrams;
@@ -33,7 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 class PacketLevelTest {
   private record Arrival(int number, InetSocketAddress sender, long nanos) {}
 
-  private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Host worker = new Host();
   private final Host replica = new Host();
   private final Network network;
