@@ -56,6 +56,15 @@ one looks done at some other site.
 - The highest replica number is stored before a directory is made. For an old site it is bounded from the description's version,
   since each addition and removal took one.
 
+The steps live in `keys`, behind the interface `RunningSites`. `KilledChangesTest` ends each change before and after every call
+that it makes, runs it again, and checks every site.
+
+## New addresses
+
+Raft knows a member by number and address, in logs and snapshots. When all addresses change at once there is no quorum to change that.
+Rewriting each replica's log offline, or a number-only identity, would both touch the format and the restart rule. Instead the
+description keeps the address at which a replica joined as its name in Raft, and the server dials the present one. Replication is unchanged.
+
 ## Protocol versions
 
 A replica states its version in a header of each stream. 0.2.0 ignores headers, so refusing its streams is not enough: the dialling end

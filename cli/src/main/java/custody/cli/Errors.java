@@ -2,6 +2,7 @@ package custody.cli;
 
 import custody.core.Refused;
 import custody.drill.DrillException;
+import custody.keys.ChangeException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -55,7 +56,7 @@ public final class Errors {
       case FileAlreadyExistsException e -> Failure.badInput("%s already exists", messageOf(e));
       case AccessDeniedException e -> Failure.badInput("no permission for %s", messageOf(e));
       case IllegalArgumentException _, Refused _ -> new Failure(Exit.BAD_INPUT, messageOf(error));
-      case IOException _, UncheckedIOException _, DrillException _ ->
+      case IOException _, UncheckedIOException _, DrillException _, ChangeException _ ->
           new Failure(Exit.FAILED, messageOf(error));
       default -> new Failure(Exit.BUG, error.toString());
     };

@@ -9,8 +9,6 @@ import custody.api.Site;
 import custody.lineage.Descriptions;
 import custody.lineage.Roster;
 import custody.transport.Credentials;
-import custody.transport.Directory;
-import custody.transport.FederationFile;
 import custody.transport.KeyFiles;
 import custody.transport.Trust;
 import java.nio.file.Files;
@@ -20,12 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Replaces the keys in a directory that {@link SiteKeys} made.
- *
- * <p>To revoke a TLS key with traffic running: {@link #addAuthority} and tell every site; {@link
- * #promoteAuthority}, delete the key's directory and {@link #renewCertificates}; {@link
- * #dropOldAuthorities} and tell every site. To replace a signing key: {@link SigningKeys#add}, then
- * {@link #nextRoster}. Each step may be interrupted and repeated.
+ * Replaces the keys in a directory that {@link SiteKeys} made. Each step may be interrupted and
+ * repeated. {@link TlsRotation} and {@link RosterChange} put them in order.
  */
 public final class Rotation {
   private Rotation() {}
@@ -50,20 +44,21 @@ public final class Rotation {
     KeyFiles.rename(keys.nextAuthorityFile(), keys.authorityFile(keys.site().getVersion()));
   }
 
-  public static boolean hasEverRotated(Path directory) {
-    return new SiteDirectory(directory).authorityFiles().size() > 1;
-  }
-
   /**
    * The unsigned description that {@link #dropOldAuthorities} would make.
    *
    * @throws IllegalArgumentException if that would revoke a certificate in this directory
    */
-  public static Site withoutOldAuthorities(Path directory) {
+  static Site withoutOldAuthorities(Path directory) {
     var keys = new SiteDirectory(directory);
     Site site = keys.signedSite();
     Site next = site.toBuilder().setTlsAuthority(keys.issuingAuthority().pem()).build();
-    Trust trust = new Directory(FederationFile.of(List.of(next))).trust();
+    Trust trust = Trust.of(next);
+    if (keys.authorityFiles().size() == 1 && !Files.exists(keys.nextAuthorityFile())) {
+      throw new IllegalArgumentException(
+          "%1$s has no old authority. Begin with `custody keys rotate-tls %1$s`"
+              .formatted(site.getName()));
+    }
     if (Files.exists(keys.nextAuthorityFile())
         || !holders(keys, site).stream().allMatch(it -> trust.accepts(Credentials.load(it)))) {
       throw new IllegalArgumentException(

@@ -68,6 +68,11 @@ public final class SigningKeys {
     }
   }
 
+  /** The name in each of a replica's verifier keys. */
+  public static String name(String zone, int number) {
+    return zone + "/" + SiteDirectory.replicaName(number);
+  }
+
   private static String keyName(Path replicaDirectory) {
     var replica = Credentials.load(replicaDirectory).caller();
     return replica.site() + "/" + replica.name();

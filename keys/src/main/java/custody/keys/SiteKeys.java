@@ -6,6 +6,7 @@ import custody.api.Shards;
 import custody.api.Site;
 import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
+import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.FederationFile;
 import custody.transport.KeyFiles;
@@ -139,6 +140,29 @@ public final class SiteKeys {
       SigningKeys.add(replica);
       KeyFiles.write(replica.resolve(ROSTER), KeyFiles.read(keys.roster()));
     }
+  }
+
+  /** Moves each replica, in order, to its new address, with a certificate that names that. */
+  public static Site readdress(Path directory, List<String> addresses) {
+    var keys = new SiteDirectory(directory);
+    Site site = keys.signedSite();
+    if (addresses.size() != site.getReplicasCount()) {
+      throw new IllegalArgumentException(
+          "%s has %d replicas, not %d: give an address for each, changed or not"
+              .formatted(site.getName(), site.getReplicasCount(), addresses.size()));
+    }
+    var next = site.toBuilder();
+    for (int i = 0; i < addresses.size(); i++) {
+      String first = Addresses.first(site.getReplicas(i));
+      next.getReplicasBuilder(i)
+          .setAddress(addresses.get(i))
+          .setFirstAddress(first.equals(addresses.get(i)) ? "" : first);
+    }
+    FederationFile.checkReplicas(next);
+    List<Member> moved =
+        next.getReplicasList().stream().filter(it -> !site.getReplicasList().contains(it)).toList();
+    moved.forEach(member -> keys.certifyReplica(keys.issuingAuthority(), site.getName(), member));
+    return moved.isEmpty() ? site : keys.publish(next);
   }
 
   /** Leaves replicas out of the site's description, if it lists them. Their files stay. */

@@ -9,9 +9,8 @@ import custody.api.Member;
 import custody.api.Site;
 import custody.lineage.Descriptions;
 import custody.transport.Credentials;
-import custody.transport.Directory;
-import custody.transport.FederationFile;
 import custody.transport.KeyFiles;
+import custody.transport.Trust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,9 +127,7 @@ class ChangesTest {
   }
 
   private static boolean accepts(Site site, Path holder) {
-    return new Directory(FederationFile.of(List.of(site)))
-        .trust()
-        .accepts(Credentials.load(holder));
+    return Trust.of(site).accepts(Credentials.load(holder));
   }
 
   private static void assertRefused(Runnable change, String cause) {

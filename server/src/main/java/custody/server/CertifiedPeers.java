@@ -13,7 +13,8 @@ import io.grpc.ManagedChannel;
 record CertifiedPeers(String site, Dialer dialer) implements Peers {
   @Override
   public ManagedChannel dial(int number, String address) {
-    return dialer.dialSibling(SiteDirectory.replicaName(number), address);
+    return dialer.dialSibling(
+        SiteDirectory.replicaName(number), Membership.present(described(), address));
   }
 
   @Override
@@ -23,7 +24,10 @@ record CertifiedPeers(String site, Dialer dialer) implements Peers {
 
   @Override
   public boolean isListed(int number, String address) {
-    Site described = requireNonNull(dialer.directory().site(site));
-    return address.equals(Membership.addresses(described).get(number));
+    return address.equals(Membership.addresses(described()).get(number));
+  }
+
+  private Site described() {
+    return requireNonNull(dialer.directory().site(site));
   }
 }

@@ -12,6 +12,7 @@ import custody.core.Leader;
 import custody.core.Refused;
 import custody.lineage.Descriptions;
 import custody.replication.Replica;
+import custody.transport.Addresses;
 import custody.transport.FederationFile;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,9 +39,19 @@ final class Membership {
     this.machine = machine;
   }
 
+  /** As Raft knows the replicas, which never changes. {@link #present} says where they are. */
   static Map<Integer, String> addresses(Site site) {
     return site.getReplicasList().stream()
-        .collect(Collectors.toMap(Member::getNumber, Member::getAddress));
+        .collect(Collectors.toMap(Member::getNumber, Addresses::first));
+  }
+
+  /** Where the replica that Raft knows by this address listens now. */
+  static String present(Site site, String address) {
+    return site.getReplicasList().stream()
+        .filter(member -> Addresses.first(member).equals(address))
+        .map(Member::getAddress)
+        .findFirst()
+        .orElse(address);
   }
 
   /** The site's own description is acknowledged only once its replicas are the ones listed. */

@@ -110,7 +110,11 @@ final class Seat implements StateMachine<Committed>, Siblings {
 
   Throwable notLeader() {
     Replica.Status status = replica.status();
-    return Listener.notLeader(status.leading() ? "" : status.leader());
+    return Listener.notLeader(status.leading() ? "" : leaderAddress(status));
+  }
+
+  String leaderAddress(Replica.Status status) {
+    return Membership.present(requireNonNull(directory.site(site)), status.leader());
   }
 
   /** Makes one call, from any thread. */

@@ -1,6 +1,7 @@
 package custody.transport;
 
 import com.google.common.net.HostAndPort;
+import custody.api.Member;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -50,6 +51,11 @@ public final class Addresses {
   public static InetSocketAddress resolve(String address) {
     var parsed = HostAndPort.fromString(address);
     return new InetSocketAddress(parsed.getHost(), parsed.getPort());
+  }
+
+  /** Where the replica joined its site. It is known to Raft by that, wherever it is now. */
+  public static String first(Member replica) {
+    return replica.getFirstAddress().isEmpty() ? replica.getAddress() : replica.getFirstAddress();
   }
 
   private static IllegalArgumentException malformed(String address) {

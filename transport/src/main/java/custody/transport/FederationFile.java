@@ -92,6 +92,7 @@ public final class FederationFile {
     require(site.getReplicasCount() > 0, name + " has no replicas: list their addresses");
     var numbers = new HashSet<Integer>();
     var addresses = new HashSet<String>();
+    var firstAddresses = new HashSet<String>();
     for (var replica : site.getReplicasList()) {
       require(
           replica.getNumber() > 0 && numbers.add(replica.getNumber()),
@@ -101,6 +102,10 @@ public final class FederationFile {
               && addresses.add(Addresses.https(replica.getAddress())),
           "replicas of %s collide at %s: each needs its port and the next one"
               .formatted(name, replica.getAddress()));
+      require(
+          firstAddresses.add(Addresses.first(replica)),
+          "a replica of %s joined at %s, and is still known by that: choose another port"
+              .formatted(name, Addresses.first(replica)));
     }
   }
 

@@ -44,6 +44,11 @@ public final class Trust {
     this.sites = sites;
   }
 
+  /** Trusts this description alone. */
+  public static Trust of(Site site) {
+    return new Trust(name -> name.equals(site.getName()) ? site : null);
+  }
+
   /** Has the provider check certificates' signatures. It is the last choice for all else. */
   static void checkSignaturesWith(Provider provider) {
     Security.addProvider(provider);

@@ -9,13 +9,16 @@ import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Listing;
 import custody.cli.output.Output;
-import custody.client.CustodyClient;
+import custody.keys.RosterChange;
 import custody.keys.Rotation;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
+import custody.keys.TlsRotation;
 import custody.lineage.Roster;
 import custody.server.migration.RootSigning;
 import custody.transport.Credentials;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,32 +131,30 @@ public final class KeysCommand {
               paramLabel = "KEY",
               description = "An old key whose past signatures are to count for nothing too.")
           @Nullable List<String> revoke) {
-    try (CustodyClient client = own.open()) {
-      Roster before = RosterChange.inForce(client, Sites.zone(client.directory(), own.name));
-      RosterChange.Outcome outcome =
-          new RosterChange(own, client).apply(Objects.requireNonNullElse(revoke, List.of()));
-      Roster roster = outcome.roster();
-      if (!outcome.unasked().isEmpty()) {
-        throw Failure.failed(
-            "roster %d is in force, but still has the old key of each replica that could name no other: %s. Mend or replace those, and run this again",
-            roster.version(), String.join("; ", outcome.unasked()));
-      }
-      long kept = roster.keys().stream().filter(before.keys()::contains).count();
-      own.output.say(
-          Map.of(
-              "roster_version", roster.version(),
-              "keys", roster.keys(),
-              "announcement", outcome.told()),
-          kept == roster.keys().size()
-              ? "No replica has a newer key than roster %d lists. %s"
-                  .formatted(roster.version(), outcome.told())
-              : "Roster %d is in force, with %s of %d. Those that they replace certify nothing new. %s"
-                  .formatted(
-                      roster.version(),
-                      Text.count(roster.keys().size() - kept, "new key"),
-                      roster.keys().size(),
-                      outcome.told()));
+    List<String> revoked = Objects.requireNonNullElse(revoke, List.of());
+    RosterChange.Outcome outcome = own.change(change -> new RosterChange(change).apply(revoked));
+    Roster roster = outcome.roster();
+    Announcement told = own.toldTo(outcome.told());
+    if (!outcome.unasked().isEmpty()) {
+      throw Failure.failed(
+          "roster %d is in force, but still has the old key of each replica that could name no other: %s. Mend or replace those, and run this again",
+          roster.version(), String.join("; ", outcome.unasked()));
     }
+    long kept = roster.keys().stream().filter(outcome.before().keys()::contains).count();
+    own.output.say(
+        Map.of(
+            "roster_version", roster.version(),
+            "keys", roster.keys(),
+            "announcement", told),
+        kept == roster.keys().size()
+            ? "No replica has a newer key than roster %d lists. %s"
+                .formatted(roster.version(), told)
+            : "Roster %d is in force, with %s of %d. Those that they replace certify nothing new. %s"
+                .formatted(
+                    roster.version(),
+                    Text.count(roster.keys().size() - kept, "new key"),
+                    roster.keys().size(),
+                    told));
   }
 
   @Command(
@@ -175,7 +176,7 @@ public final class KeysCommand {
       name = "renew-tls",
       description = "Give every holder a new key and certificate from the same authority.")
   void renewTls(@Mixin OwnSite own) {
-    new TlsRotation(own).renew("");
+    sayRenewed(own, Rotation.renewCertificates(own.directory()), "");
   }
 
   @Command(
@@ -188,13 +189,31 @@ public final class KeysCommand {
               paramLabel = "SITE",
               description = "Do not wait for this site to trust the new authority.")
           @Nullable List<String> without) {
-    new TlsRotation(own).begin(Objects.requireNonNullElse(without, List.of()));
+    List<String> skipped = Objects.requireNonNullElse(without, List.of());
+    var directory = new Directory(FederationFile.read(own.connection.home().federationFile()));
+    skipped.forEach(name -> Sites.site(directory, name));
+    sayRenewed(
+        own,
+        own.change(change -> new TlsRotation(change).begin(skipped)),
+        " Then run `custody keys revoke-old-tls %s`: until then the old ones work too."
+            .formatted(own.name));
   }
 
   @Command(
       name = "revoke-old-tls",
       description = "Revoke every certificate from before `keys rotate-tls`.")
   void revokeOldTls(@Mixin OwnSite own) {
-    new TlsRotation(own).finish();
+    Announcement told = own.toldTo(own.change(change -> new TlsRotation(change).finish()));
+    own.output.say(
+        told,
+        "Every certificate of %s from before its last `keys rotate-tls` is revoked. %s"
+            .formatted(own.name, told));
+  }
+
+  private static void sayRenewed(OwnSite own, List<Caller> holders, String next) {
+    own.output.say(
+        Map.of("renewed", holders.stream().map(Caller::toString).toList()),
+        "Renewed %s in %s. Give those who run from elsewhere the federation file, then their tls.key and tls.crt; no restart is needed.%s"
+            .formatted(Text.count(holders.size(), "certificate"), own.directory(), next));
   }
 }

@@ -10,8 +10,8 @@ import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.output.Output;
-import custody.cli.zone.SiteStatus;
 import custody.client.CustodyClient;
+import custody.keys.SiteChange;
 import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
 import java.nio.file.Path;
@@ -26,10 +26,9 @@ import picocli.CommandLine.Parameters;
 /** {@code custody replica}. */
 @Command(
     name = "replica",
-    description = "Add, remove and vouch for a site's replicas.",
+    description = "Add, remove, readdress and vouch for a site's replicas.",
     synopsisSubcommandLabel = "COMMAND")
 public final class ReplicaCommand {
-  private static final int FEWEST = 3;
   private static final String RISK =
       """
       A replica cannot tell an old copy of its disk from a good one, so it waits for its peers.
@@ -73,31 +72,7 @@ public final class ReplicaCommand {
       name = "apply",
       description = "Make the running site's replicas and roster match its site.json.")
   void apply(@Mixin OwnSite own) {
-    try (CustodyClient client = own.open()) {
-      List<Member> before = own.inForce(client).getReplicasList();
-      own.tellItself(client);
-      Site site = own.description();
-
-      own.awaitClear(() ->
-          SiteStatus.askReplicas(client, own.newcomers(before)).stream()
-              .filter(replica -> !replica.serves())
-              .findFirst()
-              .map(replica ->
-                  "replica "
-                      + replica.number()
-                      + " "
-                      + replica.obstacle()
-                      + ". Run this again once it has caught up."));
-      Announcement told =
-          own.isSink()
-              ? own.tellOthers(client)
-              : new RosterChange(own, client).apply(List.of()).told();
-      String numbers =
-          site.getReplicasList().stream()
-              .map(it -> Integer.toString(it.getNumber()))
-              .collect(joining(", "));
-      own.output.say(told, "%s has the replicas %s. %s".formatted(own.name, numbers, told));
-    }
+    sayReplicas(own, own.change(SiteChange::apply));
   }
 
   @Command(
@@ -111,29 +86,36 @@ public final class ReplicaCommand {
               paramLabel = "NUMBER",
               description = "As in `custody status SITE`.")
           Set<Integer> numbers) {
-    Site site = own.description();
-    // A number that is used but not listed is that of a removal which may not have finished.
-    int last = new SiteDirectory(own.directory()).lastNumber();
-    numbers.stream().filter(it -> it < 1 || it > last).forEach(it -> member(site, it));
-    if (site.getReplicasList().stream().filter(it -> !numbers.contains(it.getNumber())).count()
-        < FEWEST) {
-      throw Failure.badInput(
-          "a site needs %d replicas. First make the replacement with `custody replica add`",
-          FEWEST);
-    }
-    try (CustodyClient client = own.open()) {
-      List<SiteStatus.Replica> staying =
-          SiteStatus.askReplicas(client, site).stream()
-              .filter(it -> !numbers.contains(it.number()))
-              .toList();
-      if (staying.stream().filter(it -> it.info() != null).count() <= staying.size() / 2) {
-        throw Failure.failed(
-            "too few of the other replicas are up to run %s. See `custody status %s`",
-            own.name, own.name);
-      }
-    }
-    var _ = SiteKeys.removeReplicas(own.directory(), numbers);
-    apply(own);
+    sayReplicas(own, own.change(change -> change.remove(numbers)));
+  }
+
+  private static void sayReplicas(OwnSite own, List<String> sitesTold) {
+    Announcement told = own.toldTo(sitesTold);
+    String numbers =
+        own.description().getReplicasList().stream()
+            .map(it -> Integer.toString(it.getNumber()))
+            .collect(joining(", "));
+    own.output.say(told, "%s has the replicas %s. %s".formatted(own.name, numbers, told));
+  }
+
+  @Command(
+      name = "readdress",
+      description = "Give a site's replicas new addresses. The site may be down.")
+  void readdress(
+      @Mixin OwnSite own,
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "HOST:PORT",
+              description = "One for each replica, in order of number.")
+          List<String> addresses) {
+    Path file = own.connection.home().federationFile();
+    Site site = SiteKeys.readdress(own.directory(), addresses);
+    var _ = Federations.add(file, List.of(site));
+    own.output.say(
+        site,
+        "%s lists the new addresses. Give it to the replicas and workers, and each replica that moved its new tls.key and tls.crt from %s. Restart those, then run `custody replica apply %s`."
+            .formatted(file, own.directory(), own.name));
   }
 
   @Command(

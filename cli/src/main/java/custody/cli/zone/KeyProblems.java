@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import custody.api.ReplicaInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
-import custody.keys.SiteDirectory;
+import custody.keys.SigningKeys;
 import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
 import custody.transport.Protocol;
@@ -49,13 +49,15 @@ final class KeyProblems {
     List<String> keys = Roster.open(zone.getRoster(), site.getName(), site.getRootKey()).keys();
     Set<String> signers = keys.stream().map(key -> VerifierKey.parse(key).name()).collect(toSet());
     if (!signers.equals(
-        site.getReplicasList().stream().map(it -> signer(site, it.getNumber())).collect(toSet()))) {
+        site.getReplicasList().stream()
+            .map(it -> SigningKeys.name(site.getName(), it.getNumber()))
+            .collect(toSet()))) {
       problems.add(
           "its roster does not list its present replicas, so one failure may stop it signing. Run `custody replica apply %s`"
               .formatted(site.getName()));
     }
     for (ReplicaInfo replica : replicas) {
-      if (signers.contains(signer(site, replica.getNumber()))
+      if (signers.contains(SigningKeys.name(site.getName(), replica.getNumber()))
           && replica.getSigningProblem().isEmpty()
           && Collections.disjoint(keys, replica.getSigningKeysList())) {
         problems.add(
@@ -63,10 +65,6 @@ final class KeyProblems {
                 .formatted(replica.getNumber(), site.getName()));
       }
     }
-  }
-
-  private static String signer(Site site, int number) {
-    return site.getName() + "/" + SiteDirectory.replicaName(number);
   }
 
   private static void checkDescriptions(

@@ -98,6 +98,25 @@ class ReshapeIT {
   }
 
   @Test
+  void aZoneComesBackWithItsDisksAtOtherAddresses() {
+    try (var traffic = new Traffic(cluster, "busy")) {
+      IntStream.rangeClosed(1, 3).forEach(number -> processes.kill(Node.replica("z01", number)));
+      cluster.ok(
+          "replica",
+          "readdress",
+          "z01",
+          processes.freeAddress(),
+          processes.freeAddress(),
+          processes.freeAddress());
+      IntStream.rangeClosed(1, 3).forEach(number -> cluster.serve("node", "z01/replica-" + number));
+
+      cluster.ok("replica", "apply", "z01", "--timeout", "2m");
+      eventually(() -> cluster.ok("status"));
+      traffic.awaitMore();
+    }
+  }
+
+  @Test
   void aLeaderThatIsRemovedSaysSoAndEndsAndItsCertificateCopiesNothing() throws Exception {
     try (var traffic = new Traffic(cluster, "busy")) {
       Node leader = processes.leader("z01");

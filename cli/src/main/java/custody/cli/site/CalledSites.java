@@ -1,0 +1,128 @@
+package custody.cli.site;
+
+import custody.api.Shards;
+import custody.api.Site;
+import custody.api.ZoneInfo;
+import custody.cli.Connection;
+import custody.cli.Sites;
+import custody.cli.zone.SiteStatus;
+import custody.client.CustodyClient;
+import custody.drill.Await;
+import custody.keys.RunningSites;
+import custody.lineage.Roster;
+import custody.transport.Credentials;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import custody.transport.Route;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** The running sites, called as one site's operator where there is no certificate of their own. */
+final class CalledSites implements RunningSites, AutoCloseable {
+  /** One answer is enough for {@link #has}, so a replica that hangs is not worth the full wait. */
+  private static final Duration GLANCE = Duration.ofSeconds(5);
+
+  private final Connection connection;
+  private final List<Credentials> credentials;
+  private final CustodyClient client;
+
+  CalledSites(Connection connection, String own) {
+    this.connection = connection;
+    var directory = new Directory(FederationFile.read(connection.home().federationFile()));
+    credentials =
+        connection.credentials(directory).stream()
+            .sorted(Comparator.comparing(it -> !it.caller().site().equals(own)))
+            .toList();
+    client = open(directory);
+  }
+
+  @Override
+  public List<String> names() {
+    return Sites.names(client.directory());
+  }
+
+  @Override
+  public List<Credentials> credentials() {
+    return credentials;
+  }
+
+  @Override
+  public Site description(String site) {
+    return Shards.isSink(site)
+        ? Sites.site(
+            new Directory(CustodyClient.await(client.sink().shard(site).info()).getFederation()),
+            site)
+        : zone(site).getSite();
+  }
+
+  @Override
+  public Roster roster(String zone) {
+    String rootKey = Sites.site(client.directory(), zone).getRootKey();
+    return Roster.open(zone(zone).getRoster(), zone, rootKey);
+  }
+
+  @Override
+  public void tellItself(Site site) {
+    var _ = CustodyClient.await(Announcement.tell(client, site.getName(), site));
+    var _ = Federations.add(connection.home().federationPath(), List.of(site));
+    client.directory().learn(site);
+  }
+
+  @Override
+  public void tell(List<String> listeners, Site site) {
+    var _ = Announcement.to(listeners, client, site);
+  }
+
+  @Override
+  public long install(Roster roster) {
+    return CustodyClient.await(client.zone(roster.zone()).setRoster(roster.note()))
+        .getLatestTimeMs();
+  }
+
+  @Override
+  public boolean has(String site, Roster roster) {
+    return SiteStatus.askReplicas(client, Sites.site(client.directory(), site), GLANCE).stream()
+        .map(SiteStatus.Replica::info)
+        .anyMatch(it ->
+            it != null && it.getRosterVersionsOrDefault(roster.zone(), 0) >= roster.version());
+  }
+
+  @Override
+  public List<Replica> askReplicas(Site site) {
+    return ask(client, site);
+  }
+
+  @Override
+  public List<Replica> askStrictly(Site site) {
+    try (CustodyClient strict = open(new Directory(FederationFile.of(List.of(site))))) {
+      return ask(strict, site);
+    }
+  }
+
+  @Override
+  public void await(Supplier<Optional<String>> obstacle) {
+    Await.until(connection.timeout(), Duration.ofMillis(200), obstacle);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private CustodyClient open(Directory directory) {
+    return new CustodyClient(directory, credentials, _ -> Route.DIRECT, connection.timeout());
+  }
+
+  private ZoneInfo zone(String name) {
+    return CustodyClient.await(client.zone(name).info());
+  }
+
+  private static List<Replica> ask(CustodyClient client, Site site) {
+    return SiteStatus.askReplicas(client, site).stream()
+        .map(it -> new Replica(it.number(), it.info(), it.serves() ? "" : it.obstacle()))
+        .toList();
+  }
+}

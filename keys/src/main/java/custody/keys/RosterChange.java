@@ -1,0 +1,106 @@
+package custody.keys;
+
+import custody.api.ReplicaInfo;
+import custody.api.RetiredRoster;
+import custody.api.Site;
+import custody.keys.RunningSites.Replica;
+import custody.lineage.LineageException;
+import custody.lineage.Roster;
+import custody.lineage.VerifierKey;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Makes a zone's roster list the newest signing key of each of its replicas. */
+public record RosterChange(SiteChange change) {
+  /**
+   * What is now true at every site.
+   *
+   * @param unasked for each replica that keeps its key only since it could name none, the reason
+   */
+  public record Outcome(Roster before, Roster roster, List<String> told, List<String> unasked) {}
+
+  /** The revoked keys' past signatures then count for nothing either. */
+  public Outcome apply(List<String> revoked) {
+    Site zone = change.description();
+    long lastSigned = Rotation.roster(change.directory()).version();
+    change.tellItself();
+    Roster before = change.sites().roster(zone.getName());
+    var keys = new ArrayList<String>();
+    var unasked = new ArrayList<String>();
+    // Asks the replicas themselves: a roster of keys that they lack would stop the zone signing.
+    for (Replica replica : change.sites().askReplicas(zone)) {
+      ReplicaInfo info = replica.info();
+      if (info != null && info.getSigningKeysCount() > 0) {
+        keys.add(info.getSigningKeysList().getLast());
+      } else {
+        keys.add(presentKey(replica, before));
+        String why = info == null ? replica.obstacle() : "cannot sign: " + info.getSigningProblem();
+        unasked.add("replica " + replica.number() + " " + why);
+      }
+    }
+    zone.getRevokedKeysList().forEach(key -> checkRevocable(zone, key, keys));
+    revoked.forEach(key -> checkRevocable(zone, key, keys));
+    // A roster that was signed but never installed is superseded too.
+    Roster roster =
+        keys.equals(before.keys()) && lastSigned == before.version()
+            ? before
+            : Rotation.nextRoster(change.directory(), keys);
+    install(zone, roster, revoked);
+    List<String> told = change.tellOthers(List.of());
+    told.forEach(site -> awaitAt(site, roster));
+    return new Outcome(before, roster, told, unasked);
+  }
+
+  private void install(Site zone, Roster roster, List<String> revoked) {
+    // By this machine's clock alone, a zone whose own is ahead would lose its latest records.
+    long lastMs = Math.max(change.sites().install(roster), System.currentTimeMillis());
+    long retired =
+        zone.getRetiredRostersList().stream().mapToLong(RetiredRoster::getVersion).max().orElse(0);
+    if (retired < roster.version() - 1 || !zone.getRevokedKeysList().containsAll(revoked)) {
+      Rotation.retireOldRosters(change.directory(), Instant.ofEpochMilli(lastMs), revoked);
+      change.tellItself();
+    }
+  }
+
+  /** The zone hands its roster to each site by itself. */
+  private void awaitAt(String site, Roster roster) {
+    String lacking =
+        "%s has not heard of %s, and still takes the old keys. See `custody status`, and run this again."
+            .formatted(site, roster);
+    RunningSites sites = change.sites();
+    sites.await(() -> sites.has(site, roster) ? Optional.empty() : Optional.of(lacking));
+  }
+
+  private static String presentKey(Replica replica, Roster roster) {
+    String owner = SigningKeys.name(roster.zone(), replica.number());
+    return roster.keys().stream()
+        .filter(key -> ownerOf(key).equals(owner))
+        .findFirst()
+        .orElseThrow(() ->
+            new ChangeException(
+                "%s has no key in the roster, and has not named one. Start it, then run this again",
+                owner));
+  }
+
+  private static void checkRevocable(Site zone, String key, List<String> staying) {
+    if (!ownerOf(key).startsWith(zone.getName() + "/")) {
+      throw new IllegalArgumentException(
+          "%s is not a key of %s. See `custody keys list`".formatted(key, zone.getName()));
+    } else if (staying.contains(key)) {
+      throw new IllegalArgumentException(
+          ownerOf(key)
+              + " has no newer key than a revoked one. Make one with `custody keys add-signing`, or replace the replica");
+    }
+  }
+
+  private static String ownerOf(String key) {
+    try {
+      return VerifierKey.parse(key).name();
+    } catch (LineageException e) {
+      throw new IllegalArgumentException(
+          key + " is not a signing key. Copy a whole one from `custody keys list`", e);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package custody.keys;
+
+import custody.api.Member;
+import custody.api.Shards;
+import custody.api.Site;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Puts into force what a site's directory says. No step is skipped because an earlier run seems to
+ * have made it, so any change may be killed and run again.
+ */
+public record SiteChange(Path directory, RunningSites sites) {
+  private static final int FEWEST_REPLICAS = 3;
+
+  /**
+   * Makes the replicas and the roster match the description, and returns who else has stored it.
+   */
+  public List<String> apply() {
+    Site newcomers = newcomers();
+    tellItself();
+    sites.await(() ->
+        sites.askReplicas(newcomers).stream()
+            .filter(replica -> !replica.obstacle().isEmpty())
+            .findFirst()
+            .map(replica ->
+                "replica %d %s. Run this again once it has caught up."
+                    .formatted(replica.number(), replica.obstacle())));
+    return Shards.isSink(newcomers.getName())
+        ? tellOthers(List.of())
+        : new RosterChange(this).apply(List.of()).told();
+  }
+
+  /** Takes replicas out, and applies that. A number that is out already may be half removed. */
+  public List<String> remove(Set<Integer> numbers) {
+    Site site = description();
+    int last = new SiteDirectory(directory).lastNumber();
+    for (int number : numbers) {
+      if (number < 1 || number > last) {
+        throw new IllegalArgumentException(
+            "%s has no replica %d. See `custody status`".formatted(site.getName(), number));
+      }
+    }
+    Site staying = only(site, member -> !numbers.contains(member.getNumber()));
+    if (staying.getReplicasCount() < FEWEST_REPLICAS) {
+      throw new IllegalArgumentException(
+          "a site needs %d replicas. First make the replacement with `custody replica add`"
+              .formatted(FEWEST_REPLICAS));
+    }
+    if (sites.askReplicas(staying).stream().filter(it -> it.info() != null).count()
+        <= staying.getReplicasCount() / 2) {
+      throw new ChangeException(
+          "too few of the other replicas are up to run %s. See `custody status %s`",
+          site.getName(), site.getName());
+    }
+    SiteKeys.removeReplicas(directory, numbers);
+    return apply();
+  }
+
+  Site description() {
+    return new SiteDirectory(directory).site();
+  }
+
+  void tellItself() {
+    Site newcomers = newcomers();
+    String name = newcomers.getName();
+    sites.await(() ->
+        sites.askReplicas(newcomers).stream()
+            .filter(replica -> replica.info() == null)
+            .findFirst()
+            .map(replica ->
+                "replica %d is to join %s, but %s. Start it and run `custody replica apply %s`, or remove it."
+                    .formatted(replica.number(), name, replica.obstacle(), name)));
+    sites.tellItself(description());
+  }
+
+  /** Returns the sites that were told. */
+  List<String> tellOthers(List<String> except) {
+    Site site = description();
+    List<String> others =
+        sites.names().stream()
+            .filter(name -> !name.equals(site.getName()) && !except.contains(name))
+            .toList();
+    sites.tell(others, site);
+    return others;
+  }
+
+  private Site newcomers() {
+    Site site = description();
+    List<Member> present = sites.description(site.getName()).getReplicasList();
+    return only(site, member -> !present.contains(member));
+  }
+
+  private static Site only(Site site, Predicate<Member> kept) {
+    return site.toBuilder()
+        .clearReplicas()
+        .addAllReplicas(site.getReplicasList().stream().filter(kept).toList())
+        .build();
+  }
+}

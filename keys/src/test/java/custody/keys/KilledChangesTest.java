@@ -1,0 +1,214 @@
+package custody.keys;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import custody.api.Caller;
+import custody.api.Member;
+import custody.api.ReplicaInfo;
+import custody.api.Site;
+import custody.lineage.Descriptions;
+import custody.lineage.Roster;
+import custody.lineage.VerifierKey;
+import custody.transport.Credentials;
+import custody.transport.Trust;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each change is killed before and after each of its writes in turn, and then run again. */
+class KilledChangesTest {
+  private static final List<String> SITES = List.of("z01", "z02", "sink");
+
+  @TempDir Path home;
+
+  @Test
+  void aRevokedCertificateEndsRefusedEverywhere() {
+    atEveryPoint(sites -> {
+      Path stolen = sites.zone.resolveSibling("stolen");
+      SiteKeys.issue(sites.zone, Caller.Role.OPERATOR, "alice", stolen);
+
+      sites.run(change -> new TlsRotation(change).begin(List.of()));
+      sites.run(change -> new TlsRotation(change).finish());
+
+      assertThat(sites.known.values())
+          .noneMatch(it -> Trust.of(it).accepts(Credentials.load(stolen)));
+    });
+  }
+
+  @Test
+  void aRevokedSigningKeyEndsOutOfTheRosterAndKnownAsRevokedEverywhere() {
+    atEveryPoint(sites -> {
+      String old = sites.roster.keys().getFirst();
+      String added = SigningKeys.add(sites.zone.resolve("replica-1"));
+
+      sites.run(change -> new RosterChange(change).apply(List.of(old)));
+
+      assertThat(sites.roster.keys()).hasSize(3).contains(added).doesNotContain(old);
+      assertThat(sites.known.values())
+          .allSatisfy(it -> {
+            assertThat(it.getRevokedKeysList()).containsExactly(old);
+            assertThat(it.getRetiredRostersList().getLast().getVersion())
+                .isEqualTo(sites.roster.version() - 1);
+          });
+    });
+  }
+
+  @Test
+  void aReplacementEndsInTheRosterAndKnownEverywhere() {
+    atEveryPoint(sites -> {
+      SiteKeys.addReplicas(sites.zone, List.of("d:1"));
+
+      sites.run(change -> change.remove(Set.of(2)));
+
+      assertThat(sites.roster.keys())
+          .map(key -> VerifierKey.parse(key).name())
+          .containsExactly("z01/replica-1", "z01/replica-3", "z01/replica-4");
+      assertThat(sites.known.values())
+          .allSatisfy(it ->
+              assertThat(it.getReplicasList()).map(Member::getNumber).containsExactly(1, 3, 4));
+    });
+  }
+
+  @Test
+  void aRevokedKeyDoesNotReturnWhenItsSuccessorIsLost() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    String old = sites.roster.keys().getFirst();
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    sites.run(change -> new RosterChange(change).apply(List.of(old)));
+    Files.delete(sites.zone.resolve("replica-1/signing/0002.key"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sites.run(change -> new RosterChange(change).apply(List.of())))
+        .withMessageContaining("no newer key");
+  }
+
+  private void atEveryPoint(Consumer<FakeSites> story) {
+    int point = 0;
+    FakeSites sites;
+    do {
+      point++;
+      sites = new FakeSites(home.resolve(point + "/z01"), point);
+      story.accept(sites);
+    } while (sites.killed);
+    assertThat(point).isGreaterThan(2 * SITES.size());
+  }
+
+  private static final class Killed extends RuntimeException {}
+
+  /** What three sites know of z01. They refuse its operator as real ones would. */
+  private static final class FakeSites implements RunningSites {
+    final Path zone;
+    final Map<String, Site> known = new HashMap<>();
+    Roster roster;
+    boolean killed;
+    private int pointsLeft;
+
+    FakeSites(Path zone, int killAt) {
+      this.zone = zone;
+      pointsLeft = killAt;
+      Site site = SiteKeys.create(zone, "z01", List.of("a:1", "b:1", "c:1"));
+      SITES.forEach(name -> known.put(name, site));
+      roster = Rotation.roster(zone);
+    }
+
+    void run(Consumer<SiteChange> command) {
+      try {
+        command.accept(new SiteChange(zone, this));
+      } catch (Killed _) {
+        killed = true;
+        command.accept(new SiteChange(zone, this));
+      }
+    }
+
+    private void write(Runnable effect) {
+      pass();
+      effect.run();
+      pass();
+    }
+
+    private void pass() {
+      if (--pointsLeft == 0) {
+        throw new Killed();
+      }
+    }
+
+    @Override
+    public List<String> names() {
+      return SITES;
+    }
+
+    @Override
+    public List<Credentials> credentials() {
+      return List.of(Credentials.load(zone.resolve("operator")));
+    }
+
+    @Override
+    public Site description(String site) {
+      return Objects.requireNonNull(known.get(site));
+    }
+
+    @Override
+    public Roster roster(String zone) {
+      return roster;
+    }
+
+    @Override
+    public void tellItself(Site site) {
+      tell(List.of(site.getName()), site);
+    }
+
+    @Override
+    public void tell(List<String> listeners, Site site) {
+      assertThat(Descriptions.isSigned(site)).isTrue();
+      for (String listener : listeners) {
+        Site old = description(listener);
+        assertThat(Trust.of(old).accepts(credentials().getFirst())).isTrue();
+        assertThat(site.equals(old) || site.getVersion() > old.getVersion()).isTrue();
+        write(() -> known.put(listener, site));
+      }
+    }
+
+    @Override
+    public long install(Roster next) {
+      assertThat(next.note().equals(roster.note()) || next.version() > roster.version()).isTrue();
+      write(() -> roster = next);
+      return 0;
+    }
+
+    @Override
+    public boolean has(String site, Roster wanted) {
+      return roster.version() >= wanted.version();
+    }
+
+    @Override
+    public List<Replica> askReplicas(Site site) {
+      return site.getReplicasList().stream().map(it -> answer(it.getNumber())).toList();
+    }
+
+    private Replica answer(int number) {
+      List<String> keys = SigningKeys.list(new SiteDirectory(zone).replica(number));
+      return new Replica(number, ReplicaInfo.newBuilder().addAllSigningKeys(keys).build(), "");
+    }
+
+    @Override
+    public List<Replica> askStrictly(Site site) {
+      return askReplicas(site);
+    }
+
+    @Override
+    public void await(Supplier<Optional<String>> obstacle) {
+      assertThat(obstacle.get()).isEmpty();
+    }
+  }
+}
