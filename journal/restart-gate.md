@@ -7,7 +7,7 @@ commit on A and B, kill both, wipe or roll back B, and start B and a lagging C. 
 | --- | --- |
 | Give an empty disk a new identity, as etcd and Kafka do | Needs an operator, and an old copy of a disk keeps its identity and its checksums |
 | Wait for a leader's fresh entry, as Viewstamped Replication does | A site whose replicas all restart never elects again |
-| **Distrust every start; take a floor from all the others, a fresh entry or an operator** | Handles both. After a majority has been down, the site waits for all its replicas. |
+| **Distrust every start; take a floor from all the others, a fresh entry or an operator** | Handles both. After a majority has been down, the site waits for all its replicas, but for the [suspended](suspension.md). |
 
 The rule itself was model-checked ([models.md](models.md)). The model leaves out snapshots, changes of members
 and vouching, so the real code also runs in a seeded simulation.

@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
 final class RaftReplica<E> implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
 
+  /** Longer than a reboot takes. */
+  private static final Duration SUSPEND_AFTER = Duration.ofMinutes(2);
+
   /** What other threads may know of Raft. */
   private record View(
       @Nullable Member leader,
@@ -88,7 +91,16 @@ final class RaftReplica<E> implements Replica {
     copier = new RowCopier(storage.rows(), applier, threads, peers, this::onAdopted);
     mesh = new Mesh(self, peers, this::step, new Inputs());
     int electionTicks = (int) electionTimeout.dividedBy(Mesh.TICK);
-    raft = new Raft(self, members, storage.disk(), new Outputs(), electionTicks, new Random());
+    int suspendTicks = (int) SUSPEND_AFTER.dividedBy(Mesh.TICK);
+    raft =
+        new Raft(
+            self,
+            members,
+            storage.disk(),
+            new Outputs(),
+            electionTicks,
+            suspendTicks,
+            new Random());
     compactor = new Compactor(storage, applier, threads, retention, raft::spareThrough);
     view = look();
     storage.rows().onDamage(this::onDamage);
@@ -246,6 +258,11 @@ final class RaftReplica<E> implements Replica {
   private void publish() {
     View before = view;
     view = look();
+    List<Member> suspended = view.newest.getSuspendedList();
+    if (!suspended.equals(before.newest.getSuspendedList())) {
+      LOG.info(
+          "the suspended replicas are now {}", suspended.stream().map(Member::getNumber).toList());
+    }
     Member leader = view.leader;
     if (leader != null && !leader.equals(before.leader)) {
       LOG.info("replica {} leads in term {}", leader.getNumber(), view.term);

@@ -234,6 +234,7 @@ final class Engine {
 
   private void send(Member to, RaftMessage message) {
     switch (message) {
+      case AppendEntriesRequest _, InstallSnapshotRequest _ when node.isCutOff(to) -> {}
       case AppendEntriesRequest request -> sendAppend(to, feed(to).encode(request));
       case InstallSnapshotRequest request -> sendAppend(to, feed(to).encode(request));
       default -> send(to, Messages.encode(message));
@@ -255,7 +256,7 @@ final class Engine {
     } else if (elections.maySend(message.build())) {
       if (message.hasVote()) {
         node.host.reply(to, message.build());
-      } else if (message.hasTakeOver() || mayCampaign.getAsBoolean()) {
+      } else if (message.hasTakeOver() || (mayCampaign.getAsBoolean() && !node.isCutOff(to))) {
         node.host.request(to, message.build());
       }
     }
@@ -317,7 +318,7 @@ final class Engine {
 
     @Override
     public Object getNewTermOperation() {
-      leadership = new Leadership(node, library, timers, patience.leastTicks);
+      leadership = new Leadership(node, library, timers, patience);
       return new Payload(null);
     }
 

@@ -42,6 +42,30 @@ final class Entries {
     }
   }
 
+  /** A membership entry. The library sees only the lists, so a suspension changes nothing there. */
+  record Change(Membership membership) implements UpdateRaftGroupMembersOp {
+    @Override
+    public Collection<RaftEndpoint> getMembers() {
+      return view(membership).getMembers();
+    }
+
+    @Override
+    public Collection<RaftEndpoint> getVotingMembers() {
+      return view(membership).getVotingMembers();
+    }
+
+    @Override
+    public RaftEndpoint getEndpoint() {
+      return new Peer(membership.getVoters(0));
+    }
+
+    /** Told of its own removal, even an old one, a follower would quit. */
+    @Override
+    public MembershipChangeMode getMode() {
+      return MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
+    }
+  }
+
   /**
    * A voter that never answers, added whenever the real ones are even in number. The library would
    * commit on half of an even group, and half need not overlap a majority of the next membership.
@@ -57,7 +81,7 @@ final class Entries {
   static LogEntry entry(LogRecord record) {
     Object operation =
         record.hasMembership()
-            ? change(record.getMembership())
+            ? new Change(record.getMembership())
             : new Payload(record.hasCommand() ? record.getCommand() : null);
     return MODEL
         .createLogEntryBuilder()
@@ -70,18 +94,8 @@ final class Entries {
   /** Takes the command out of the entry. */
   static LogRecord extract(LogEntry entry) {
     var record = LogRecord.newBuilder().setIndex(entry.getIndex()).setTerm(entry.getTerm());
-    if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
-      Membership.Builder membership = record.getMembershipBuilder().setIndex(entry.getIndex());
-      for (RaftEndpoint peer : change.getMembers()) {
-        if (peer.equals(VACANT_SEAT)) {
-          continue;
-        }
-        if (change.getVotingMembers().contains(peer)) {
-          membership.addVoters(member(peer));
-        } else {
-          membership.addLearners(member(peer));
-        }
-      }
+    if (entry.getOperation() instanceof Change change) {
+      record.setMembership(change.membership.toBuilder().setIndex(entry.getIndex()));
     } else if (entry.getOperation() instanceof Payload payload && payload.command != null) {
       record.setCommand(payload.command);
       payload.command = null;
@@ -107,16 +121,11 @@ final class Entries {
         .toList();
   }
 
-  /** Only the lists matter. Told of its own removal, even an old one, a follower would quit. */
-  static UpdateRaftGroupMembersOp change(Membership membership) {
-    RaftGroupMembersView view = view(membership);
-    return MODEL
-        .createUpdateRaftGroupMembersOpBuilder()
-        .setMembers(view.getMembers())
-        .setVotingMembers(view.getVotingMembers())
-        .setEndpoint(new Peer(membership.getVoters(0)))
-        .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
-        .build();
+  /** The voters and learners that are not suspended. */
+  static List<Member> active(Membership membership) {
+    return all(membership).stream()
+        .filter(it -> !membership.getSuspendedList().contains(it))
+        .toList();
   }
 
   private static Collection<RaftEndpoint> peers(List<Member> members) {

@@ -18,11 +18,19 @@ final class Gate {
   /** A new floor spends a vote, so elections get time to finish in between. */
   private static final int RESURVEY_TICKS = 20;
 
+  /** Far longer than two round trips take, even on a starved machine. */
+  private static final int STALLED_TICKS = 100;
+
   private final Node node;
   private final Runnable onFloor;
   private @Nullable Position floor;
   private @Nullable Survey survey;
+
+  /** What the last survey had heard when it stalled. */
+  private Floor stalled = Floor.getDefaultInstance();
+
   private long round;
+  private int surveyTicks;
   private int stuckTicks;
   private boolean vouched;
   private boolean open;
@@ -54,6 +62,7 @@ final class Gate {
 
   void start() {
     survey = new Survey(node.self, node.standing(), ++round);
+    surveyTicks = 0;
     ask();
   }
 
@@ -62,7 +71,13 @@ final class Gate {
       stuckTicks = 0;
       survey = null;
     } else if (survey != null && !survey.missing().isEmpty()) {
-      ask();
+      if (++surveyTicks < STALLED_TICKS) {
+        ask();
+      } else {
+        // The log that said whom to wait for may since have lost its end.
+        stalled = survey.floor();
+        start();
+      }
     } else if (++stuckTicks % RESURVEY_TICKS == 0) {
       // The floor may be an uncommitted entry that every replica has since lost.
       start();
@@ -83,7 +98,7 @@ final class Gate {
     }
     round = survey.round();
     Message question = node.message().setSurvey(round).build();
-    survey.missing().forEach(member -> node.host.request(member, question));
+    survey.unanswered().forEach(member -> node.host.request(member, question));
     if (survey.missing().isEmpty() && !survey.mostAreBlank()) {
       take(survey.floor());
     }
@@ -111,7 +126,7 @@ final class Gate {
       vouched = true;
       take(
           floor == null && survey != null
-              ? survey.floor()
+              ? higher(survey.floor(), stalled)
               : Floor.newBuilder().setFounders(node.founders()).build());
     }
   }
@@ -135,6 +150,11 @@ final class Gate {
             .map(member -> "replica " + member.getNumber() + " at " + member.getAddress())
             .collect(joining(" and ", "an answer from ", ""))
         + ", or a leader elected without it, or an operator to vouch for its disk";
+  }
+
+  private static Floor higher(Floor a, Floor b) {
+    Floor further = Node.POSITIONS.compare(a.getPosition(), b.getPosition()) >= 0 ? a : b;
+    return further.toBuilder().setTerm(Math.max(a.getTerm(), b.getTerm())).build();
   }
 
   private void take(Floor next) {

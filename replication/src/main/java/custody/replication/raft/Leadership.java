@@ -5,6 +5,8 @@ import static java.util.Comparator.comparingLong;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Floor;
 import custody.replication.proto.Member;
+import custody.replication.proto.Membership;
+import custody.replication.raft.Entries.Change;
 import custody.replication.raft.Entries.Payload;
 import custody.replication.raft.Entries.Peer;
 import io.microraft.QueryPolicy;
@@ -28,23 +30,27 @@ final class Leadership {
   /** The index of the term's first entry. Once it is committed, so is all that came before. */
   final long termStart;
 
+  final int electionTicks;
+
   private final Node node;
   private final RaftNodeImpl library;
   private final Timers timers;
-  private final int electionTicks;
   private final Map<Member, Feed> feeds = new HashMap<>();
+  private final Suspensions suspensions;
   private @Nullable MemberChange change;
+  private boolean reconfiguring;
   private boolean established;
   private boolean leaving;
   private boolean invited;
   private int leavingTicks;
   private long spareThrough;
 
-  Leadership(Node node, RaftNodeImpl library, Timers timers, int electionTicks) {
+  Leadership(Node node, RaftNodeImpl library, Timers timers, Patience patience) {
     this.node = node;
     this.library = library;
     this.timers = timers;
-    this.electionTicks = electionTicks;
+    electionTicks = patience.leastTicks;
+    suspensions = new Suspensions(node, patience.suspendTicks);
     term = node.term();
     termStart = node.log.last().getIndex() + 1;
   }
@@ -79,7 +85,7 @@ final class Leadership {
   }
 
   boolean isInTouch(Member member) {
-    return silence(member) < Engine.LEADER_PATIENCE;
+    return silence(member) < Engine.LEADER_PATIENCE && !node.isCutOff(member);
   }
 
   long stored(Member member) {
@@ -106,10 +112,38 @@ final class Leadership {
 
   void changeMembers(Set<Member> target, CompletableFuture<Void> done) {
     if (change == null || change.isOver()) {
-      change = new MemberChange(node, library, this, target, done);
+      change = new MemberChange(node, this, target, done);
     } else {
       done.completeExceptionally(
           new IllegalStateException("another change of members is under way; wait for it"));
+    }
+  }
+
+  /** Those whom a change under way is to make the voters. */
+  Set<Member> target() {
+    return change == null || change.isOver() ? Set.of() : change.target;
+  }
+
+  /** Membership entries take turns: each is committed before the next is appended. */
+  boolean mayReconfigure() {
+    return established
+        && !leaving
+        && !reconfiguring
+        && node.membership().getIndex() <= node.committed();
+  }
+
+  /**
+   * The library's changeMembership would not move the vacant seat, or take back a removed member.
+   */
+  void reconfigure(Membership.Builder next) {
+    reconfiguring = true;
+    orStepDown(library.replicate(new Change(next.build())), () -> reconfiguring = false);
+  }
+
+  void onAnswer(Member member) {
+    suspensions.onAnswer(member);
+    if (change != null) {
+      change.onAnswer(member);
     }
   }
 
@@ -123,6 +157,14 @@ final class Leadership {
     spareThrough = Entries.all(node.membership()).stream().mapToLong(this::stored).min().orElse(0);
     if (!hearsAMajority() || (leaving && ++leavingTicks > electionTicks)) {
       library.toFollower(library.state().term());
+      return;
+    }
+    suspensions.tick();
+    if (mayReconfigure()) {
+      suspensions.next(node.membership()).ifPresent(this::reconfigure);
+    }
+    if (change != null) {
+      change.tick();
     }
   }
 
@@ -154,7 +196,7 @@ final class Leadership {
       established = true;
       node.host.onLeading(term);
     }
-    if (change != null && !leaving) {
+    if (change != null && !change.isOver() && mayReconfigure()) {
       change.advance();
     }
     if (leaving) {

@@ -4,36 +4,32 @@ import static java.util.Comparator.comparing;
 
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
-import io.microraft.RaftNode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reaches a set of voters one member at a time. Each newcomer learns, then votes; only then do the
- * others go, the silent first. A leader that must go hands over, and the next one finishes.
+ * Reaches a set of voters one member at a time. Each newcomer answers, learns, then votes; only
+ * then do the others go, the suspended and the silent first. A leader that must go hands over, and
+ * the next one finishes.
  */
 final class MemberChange {
   /** In election timeouts. */
   private static final int PATIENCE = 60;
 
+  final Set<Member> target;
+
   private final Node node;
-  private final RaftNode library;
   private final Leadership leadership;
-  private final Set<Member> target;
   private final CompletableFuture<Void> done;
-  private boolean stepping;
+  private final Set<Member> answered = new HashSet<>();
+  private int waitedTicks;
   private long catchUpIndex;
 
-  MemberChange(
-      Node node,
-      RaftNode library,
-      Leadership leadership,
-      Set<Member> target,
-      CompletableFuture<Void> done) {
+  MemberChange(Node node, Leadership leadership, Set<Member> target, CompletableFuture<Void> done) {
     this.node = node;
-    this.library = library;
     this.leadership = leadership;
     this.target = target;
     this.done = done;
@@ -48,11 +44,26 @@ final class MemberChange {
     fail("the leader changed; ask the new one");
   }
 
+  void onAnswer(Member member) {
+    answered.add(member);
+  }
+
+  /** Surveys wait for a learner, so a newcomer becomes one only once it is known to be up. */
+  void tick() {
+    List<Member> members = Entries.all(node.membership());
+    for (Member member : target) {
+      if (!isOver() && !members.contains(member) && !answered.contains(member)) {
+        node.probe(member);
+        if (waitedTicks >= PATIENCE * leadership.electionTicks) {
+          giveUpOn(member);
+        }
+      }
+    }
+    waitedTicks++;
+  }
+
   void advance() {
     Membership now = node.membership();
-    if (isOver() || stepping || now.getIndex() > node.committed()) {
-      return;
-    }
     Optional<Member> newcomer =
         target.stream().filter(member -> !now.getVotersList().contains(member)).findFirst();
     if (isReached(now)) {
@@ -60,7 +71,7 @@ final class MemberChange {
     } else if (now.getLearnersCount() > 0) {
       promote(now, now.getLearners(0));
     } else if (newcomer.isPresent()) {
-      step(now.toBuilder().addLearners(newcomer.get()));
+      newcomer.filter(answered::contains).ifPresent(it -> step(now.toBuilder().addLearners(it)));
     } else {
       removeOne(now);
     }
@@ -77,7 +88,7 @@ final class MemberChange {
       step(without);
     } else if (leadership.silence(learner) > PATIENCE) {
       step(without);
-      fail(describe(learner) + " does not answer; start it, then ask again");
+      giveUpOn(learner);
     } else if (leadership.stored(learner) >= catchUpIndex && leadership.isInTouch(learner)) {
       step(without.addVoters(learner));
     }
@@ -93,26 +104,20 @@ final class MemberChange {
     // A leader's removal of itself, if interrupted, could leave nobody able to win an election.
     voters.stream()
         .filter(voter -> !target.contains(voter) && !voter.equals(node.self))
-        .min(comparing(leadership::isInTouch))
+        .min(
+            comparing((Member voter) -> !node.isCutOff(voter)).thenComparing(leadership::isInTouch))
         .ifPresentOrElse(
-            voter -> step(now.toBuilder().removeVoters(voters.indexOf(voter))), leadership::leave);
+            voter -> step(Suspensions.without(now, voter).removeVoters(voters.indexOf(voter))),
+            leadership::leave);
   }
 
-  /**
-   * The library's changeMembership would not move the vacant seat, or take back a removed member.
-   */
   private void step(Membership.Builder next) {
-    stepping = true;
     catchUpIndex = node.log.last().getIndex() + 1;
-    var _ =
-        library
-            .replicate(Entries.change(next.build()))
-            .whenComplete((_, refusal) -> {
-              stepping = false;
-              if (refusal != null) {
-                fail("the change was interrupted; ask the leader again (" + refusal + ")");
-              }
-            });
+    leadership.reconfigure(next);
+  }
+
+  private void giveUpOn(Member newcomer) {
+    fail(describe(newcomer) + " does not answer; start it, then ask again");
   }
 
   private void fail(String reason) {

@@ -78,6 +78,13 @@ final class Messages {
     };
   }
 
+  static boolean isAnswer(Message message) {
+    return switch (message.getKindCase()) {
+      case APPENDED, VOTE, WAITING, COPYING, STANDING -> true;
+      case APPEND, CANVASS, TAKE_OVER, SURVEY, KIND_NOT_SET -> false;
+    };
+  }
+
   static Position position(long term, long index) {
     return Position.newBuilder().setTerm(term).setIndex(index).build();
   }

@@ -126,6 +126,18 @@ final class Node {
     return collect(Entries::all);
   }
 
+  /**
+   * Whether the member must get no entries, and not be asked for its vote: from when this log holds
+   * its suspension until its return is known to be committed. Memberships change one at a time, so
+   * each in a log proves that the one before it is committed.
+   */
+  boolean isCutOff(Member member) {
+    List<Membership> unsettled = unsettled();
+    Membership proven = unsettled.size() < 2 ? settled() : unsettled.get(unsettled.size() - 2);
+    return membership().getSuspendedList().contains(member)
+        || proven.getSuspendedList().contains(member);
+  }
+
   /** The last index at which this log could agree with one that holds the position. */
   long nearest(Position other) {
     long index = Math.min(other.getIndex(), log.last().getIndex());
@@ -146,7 +158,7 @@ final class Node {
         .setBlank(isBlank())
         .setSettledIndex(settled().getIndex())
         .addAllVoters(collect(Membership::getVotersList))
-        .addAllAwaited(everyone())
+        .addAllAwaited(collect(Entries::active))
         .setFounders(founders())
         .build();
   }

@@ -24,6 +24,10 @@ final class Patience {
   private static final int RARE_TICKS = 1200;
 
   final int leastTicks;
+
+  /** A leader suspends a voter that has been silent for this long. */
+  final int suspendTicks;
+
   private int briefTicks;
   private int lastingTicks;
   private long now;
@@ -31,7 +35,8 @@ final class Patience {
   private long heardTerm;
   private long replaced = -RARE_TICKS;
 
-  Patience(int leastTicks) {
+  Patience(int leastTicks, int suspendTicks) {
+    this.suspendTicks = suspendTicks;
     this.leastTicks = leastTicks;
     briefTicks = FIRST_FACTOR * leastTicks;
     lastingTicks = leastTicks;

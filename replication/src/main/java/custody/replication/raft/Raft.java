@@ -31,6 +31,7 @@ public final class Raft {
    *
    * @param configured the members, until the disk or another replica says otherwise
    * @param electionTicks how long a follower waits for its leader, at the least
+   * @param suspendTicks how long a leader waits for a silent voter before suspending it
    */
   public Raft(
       Member self,
@@ -38,11 +39,12 @@ public final class Raft {
       Store store,
       Host host,
       int electionTicks,
+      int suspendTicks,
       Random random) {
     node = new Node(self, configured, store, host);
     gate = new Gate(node, this::restartEngine);
     watch = new MemberWatch(node);
-    patience = new Patience(electionTicks);
+    patience = new Patience(electionTicks, suspendTicks);
     this.random = random;
   }
 
@@ -80,6 +82,10 @@ public final class Raft {
     Set<Member> contacts = node.everyone();
     contacts.addAll(watch.reported());
     contacts.addAll(gate.surveyed());
+    Leadership leadership = leadership();
+    if (leadership != null) {
+      contacts.addAll(leadership.target());
+    }
     return contacts;
   }
 
@@ -165,6 +171,10 @@ public final class Raft {
     if (!message.hasSurvey() && !isMember(from)) {
       return;
     }
+    Leadership leading = leadership();
+    if (leading != null && Messages.isAnswer(message)) {
+      leading.onAnswer(from);
+    }
     switch (message.getKindCase()) {
       case SURVEY -> {
         var standing = node.standing().toBuilder().setRound(message.getSurvey());
@@ -209,7 +219,11 @@ public final class Raft {
 
   /** The library counts a candidate's own vote even if it is no longer a voter. */
   private boolean mayCampaign() {
-    return gate.isOpen() && !retired && node.membership().getVotersList().contains(node.self);
+    Membership newest = node.membership();
+    return gate.isOpen()
+        && !retired
+        && newest.getVotersList().contains(node.self)
+        && !newest.getSuspendedList().contains(node.self);
   }
 
   private void restartEngine() {

@@ -59,7 +59,12 @@ final class Survey {
     return named(longest);
   }
 
-  /** Those who have yet to answer this round. When there are none, the survey is over. */
+  /** Those to ask. A suspended voter is among them, since it may have the longest log. */
+  List<Member> unanswered() {
+    return members().stream().filter(this::isSilent).toList();
+  }
+
+  /** Those for whom this round still waits. When there are none, the survey is over. */
   List<Member> missing() {
     return longest.getAwaitedList().stream().filter(this::isSilent).toList();
   }

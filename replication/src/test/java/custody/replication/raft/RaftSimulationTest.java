@@ -22,12 +22,19 @@ class RaftSimulationTest {
   private static final int MAX_REPLICAS = 6;
 
   @ParameterizedTest
-  @CsvSource({"3, false", "5, false", "3, true"})
-  void keepsItsPromisesAndRecovers(int size, boolean changesMembers) {
+  @CsvSource({
+    "3, false, false",
+    "5, false, false",
+    "3, true, false",
+    "3, false, true",
+    "5, false, true",
+    "3, true, true"
+  })
+  void keepsItsPromisesAndRecovers(int size, boolean changesMembers, boolean suspends) {
     var seen = new HashSet<String>();
     for (int seed = 0; seed < Integer.getInteger("raft.seeds", 300); seed++) {
       try {
-        seen.addAll(new Storm(seed, size, changesMembers).run());
+        seen.addAll(new Storm(seed, size, changesMembers, suspends).run());
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }
@@ -35,6 +42,7 @@ class RaftSimulationTest {
     assertThat(seen).contains("copy", "fresh entry", "gap", "handover", "read", "wipe", "rollback");
     assertThat(seen.contains("change")).isEqualTo(changesMembers);
     assertThat(seen.contains("loss during a change")).isEqualTo(changesMembers);
+    assertThat(seen.containsAll(Set.of("suspension", "return"))).isEqualTo(suspends);
     assertThat(seen.contains("removal")).isEqualTo(changesMembers);
   }
 
@@ -42,6 +50,7 @@ class RaftSimulationTest {
     private final World world;
     private final Random random;
     private final boolean changesMembers;
+    private final boolean suspends;
     private final int replicas;
     private final int minority;
     private final int calmness;
@@ -50,8 +59,10 @@ class RaftSimulationTest {
     /** Those that have lost data, and have not caught up with a floor since. */
     private final Set<Integer> lost = new HashSet<>();
 
-    Storm(long seed, int size, boolean changesMembers) {
-      world = new World(seed, size);
+    Storm(long seed, int size, boolean changesMembers, boolean suspends) {
+      // Far too hasty a leader must still be safe.
+      world = new World(seed, size, suspends ? 5 + (int) (seed % 12) : Integer.MAX_VALUE);
+      this.suspends = suspends;
       random = world.random;
       this.changesMembers = changesMembers;
       replicas = changesMembers ? MAX_REPLICAS : size;
@@ -76,6 +87,9 @@ class RaftSimulationTest {
         lost.removeIf(this::hasRecovered);
       }
       recover();
+      if (suspends) {
+        outliveADeathAndAPowerCut();
+      }
       return world.seen;
     }
 
@@ -173,6 +187,7 @@ class RaftSimulationTest {
           var _ = done.thenRun(() -> world.seen.add("change"));
           // Stops part of the way through, where the next faults find it.
           world.runs().forEach(run::link);
+          run.raft.tick();
           IntStream.range(0, random.nextInt(60)).forEach(_ -> deliver());
         }
       }
@@ -192,6 +207,17 @@ class RaftSimulationTest {
                   .map(voter -> world.run(voter.getNumber()))
                   .allMatch(run ->
                       run.appliedIndex() == world.committed.size() && hasRecovered(run.number)));
+    }
+
+    private void outliveADeathAndAPowerCut() {
+      Member dead = any(world.membership().getVotersList());
+      world.crash(dead.getNumber());
+      world.await("it is suspended", () -> world.membership().getSuspendedList().contains(dead));
+      world.pass(World.ELECTION_TICKS);
+      List<Run> survivors = world.runs();
+      survivors.forEach(run -> world.crash(run.number));
+      survivors.forEach(run -> world.start(run.number));
+      world.write();
     }
 
     private <T> T any(List<T> choices) {

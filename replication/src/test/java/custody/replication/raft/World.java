@@ -30,14 +30,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class World {
   static final int ELECTION_TICKS = 8;
+  static final int SUSPEND_TICKS = 300 * ELECTION_TICKS;
 
   record Packet(Run from, Run to, Message message) {
     boolean isReply() {
-      return message.hasAppended()
-          || message.hasVote()
-          || message.hasStanding()
-          || message.hasWaiting()
-          || message.hasCopying();
+      return Messages.isAnswer(message);
     }
   }
 
@@ -59,10 +56,16 @@ final class World {
   private final Set<Run> stalled = new HashSet<>();
   private final List<Packet> awaitingStalled = new ArrayList<>();
   private final Set<Member> founders;
+  private final int suspendTicks;
   private int proposals;
   private long starts;
 
   World(long seed, int size) {
+    this(seed, size, SUSPEND_TICKS);
+  }
+
+  World(long seed, int size, int suspendTicks) {
+    this.suspendTicks = suspendTicks;
     random = new Random(seed);
     founders = members(IntStream.rangeClosed(1, size));
     IntStream.rangeClosed(1, size).forEach(number -> disks.put(number, new MemoryStore(true)));
@@ -237,6 +240,21 @@ final class World {
     }
   }
 
+  private void checkSuspensions(Membership before, Membership after) {
+    assertThat(after.getVotersList())
+        .as("only voters are suspended")
+        .containsAll(after.getSuspendedList());
+    assertThat(2 * after.getSuspendedCount())
+        .as("at most a minority is suspended")
+        .isLessThan(after.getVotersCount());
+    if (after.getSuspendedCount() > before.getSuspendedCount()) {
+      seen.add("suspension");
+    } else if (after.getSuspendedCount() < before.getSuspendedCount()
+        && after.getVotersList().equals(before.getVotersList())) {
+      seen.add("return");
+    }
+  }
+
   /** One start of one replica. */
   final class Run implements Host {
     final int number;
@@ -259,7 +277,7 @@ final class World {
       applied = disk.rows;
       var configured = new LinkedHashSet<>(founders);
       configured.add(self);
-      raft = new Raft(self, configured, disk, this, ELECTION_TICKS, random);
+      raft = new Raft(self, configured, disk, this, ELECTION_TICKS, suspendTicks, random);
     }
 
     boolean leads() {
@@ -347,6 +365,9 @@ final class World {
           assertThat(disk.synced())
               .as("a leader has synced what it commits")
               .isGreaterThanOrEqualTo(record.getIndex());
+          if (record.hasMembership()) {
+            checkSuspensions(membership(), record.getMembership());
+          }
           committed.add(record);
         }
         assertThat(record)
@@ -393,7 +414,7 @@ final class World {
 
     @Override
     public String toString() {
-      return "%n%d: term %d, log %d:%d..%d:%d, applied %d, voters %s, later %s, leads %s, waits for '%s'"
+      return "%n%d: term %d, log %d:%d..%d:%d, applied %d, voters %s, later %s, suspended %s, leads %s, waits for '%s'"
           .formatted(
               number,
               raft.term(),
@@ -406,6 +427,7 @@ final class World {
               disk.membershipsAfter(disk.state().getSettled().getIndex()).stream()
                   .map(later -> numbers(later.getVotersList()))
                   .toList(),
+              numbers(raft.membership().getSuspendedList()),
               leads(),
               raft.waitingFor());
     }
