@@ -44,7 +44,8 @@ two rounds are 8 to 16 s, so any reboot needed a copy of the whole ledger, and f
 
 A zone also drops segments after a day, when its rows are purged of erased state. A start only lists the old segments.
 One is opened when it is read, and its headers are walked as far as needed, so memory and descriptors do not grow with
-the log. Copies are still whole, and need room beside the old rows: dropping those first would turn a slow replica into
+the log. For the same reason a follower that has 32,768 entries to apply treats appends of committed entries as heartbeats.
+Copies are still whole, and need room beside the old rows: dropping those first would turn a slow replica into
 a lost one.
 
 ## A wrong guess

@@ -26,6 +26,8 @@ final class Applier<E> {
   /** Far more than are ever in flight to a replica that keeps up. */
   private static final int BEHIND_ENTRIES = 32;
 
+  private static final int SWAMPED_ENTRIES = 32_768;
+
   private final StateMachine<E> machine;
   private final SegmentLog log;
   private final RowStore rows;
@@ -63,6 +65,10 @@ final class Applier<E> {
 
   synchronized boolean isBehind() {
     return passedIndex - appliedIndex > BEHIND_ENTRIES;
+  }
+
+  synchronized boolean isSwamped() {
+    return passedIndex - appliedIndex > SWAMPED_ENTRIES;
   }
 
   void load() {

@@ -357,6 +357,11 @@ final class RaftReplica<E> implements Replica {
     }
 
     @Override
+    public boolean isSwamped() {
+      return applier.isSwamped();
+    }
+
+    @Override
     public void onLeading(long term) {
       applier.lead(term);
     }

@@ -147,15 +147,17 @@ final class Segment {
    * number of headers may be damaged too, so one is looked for at every byte.
    */
   private boolean wasSynced(long bad) throws IOException {
-    byte[] rest = read(bad, Math.toIntExact(allocated - bad));
-    ByteBuffer numbers = ByteBuffer.wrap(rest);
-    for (int at = extentOfFirst(rest); at < rest.length - HEADER_BYTES; at++) {
-      long synced = numbers.getLong(at + 8);
-      Framed later = synced > 0 && synced <= bad + at ? readAt(bad + at) : null;
-      if (later != null && later.synced > bad) {
-        return true;
+    for (long at = bad + extentOf(bad); at + HEADER_BYTES < allocated; ) {
+      long from = at;
+      var window = ByteBuffer.wrap(read(from, (int) Math.min(TRANSFER_BYTES, allocated - from)));
+      while (at + HEADER_BYTES < from + window.limit()) {
+        long synced = window.getLong((int) (at - from) + 8);
+        Framed later = synced > 0 && synced <= at ? readAt(at) : null;
+        if (later != null && later.synced > bad) {
+          return true;
+        }
+        at = later == null ? at + 1 : later.end;
       }
-      at = later == null ? at : (int) (later.end - bad) - 1;
     }
     return false;
   }
@@ -164,13 +166,14 @@ final class Segment {
    * How far the bad record reaches, if its header and its body agree on that; otherwise 0. Its
    * command must not be searched, since a job's state may hold what looks like a record.
    */
-  private static int extentOfFirst(byte[] rest) {
-    int length = rest.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(rest).getInt(4);
+  private int extentOf(long bad) throws IOException {
+    long room = allocated - bad - HEADER_BYTES;
+    int length = room < 0 ? 0 : ByteBuffer.wrap(read(bad, HEADER_BYTES)).getInt(4);
     if (length <= 0 || length > MAX_BODY_BYTES) {
       return 0;
     }
     try {
-      byte[] body = Arrays.copyOfRange(rest, HEADER_BYTES, HEADER_BYTES + length);
+      byte[] body = Arrays.copyOf(read(bad + HEADER_BYTES, (int) Math.min(length, room)), length);
       return LogRecord.parseFrom(body).getUnknownFields().asMap().isEmpty()
           ? HEADER_BYTES + length
           : 0;

@@ -20,6 +20,9 @@ public interface Host {
   /** Whether many committed entries have yet to be applied, so that it would be slow to lead. */
   boolean isBehind();
 
+  /** Whether so many have yet to be applied that it should fetch no more of the past for now. */
+  boolean isSwamped();
+
   /** This replica leads, and {@link #onCommitted} has covered every earlier term. */
   void onLeading(long term);
 

@@ -1,6 +1,7 @@
 package custody.replication.raft;
 
 import com.google.protobuf.ByteString;
+import custody.replication.proto.Append;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
@@ -204,11 +205,23 @@ public final class Raft {
       gate.onFreshEntry(message.getAppend().getFresh());
     }
     if (gate.hasFloor()) {
-      drive(running -> running.receive(leader, message));
+      drive(running -> running.receive(leader, paced(message)));
     } else {
       node.host.reply(
           leader, Message.newBuilder().setTerm(message.getTerm()).setWaiting(true).build());
     }
+  }
+
+  /**
+   * A day of log arrives faster than it is applied, and each entry that waits takes memory. So
+   * entries that no commit waits for may be left for the leader to send again.
+   */
+  private Message paced(Message message) {
+    Append append = message.getAppend();
+    long last = append.getPrevious().getIndex() + append.getRecordsCount();
+    return last <= append.getCommitted() && node.host.isSwamped()
+        ? message.toBuilder().setAppend(append.toBuilder().clearRecords()).build()
+        : message;
   }
 
   private void passIf(boolean allowed, Member from, Message message) {

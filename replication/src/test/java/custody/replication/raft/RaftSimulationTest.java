@@ -101,7 +101,10 @@ class RaftSimulationTest {
     private void work(Run run) {
       switch (random.nextInt(20)) {
         case 0, 1 -> run.raft.tick();
-        case 2 -> run.behind = random.nextInt(4) == 0;
+        case 2 -> {
+          run.behind = random.nextInt(4) == 0;
+          run.swamped = run.behind && run.appliedIndex() % 2 == 0;
+        }
         case 4 -> run.propose();
         case 5 -> run.read(() -> world.seen.add("read"));
         case 6 -> run.link(any(world.runs()));
@@ -195,6 +198,7 @@ class RaftSimulationTest {
 
     private void recover() {
       world.heal();
+      world.runs().forEach(run -> run.swamped = false);
       // An operator hands out the newest description, for those that know no present member.
       world.listed = Set.copyOf(Entries.all(world.membership()));
       IntStream.rangeClosed(1, replicas).filter(n -> world.find(n) == null).forEach(world::start);
@@ -210,6 +214,10 @@ class RaftSimulationTest {
     }
 
     private void outliveADeathAndAPowerCut() {
+      // A hasty leader may yet suspend one that has just copied the rows, and it could not stand
+      // in.
+      world.pass(4 * World.ELECTION_TICKS);
+      assertThat(world.membership().getSuspendedList()).as("the suspended, in calm").isEmpty();
       Member dead = any(world.membership().getVotersList());
       world.crash(dead.getNumber());
       world.await("it is suspended", () -> world.membership().getSuspendedList().contains(dead));

@@ -188,6 +188,21 @@ class RaftTest {
   }
 
   @Test
+  void aFollowerFetchesThePastNoFasterThanItAppliesIt() {
+    Run slow = world.followers().getFirst();
+    Position last = slow.disk.last();
+    world.isolate(slow.number);
+    world.write();
+    slow.swamped = true;
+    world.heal();
+    world.pass(10 * ELECTION_TICKS);
+    assertThat(slow.disk.last()).isEqualTo(last);
+    assertThat(slow.raft.leader()).isEqualTo(world.awaitLeader().self);
+    slow.swamped = false;
+    world.await("it has caught up", () -> slow.appliedIndex() == world.committed.size());
+  }
+
+  @Test
   void everyReplicaKeepsTheLogThatAnAbsentOneLacks() {
     int absent = world.followers().getFirst().number;
     int stored = world.committed.size();

@@ -263,6 +263,7 @@ final class World {
     final MemoryStore disk;
     boolean knowsItIsRemoved;
     boolean behind;
+    boolean swamped;
     private final long startId = ++starts;
     private final Map<Member, Run> callees = new HashMap<>();
     private final Map<Member, Run> callers = new HashMap<>();
@@ -382,6 +383,11 @@ final class World {
     @Override
     public boolean isBehind() {
       return behind;
+    }
+
+    @Override
+    public boolean isSwamped() {
+      return swamped;
     }
 
     @Override
