@@ -7,18 +7,6 @@ public interface Clocks {
   /** Clocks agree if they are no further apart than this. */
   long TOLERANCE_MS = 1000;
 
-  /** Those of a sink that has one replica. */
-  Clocks NONE =
-      new Clocks() {
-        @Override
-        public Set<Integer> replicas() {
-          return Set.of();
-        }
-
-        @Override
-        public void ask(long round) {}
-      };
-
   /** The numbers of the voting replicas, less the leader. */
   Set<Integer> replicas();
 

@@ -29,11 +29,6 @@ public final class SinkLeader implements Leader {
   private final Barriers barriers;
   private final MarkDesk marks;
 
-  /** The leader of a sink that has one replica. */
-  public SinkLeader(SinkState state, Federation federation, Host host, ByteString secret) {
-    this(state, federation, host, Clocks.NONE, secret);
-  }
-
   /** The secret must be random. It becomes the key of the shard's marks, if there is none yet. */
   public SinkLeader(
       SinkState state, Federation federation, Host host, Clocks clocks, ByteString secret) {

@@ -23,9 +23,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-final class SinkLeaderTest implements Host {
+final class SinkLeaderTest implements Host, Clocks {
   private static final Request PAYMENT =
       Request.newBuilder()
           .setWrite(
@@ -50,6 +51,7 @@ final class SinkLeaderTest implements Host {
       new SinkLeader(
           state,
           Federation.newBuilder().setSink(Site.newBuilder().setName(Caller.SINK)).build(),
+          this,
           this,
           ByteString.copyFromUtf8("secret"));
 
@@ -145,6 +147,14 @@ final class SinkLeaderTest implements Host {
       leader.flush();
     }
   }
+
+  @Override
+  public Set<Integer> replicas() {
+    return Set.of();
+  }
+
+  @Override
+  public void ask(long round) {}
 
   @Override
   public long monotonicMs() {

@@ -27,6 +27,8 @@ final class Faults {
         this::pauseLeader,
         this::slowCommits,
         this::jumpClocks,
+        this::setWrongClock,
+        this::stopSinkFollower,
         this::reconnect,
         this::killWorker,
         this::pauseWorker,
@@ -122,6 +124,23 @@ final class Faults {
     if (leader != null) {
       world.trace.note("a leader's clocks jump");
       leader.jumpClocks(dice.spread(100, 600_000), dice.between(-86_400_000, 86_400_000));
+    }
+  }
+
+  /** Often by so little that the other clocks still agree with it. */
+  private void setWrongClock() {
+    SinkTerm term = dice.pick(world.sinks).leader();
+    if (term != null) {
+      term.setWrongClock(dice.pick(List.of(-1L, 1L)) * dice.spread(100, 1_000_000));
+      later(duration(), () -> term.setWrongClock(0));
+    }
+  }
+
+  private void stopSinkFollower() {
+    SinkTerm term = dice.pick(world.sinks).leader();
+    if (term != null) {
+      term.stopFollower();
+      later(duration(), term::startFollower);
     }
   }
 

@@ -2,7 +2,6 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.Federation;
 import custody.api.Payment;
@@ -11,10 +10,8 @@ import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Written;
 import custody.core.Committed;
-import custody.core.Leader;
 import custody.core.MemoryStore;
 import custody.core.sink.Shard;
-import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.core.sink.StoredLedger;
 import custody.promises.Promise;
@@ -24,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of the real sink, with every row that it writes shown to the {@link Books}. */
-final class SimulatedSink extends SimulatedSite<Term> {
+final class SimulatedSink extends SimulatedSite<SinkTerm> {
   /** The zones that its federation file lacks. */
   final Set<String> unannounced = new HashSet<>();
 
@@ -68,17 +65,16 @@ final class SimulatedSink extends SimulatedSite<Term> {
   }
 
   @Override
-  Term newTerm(long number) {
-    return new Term(world, this, number) {
-      private final Leader leader =
-          new SinkLeader(
-              requireNonNull(state), federation(), this, ByteString.copyFromUtf8(name + number));
+  SinkTerm newTerm(long number) {
+    return new SinkTerm(world, this, number, requireNonNull(state), federation());
+  }
 
-      @Override
-      Leader leader() {
-        return leader;
-      }
-    };
+  @Override
+  void heal() {
+    super.heal();
+    SinkTerm term = requireNonNull(leader());
+    term.setWrongClock(0);
+    term.startFollower();
   }
 
   private Federation federation() {
