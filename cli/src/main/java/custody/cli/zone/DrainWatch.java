@@ -49,8 +49,18 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
 
   private void print(DrainInfo drain, List<LeftJob> left) {
     System.out.println(Text.printable(summary(drain)));
+    printSome(drain, "LEFT BEHIND", left.stream().filter(job -> !job.getRuleFailed()).toList());
+    if (drain.getRuleFailed() > 0) {
+      System.out.println(
+          "The rule failed on %s, which it did not move. Test for a label with has(labels.KEY)."
+              .formatted(Text.count(drain.getRuleFailed(), "job")));
+    }
+    printSome(drain, "RULE FAILED ON", left.stream().filter(LeftJob::getRuleFailed).toList());
+  }
+
+  private void printSome(DrainInfo drain, String heading, List<LeftJob> left) {
     if (!left.isEmpty()) {
-      var table = new Table("LEFT BEHIND", "WHY");
+      var table = new Table(heading, "WHY");
       left.stream().limit(LEFT_JOBS_SHOWN).forEach(job -> table.add(job.getJob(), job.getReason()));
       table.print();
     }

@@ -25,11 +25,18 @@ final class Previews {
         .forEach((zone, jobs) -> table.add(jobs, "to " + zone));
     new TreeMap<>(preview.getBlockedMap())
         .forEach((why, jobs) -> table.add(jobs, "blocked: " + why));
+    if (preview.getRuleFailed() > 0) {
+      table.add(
+          preview.getRuleFailed(),
+          "not moved, as the rule fails: " + preview.getRuleFailedJobs(0).getReason());
+    }
     if (!table.isEmpty()) {
       table.print();
     }
     printSome("Movable", preview.getMovableJobsList());
     printSome("Blocked", preview.getBlockedJobsList().stream().map(LeftJob::getJob).toList());
+    printSome(
+        "Rule fails on", preview.getRuleFailedJobsList().stream().map(LeftJob::getJob).toList());
   }
 
   private static void printSome(String heading, List<String> jobs) {

@@ -25,7 +25,8 @@ import picocli.CommandLine.Parameters;
     description = "Change a zone's rules, and move out the jobs that may no longer stay.",
     footer = {
       "%nA rule is a CEL condition over labels, kind, from and to. One that is left out stays as it"
-          + " is; '' allows every job. One that fails on a job, as on a missing label, refuses it.",
+          + " is; '' allows every job. One that fails on a job, as on a missing label, refuses it,"
+          + " but --stay does not move it out.",
       "%n  custody policy set z01 --stay '!has(labels.region) || labels.region == \"eu\"'"
     })
 final class SetPolicyCommand implements Callable<Integer> {

@@ -21,7 +21,6 @@ import custody.core.log.SealJobs;
 import custody.core.log.SettleJobs;
 import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
-import custody.core.zone.Drains;
 import custody.core.zone.Governance;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
@@ -130,7 +129,7 @@ record Decisions(ZoneState zone) {
                     "worker " + row.getWorker() + (fenced ? " was fenced" : " went silent")));
   }
 
-  Command.Builder policy(SetPolicyRequest request) {
+  Command.Builder policy(SetPolicyRequest request, long outOfPlace) {
     Policy old = zone.policy();
     Policy policy = request.getPolicy().toBuilder().setVersion(old.getVersion() + 1).build();
     var adopt = AdoptPolicy.newBuilder().setPolicy(policy);
@@ -138,15 +137,12 @@ record Decisions(ZoneState zone) {
       int pace = request.getEvictPerMinute();
       DrainPlan.Builder plan =
           Governance.eviction(policy).setPerMinute(pace == 0 ? DEFAULT_EVICTIONS_PER_MINUTE : pace);
-      adopt.setEviction(drain(plan.build(), policy.getRequestedBy()));
+      adopt.setEviction(
+          DrainInfo.newBuilder()
+              .setPlan(plan)
+              .setRequestedBy(policy.getRequestedBy())
+              .setTotal(outOfPlace));
     }
     return Command.newBuilder().setAdoptPolicy(adopt);
-  }
-
-  DrainInfo.Builder drain(DrainPlan plan, String requestedBy) {
-    var drain = DrainInfo.newBuilder().setPlan(plan).setRequestedBy(requestedBy);
-    return Drains.takesEverything(plan)
-        ? drain
-        : drain.setTotal(zone.routing().countHeld(zone.routing().selector(plan)));
   }
 }

@@ -1,15 +1,8 @@
 package custody.core.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import custody.api.Caller;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
-import custody.api.DrainPreview;
-import custody.api.Head;
-import custody.api.LeftJob;
-import custody.api.Limits;
-import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.UpdateDrainRequest;
 import custody.api.WatchDrainRequest;
@@ -18,17 +11,13 @@ import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.rows.DrainRow;
-import custody.core.rows.JobRow;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
 import custody.core.zone.Rules;
-import custody.core.zone.ZoneState;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Answers requests about drains, and runs each one that is unfinished. */
@@ -41,7 +30,7 @@ final class DrainDesk {
   private final Links links;
   private final Sealer sealer;
   private final SinkLinks sink;
-  private final Destinations zones;
+  private final Previews previews;
   private final Map<String, DrainRun> runs = new TreeMap<>();
   private final Map<String, DrainFeed> feeds = new TreeMap<>();
 
@@ -53,7 +42,7 @@ final class DrainDesk {
     this.links = links;
     this.sealer = sealer;
     this.sink = sink;
-    this.zones = new Destinations(term, links, sink);
+    this.previews = new Previews(term, new Destinations(term, links, sink));
   }
 
   void start(Caller caller, DrainPlan plan, Answer answer) {
@@ -62,11 +51,18 @@ final class DrainDesk {
       throw Refused.invalid(
           "ids that begin with policy- are kept for a policy's evictions; choose another");
     }
+    var drain = DrainInfo.newBuilder().setPlan(plan).setRequestedBy(caller.toString());
     // Judged here, since a log of 0.2.0 may hold rival drains that were both started.
-    term.barriers().after(answer, () -> startUnlessKnown(caller, plan, answer));
+    term.barriers()
+        .after(
+            answer,
+            () ->
+                previews.count(
+                    plan, answer, total -> startUnlessKnown(drain.setTotal(total), answer)));
   }
 
-  private void startUnlessKnown(Caller caller, DrainPlan plan, Answer answer) {
+  private void startUnlessKnown(DrainInfo.Builder drain, Answer answer) {
+    DrainPlan plan = drain.getPlan();
     DrainRow known = term.state().drains().find(plan.getId());
     if (known != null) {
       checkRepeats(plan, known);
@@ -75,7 +71,6 @@ final class DrainDesk {
     }
     Stream.concat(starting.stream(), term.state().drains().unfinished().map(DrainInfo::getPlan))
         .forEach(other -> checkBeside(plan, other));
-    var drain = term.decide().drain(plan, caller.toString());
     var noted =
         new Answer(
             answer.id(),
@@ -87,7 +82,7 @@ final class DrainDesk {
         Command.newBuilder().setStartDrain(drain),
         noted,
         () -> {
-          tick();
+          startRuns();
           return Reply.newBuilder().setStartDrain(info(plan.getId()));
         });
     starting.add(plan);
@@ -147,46 +142,20 @@ final class DrainDesk {
         .after(answer, () -> feed(info(id).getPlan().getId()).watch(request.getCursor(), answer));
   }
 
-  /** Where the plan's jobs would go if it ran now, and what blocks the rest. */
-  DrainPreview.Builder preview(DrainPlan plan, Policy policy) {
+  void preview(DrainPlan plan, Answer answer) {
     check(plan);
-    ZoneState state = term.state();
-    List<String> destinations = state.routing().destinations(plan);
-    Predicate<Head> selector = state.routing().selector(plan);
-    var preview = DrainPreview.newBuilder();
-    var counts = new TreeMap<String, Long>();
-    var reasons = new TreeMap<String, Long>();
-    state
-        .jobs()
-        .active()
-        .forEach(row -> {
-          String job = row.getHead().getJob();
-          if (row.getStanding() != JobRow.Standing.HELD || !selector.test(row.getHead())) {
-            return;
-          }
-          preview.setMatching(preview.getMatching() + 1);
-          String to =
-              destinations.stream()
-                  .filter(zone -> zones.objection(row.getHead(), zone, policy) == null)
-                  .min(Comparator.comparingLong(zone -> counts.getOrDefault(zone, 0L)))
-                  .orElse(null);
-          if (to != null) {
-            counts.merge(to, 1L, Long::sum);
-            if (preview.getMovableJobsCount() < Limits.PAGE_ITEMS) {
-              preview.addMovableJobs(job);
-            }
-            return;
-          }
-          String reason =
-              summarize(
-                  destinations.stream()
-                      .map(zone -> requireNonNull(zones.objection(row.getHead(), zone, policy))));
-          reasons.merge(reason, 1L, Long::sum);
-          if (preview.getBlockedJobsCount() < Limits.PAGE_ITEMS) {
-            preview.addBlockedJobs(LeftJob.newBuilder().setJob(job).setReason(reason));
-          }
-        });
-    return preview.putAllDestinations(counts).putAllBlocked(reasons);
+    term.barriers()
+        .after(
+            answer,
+            () ->
+                previews.dryRun(
+                    plan,
+                    term.state().policy(),
+                    preview -> answer.send(Reply.newBuilder().setPreviewDrain(preview))));
+  }
+
+  Previews previews() {
+    return previews;
   }
 
   /** One line for why no destination will take a job. */
@@ -209,6 +178,11 @@ final class DrainDesk {
   }
 
   void tick() {
+    previews.tick();
+    startRuns();
+  }
+
+  private void startRuns() {
     runs.values().removeIf(DrainRun::isOver);
     for (DrainRow drain : term.state().drains().recent()) {
       String id = drain.getInfo().getPlan().getId();

@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +62,13 @@ final class DrainRun {
   private final String id;
   private final long horizon;
   private final Predicate<Head> selector;
+  private final Function<Head, @Nullable LeftJob> failures;
   private final List<Outlet> outlets;
   private final Deque<String> todo = new ArrayDeque<>();
   private final List<String> later = new ArrayList<>();
   private final Set<String> open = new HashSet<>();
   private final Map<String, String> blocked = new LinkedHashMap<>();
+  private final List<LeftJob> ruleFailed = new ArrayList<>();
   private final Map<String, Map<String, Refusal>> refusals = new HashMap<>();
   private int nextOutlet;
   private long taken;
@@ -97,6 +100,7 @@ final class DrainRun {
     this.retriedMs = term.nowMs();
     this.progressMs = term.nowMs();
     this.selector = term.state().routing().selector(plan);
+    this.failures = term.state().routing().failures(plan);
     term.state().jobs().activeIds().forEach(todo::add);
   }
 
@@ -149,10 +153,18 @@ final class DrainRun {
     return inTime && selector.test(row.getHead());
   }
 
+  /** A job that the drain does not take is named if that is only because its rule failed. */
+  private void passOver(JobRow row) {
+    if (row.getStanding() == JobRow.Standing.HELD && row.getStay().getArrival() < horizon) {
+      Stream.ofNullable(failures.apply(row.getHead())).forEach(ruleFailed::add);
+    }
+  }
+
   /** Returns false if the job should stay at the head of the line. */
   private boolean dealWith(String job, DrainInfo drain, long nowMs, double gapMs) {
     JobRow row = term.state().jobs().get(job);
     if (!takes(row)) {
+      passOver(row);
       return true;
     }
     if (slotMs > nowMs || !sealer.hasRoomForDrain()) {
@@ -348,7 +360,11 @@ final class DrainRun {
         .flatMap(Collection::stream)
         .forEach(job -> {
           JobRow row = term.jobs().get(job);
-          String reason = takes(row) ? whyUnfinished(job, row) : null;
+          if (!takes(row)) {
+            passOver(row);
+            return;
+          }
+          String reason = whyUnfinished(job, row);
           if (reason != null) {
             blocked.put(job, reason);
           }
@@ -390,9 +406,11 @@ final class DrainRun {
   private void finish() {
     finishing = true;
     var batch = LeaveBehind.newBuilder().setDrain(id);
-    blocked.forEach((job, reason) -> {
-      if (batch.addJobs(LeftJob.newBuilder().setJob(job).setReason(reason)).getJobsCount()
-          == Limits.PAGE_ITEMS) {
+    var left = new ArrayList<>(ruleFailed);
+    blocked.forEach(
+        (job, reason) -> left.add(LeftJob.newBuilder().setJob(job).setReason(reason).build()));
+    left.forEach(job -> {
+      if (batch.addJobs(job).getJobsCount() == Limits.PAGE_ITEMS) {
         term.proposals().submit(Command.newBuilder().setLeaveBehind(batch));
         batch.clearJobs();
       }

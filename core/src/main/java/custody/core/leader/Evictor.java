@@ -2,6 +2,7 @@ package custody.core.leader;
 
 import custody.api.DrainInfo;
 import custody.api.Head;
+import custody.api.LeftJob;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
 import custody.core.zone.Drains;
@@ -30,7 +31,7 @@ final class Evictor {
   private final SequencedSet<String> outOfPlace = new LinkedHashSet<>();
   private String eviction = "";
   private Predicate<Head> forbidden = _ -> false;
-  private Function<Head, @Nullable String> failure = _ -> null;
+  private Function<Head, @Nullable LeftJob> failure = _ -> null;
   private long policyVersion;
   private long lookAtMs = Long.MIN_VALUE;
   private int pauseMs = FIRST_PAUSE_MS;

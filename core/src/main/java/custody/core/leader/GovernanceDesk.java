@@ -68,10 +68,23 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrival
     Rules.check("leave", asked.getLeave());
     Rules.check("stay", asked.getStay());
     if (request.getDryRun()) {
-      term.barriers().read(answer, () -> Reply.newBuilder().setSetPolicy(preview(asked)));
+      term.barriers().after(answer, () -> preview(asked, answer));
       return;
     }
     SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
+    if (asked.getStay().isEmpty() || asked.getStay().equals(term.state().policy().getStay())) {
+      adoptInTurn(change, 0, answer);
+    } else {
+      drains
+          .previews()
+          .count(
+              Governance.eviction(asked).build(),
+              answer,
+              outOfPlace -> adoptInTurn(change, outOfPlace, answer));
+    }
+  }
+
+  private void adoptInTurn(SetPolicyRequest change, long outOfPlace, Answer answer) {
     arrivals.whileHeld(resume -> {
       var held =
           new Answer(
@@ -80,12 +93,12 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrival
                 resume.run();
                 answer.caller().accept(reply);
               });
-      held.attempt(() -> adopt(change, held));
+      held.attempt(() -> adopt(change, outOfPlace, held));
     });
   }
 
   /** An entry has just been applied, so the policy in force is the one that this leader sees. */
-  private void adopt(SetPolicyRequest request, Answer answer) {
+  private void adopt(SetPolicyRequest request, long outOfPlace, Answer answer) {
     Policy old = term.state().policy();
     Policy asked = request.getPolicy();
     Command.Builder newPace = newPace(request);
@@ -101,7 +114,7 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrival
       throw Refused.notNow(
           "the policy is now version " + old.getVersion() + "; read it and try again");
     } else {
-      term.commit(term.decide().policy(request), answer, this::policyInForce);
+      term.commit(term.decide().policy(request, outOfPlace), answer, this::policyInForce);
       if (newPace != null) {
         term.proposals().submit(newPace);
       }
@@ -127,12 +140,19 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrival
     return Command.newBuilder().setUpdateDrain(pace.setPerMinute(request.getEvictPerMinute()));
   }
 
-  private SetPolicyReply.Builder preview(Policy asked) {
+  private void preview(Policy asked, Answer answer) {
     Policy policy = asked.toBuilder().setVersion(term.state().policy().getVersion() + 1).build();
     var reply = SetPolicyReply.newBuilder().setPolicy(policy);
-    return policy.getStay().isEmpty()
-        ? reply
-        : reply.setPreview(drains.preview(Governance.eviction(policy).build(), policy));
+    if (policy.getStay().isEmpty()) {
+      answer.send(Reply.newBuilder().setSetPolicy(reply));
+      return;
+    }
+    drains
+        .previews()
+        .dryRun(
+            Governance.eviction(policy).build(),
+            policy,
+            preview -> answer.send(Reply.newBuilder().setSetPolicy(reply.setPreview(preview))));
   }
 
   void reopen(Answer answer) {

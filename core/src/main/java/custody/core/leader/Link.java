@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Link {
   static final int IDLE_PING_MS = 1000;
 
-  private static final int NEW_ROSTER_PING_MS = 200;
+  private static final int NEWS_PING_MS = 200;
 
   /** More unsettled transfers than this are a backlog. */
   private static final int FEW = 512;
@@ -115,7 +115,7 @@ final class Link {
   /** A certified Admit is final, so its move is done without waiting for this zone's log. */
   void onVerdicts(OpenBundle verdicts) {
     if (!term.state().trust().certifies(verdicts.bundle().getCertificate())) {
-      ping(NEW_ROSTER_PING_MS);
+      ping(NEWS_PING_MS);
       return;
     }
     neighbour.onHeard();
@@ -128,6 +128,9 @@ final class Link {
         express.unanswered().remove(outgoing);
         bulk.unanswered().remove(outgoing);
         decided.add(outgoing);
+        if (outgoing.verdict == RecordType.ABORT) {
+          neighbour.onAbort(verdict.record().getPolicyVersion());
+        }
       }
     }
     if (!decided.isEmpty()) {
@@ -169,7 +172,7 @@ final class Link {
               neighbour.roundTripMs(),
               () -> term.host().toPeer(zone, lane, neighbour.ping(true)));
     }
-    ping(IDLE_PING_MS);
+    ping(neighbour.hasUnheardPolicy() ? NEWS_PING_MS : IDLE_PING_MS);
   }
 
   /** Behind its envelope a reclaim would be only a copy, so it waits for that to be lost. */

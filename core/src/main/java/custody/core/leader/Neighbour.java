@@ -17,6 +17,9 @@ import java.util.Queue;
 final class Neighbour {
   private static final int REFRESH_PATIENCE_MS = 1500;
 
+  /** A site, a roster and three rules at their limits take about half of this. */
+  private static final int MAX_ADVERT_BYTES = 384 << 10;
+
   private record Refresh(long askedMs, Runnable action) {}
 
   private final Term term;
@@ -30,6 +33,8 @@ final class Neighbour {
   private int roundTripMs;
   private long shardsReached;
   private boolean learning;
+  private long refusedByVersion;
+  private long refusedMs;
 
   Neighbour(Term term, String zone) {
     this.term = term;
@@ -90,6 +95,17 @@ final class Neighbour {
     heardMs = term.nowMs();
   }
 
+  void onAbort(long policyVersion) {
+    refusedByVersion = Math.max(refusedByVersion, policyVersion);
+    refusedMs = term.nowMs();
+  }
+
+  /** Whether it has refused a job by a policy that this zone has yet to hear. */
+  boolean hasUnheardPolicy() {
+    return refusedByVersion > row().getAdvert().getPolicy().getVersion()
+        && !isFreshSince(refusedMs);
+  }
+
   void onPong(Pong pong) {
     if (pong.getSentMs() > echoedMs) {
       echoedMs = pong.getSentMs();
@@ -99,6 +115,7 @@ final class Neighbour {
     Advert advert = pong.getAdvert();
     if (!learning
         && advert.getVersion() > advertVersion()
+        && advert.getSerializedSize() <= MAX_ADVERT_BYTES
         && advert.getSite().getName().equals(zone)) {
       learning = true;
       term.proposals()

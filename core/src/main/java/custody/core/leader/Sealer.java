@@ -90,7 +90,9 @@ final class Sealer {
   }
 
   boolean isOpen(String to) {
-    return !links.to(to).neighbour().isSilent()
+    Neighbour neighbour = links.to(to).neighbour();
+    return !neighbour.isSilent()
+        && !neighbour.hasUnheardPolicy()
         && term.state().transfers().countTo(to) + stoppedFor.getOrDefault(to, 0)
             < term.setting(Setting.MAX_UNSETTLED_PER_LINK);
   }

@@ -110,6 +110,7 @@ public final class ZoneLeader implements Leader {
       case CREATE_JOB -> jobs.create(caller, request.getCreateJob(), answer);
       case RETIRE_JOB -> jobs.retire(caller, request.getRetireJob(), answer);
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
+      case PREVIEW_DRAIN -> drains.preview(request.getPreviewDrain().getPlan(), answer);
       case UPDATE_DRAIN -> drains.update(request.getUpdateDrain(), answer);
       case WATCH_DRAIN -> drains.watch(request.getWatchDrain(), answer);
       case ABORT -> governance.abort(request.getAbort(), answer);
@@ -134,9 +135,6 @@ public final class ZoneLeader implements Leader {
       case LIST_TRANSFERS -> reply.setListTransfers(catalogue.list(request.getListTransfers()));
       case GET_ZONE -> reply.setGetZone(catalogue.zone());
       case GET_POLICY -> reply.setGetPolicy(term.state().policy());
-      case PREVIEW_DRAIN ->
-          reply.setPreviewDrain(
-              drains.preview(request.getPreviewDrain().getPlan(), term.state().policy()));
       case GET_DRAIN ->
           reply.setGetDrain(
               term.state()

@@ -31,6 +31,7 @@ import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,7 +188,9 @@ public final class Format1 {
     Predicate<Head> taken =
         Routing.labelled(drain.getPlan().getLabelsMap())
             .and(job -> unless.isEmpty() || !allows(unless, job, zone.name(), zone.name()));
-    return drain.toBuilder().setTotal(zone.routing().countHeld(taken));
+    Stream<JobRow> held =
+        zone.jobs().active().filter(row -> row.getStanding() == JobRow.Standing.HELD);
+    return drain.toBuilder().setTotal(held.map(JobRow::getHead).filter(taken).count());
   }
 
   private String refusal(Policy policy, Head job, String from, String to) {

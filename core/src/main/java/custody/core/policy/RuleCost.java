@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 final class RuleCost {
   /** A step handles one character, or one instruction of a pattern at one character. */
-  private static final long MAX_STEPS = 1_000_000;
+  private static final long MAX_STEPS = 500_000;
 
   private final CelAbstractSyntaxTree tree;
   private long steps;

@@ -169,6 +169,7 @@ public final class Drains {
       ByteString key = Keys.leftJob(command.getDrain(), left.getJob());
       if (store.get(key, LeftJob.parser()) == null) {
         drain.setLeft(drain.getLeft() + 1);
+        drain.setRuleFailed(drain.getRuleFailed() + (left.getRuleFailed() ? 1 : 0));
       }
       store.put(key, left);
     }
@@ -186,7 +187,7 @@ public final class Drains {
     named.forEach(store::delete);
     put(
         get(id).toBuilder().setHorizon(horizon).build(),
-        drain.toBuilder().setState(State.RUNNING).clearLeft().clearEndedMs());
+        drain.toBuilder().setState(State.RUNNING).clearLeft().clearRuleFailed().clearEndedMs());
   }
 
   /** R6: counts the job's admitted moves whose epochs the sink has ended. Returns its new row. */

@@ -3,6 +3,7 @@ package custody.core.zone;
 import custody.api.Advert;
 import custody.api.DrainPlan;
 import custody.api.Head;
+import custody.api.LeftJob;
 import custody.api.MoveReply.Outcome;
 import custody.api.Policy;
 import custody.core.Inputs;
@@ -10,7 +11,6 @@ import custody.core.Lru;
 import custody.core.Refused;
 import custody.core.log.CreateJob;
 import custody.core.policy.Ruling;
-import custody.core.rows.JobRow;
 import custody.lineage.Labels;
 import java.util.List;
 import java.util.Map;
@@ -110,18 +110,19 @@ public final class Routing {
     return job -> labelled.test(job) && (plan.getUnless().isEmpty() || unless(plan, job).forbids());
   }
 
-  /** Why a drain cannot tell whether to take a job, or null if it can. */
-  public Function<Head, @Nullable String> failures(DrainPlan plan) {
+  /** Names a job if the drain's rule fails on it, and says why. */
+  public Function<Head, @Nullable LeftJob> failures(DrainPlan plan) {
     Predicate<Head> labelled = labelled(plan.getLabelsMap());
-    return job -> labelled.test(job) ? unless(plan, job).failure() : null;
-  }
-
-  /** How many held jobs pass a test. */
-  public long countHeld(Predicate<Head> test) {
-    return zone.jobs()
-        .active()
-        .filter(row -> row.getStanding() == JobRow.Standing.HELD && test.test(row.getHead()))
-        .count();
+    return job -> {
+      String failure = labelled.test(job) ? unless(plan, job).failure() : null;
+      return failure == null
+          ? null
+          : LeftJob.newBuilder()
+              .setJob(job.getJob())
+              .setReason(failure)
+              .setRuleFailed(true)
+              .build();
+    };
   }
 
   private Ruling unless(DrainPlan plan, Head job) {

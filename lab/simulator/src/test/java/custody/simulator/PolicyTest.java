@@ -3,16 +3,21 @@ package custody.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Advert;
+import custody.api.DrainPlan;
+import custody.api.DrainPreview;
+import custody.api.GetDrainReply;
 import custody.api.MoveReply;
 import custody.api.MoveReply.Outcome;
 import custody.api.Parcel;
 import custody.api.PeerAnswer;
 import custody.api.Policy;
 import custody.api.Pong;
+import custody.api.PreviewDrainRequest;
 import custody.api.Refusal;
 import custody.api.Request;
 import custody.api.SetPolicyRequest;
 import custody.core.log.Command;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +38,57 @@ class PolicyTest extends Script {
     assertThat(reply.getOutcome()).isEqualTo(Outcome.RETURNED);
     assertThat(reply.getDetail()).isEqualTo("forbidden by the enter rule of z2's policy 1");
     assertThat(parcelsLoggedBy(z2)).isNotEmpty().noneMatch(Parcel::hasState);
+  }
+
+  @Test
+  void aRefusedStateIsNotSealedThereAgainWhileTheRuleIsUnheard() {
+    Network.Tap adverts = holdAdvertsOfZ2();
+    z2.operator.setPolicy(Policy.newBuilder().setEnter(ONLY_US)).await();
+    assertThat(z1.operator.move(JOB, "z2").outcome()).isEqualTo(Outcome.RETURNED);
+    Network.Tap envelopes = network.record(Packet::isEnvelope);
+
+    Call again = z1.operator.move(JOB, "z2");
+    seconds(2);
+    adverts.remove();
+
+    assertThat(again.outcome()).isEqualTo(Outcome.FORBIDDEN);
+    assertThat(envelopes.packets()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobOnWhichTheRuleFailsIsNamedApartAndStays(boolean byPolicy) {
+    z1.operator.create("abroad", "us").await();
+    String rule = "labels.region != 'us' && labels.hold == 'yes'";
+    var plan = DrainPlan.newBuilder().setId("night").setUnless(rule);
+    var change = SetPolicyRequest.newBuilder().setPolicy(Policy.newBuilder().setStay(rule));
+
+    DrainPreview preview =
+        byPolicy
+            ? z1.operator
+                .call(Request.newBuilder().setSetPolicy(change.setDryRun(true)))
+                .await()
+                .getSetPolicy()
+                .getPreview()
+            : z1.operator
+                .call(
+                    Request.newBuilder()
+                        .setPreviewDrain(PreviewDrainRequest.newBuilder().setPlan(plan)))
+                .await()
+                .getPreviewDrain();
+    assertThat(preview.getMovableJobsList()).containsExactly("abroad");
+    assertThat(List.of(preview.getMatching(), preview.getRuleFailed())).containsExactly(1L, 1L);
+
+    (byPolicy ? z1.operator.setPolicy(change.getPolicyBuilder()) : z1.operator.drain(plan)).await();
+    GetDrainReply ended = awaitEnd(z1, byPolicy ? "policy-1" : "night");
+    seconds(5);
+    assertThat(List.of(ended.getDrain().getMoved(), ended.getDrain().getRuleFailed()))
+        .containsExactly(1L, 1L);
+    assertThat(ended.getLeftJobsList())
+        .isEqualTo(preview.getRuleFailedJobsList())
+        .singleElement()
+        .matches(left -> left.getJob().equals(JOB) && left.getReason().contains("hold"));
+    assertThat(lineage()).isEqualTo("z1 CREATE");
   }
 
   /** The simulated zone fails any entry that holds a state which its policy then refuses. */
