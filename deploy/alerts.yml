@@ -37,6 +37,17 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.site }} cannot reach the sink, or a shard of it, so its jobs may not be paying."
+      - alert: CustodySinkHalted
+        expr: max by (site) (custody_sink_halted + custody_sink_strangers) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.site }} does not have what it once confirmed, and has stopped paying. See `custody status`."
+      - alert: CustodyDatabaseBehind
+        expr: max by (site) (custody_sink_database_failing) > 0 or max by (site) (custody_sink_database_lag_payments) > 100000
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The database of {{ $labels.site }} is falling behind its ledger. Payments go on."
       - alert: CustodyJobsNotRunning
         expr: max by (site) (custody_jobs_without_worker) > 0
         for: 1m

@@ -128,5 +128,5 @@ draft, and C2SP's texts of July 2026. Since the versions differ a little, mismat
 - `tlog-checkpoint` would have a key named after the origin, and now prefers ML-DSA. Ours are named after replicas,
   since several sign, and are Ed25519, which it allows. Its rule on unknown signatures is above.
 - Nothing follows `tlog-tiles`. Its tiles are 256 wide and served over HTTP. Ours are 16 wide, and never leave the disk.
-- Two PostgreSQL servers that both claim to be primary are told apart only by their counts of commits. The stale one stops the sink.
+- Two PostgreSQL servers that both claim to be primary were told apart only by their counts of commits. That was wrong, and [the database no longer decides](postgres-ledger.md).
 - gRPC closes an unparsable stream from the network thread, and its source marks that as not thread-safe.

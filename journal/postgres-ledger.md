@@ -1,77 +1,50 @@
-# A ledger in PostgreSQL
+# PostgreSQL: from a ledger to a copy
 
-**Problem.** Operators want payments as rows that their own programs can read, with the epoch check and
-the rows in one transaction. The sink's rules must not be written a second time, and several sink
-processes will share the database, some of them paused or cut off without knowing it.
+**Problem.** Operators want payments as rows that their own programs can read, each exactly once.
 
-**Decision.** The sink stays a Raft group. Its leader runs the unchanged `SinkLeader` and `SinkState` on a
-thread of their own, with a transaction in the place of the log. Each transaction locks one row first and
-counts itself in that row last. Its number then goes into the Raft log, and only after that do its replies
-leave.
+**Decision.** The sink's log decides and numbers every payment. Its leader feeds the database, by a cursor that changes in the same transaction as the rows.
 
-## Options
+## The first design, and why it failed
 
-Only the last was built. The others were turned down on reasoning.
+Up to 0.2.0 the database was the ledger. The leader ran the sink's rules inside a transaction that locked one row and counted itself there, and logged
+that count in Raft before it answered. A copy "afterwards" had been turned down, because a reader could see a payment arrive after "done". That was the wrong thing to protect.
 
-| Option | Why not |
+- **It paid twice.** A commit that waits for a synchronous standby is already committed locally. So a primary without its standby gained a count at every
+  10 s timeout, and after a failover and a fail-back its count passed for that of another history. Six steps were paid again, and `audit` passed. Equal counts are not equal histories.
+- **The documented reader went wrong.** Ending a waiting backend makes its rows visible. After a failover their sequence numbers went to other steps: a reader got 8 steps twice and missed 8.
+- **It was slow,** 18,500 payments a second with 37 µs of the backend's CPU each, since it also read and updated each job's row.
+- **Every fault of the database stopped all payments.**
+
+| Option | Verdict |
 | --- | --- |
-| Raft decides, and payments are copied to PostgreSQL afterwards | The check and the rows are not one transaction. A reader of the table could see a payment arrive after "done". |
-| The rules as stored procedures | A second copy of them, and certificates still have to be checked in Java. |
-| Stateless sinks, all active, locking job rows | Parallel, but batches deadlock unless sorted, a paused process blocks its jobs until a timeout, and sequence numbers would commit out of order, so a reader that follows the table would skip payments. Nothing outside the database would remember it, so a restored backup would go unnoticed. |
-| Stateless sinks, one elected by an advisory lock | Needs a second way to find leaders and report status, and has the same blindness to a restore. |
-| **Raft elects and remembers; one row lock orders** | Chosen. It costs one connection's throughput, and one Raft commit of latency. |
+| Log a new generation before each reconnect, and give readers a view that stops at a confirmed sequence | Mends the first two, and keeps two ledgers, the speed and the outages. Not built |
+| **Feed it from the log** | Chosen. A sequence means one payment for ever, so any row that is ever visible is right, and a lost commit is made again |
 
-## What can go wrong
+## What the feed has to get right
 
-Each was checked against the manual of PostgreSQL 15, and has a test in `PostgresFaultTest`.
+- **Two leaders.** Both write only committed payments, so the only harm is a double insert. The cursor moves by compare-and-set, first in the transaction.
+- **A paused leader that holds that row.** `idle_in_transaction_session_timeout` covers only a session between statements, so a new connection also ends earlier ones, once the database's mark has shown that it is this sink's.
+- **Standbys.** The session commits with `synchronous_commit = local`. Waiting would buy nothing, and with the standby down would let through one transaction each timeout.
+- **A database that is ahead** means that the sink was restored. Its [mark](marks.md) halts the sink, which leaves the rows as evidence.
+- **A wrong password at start** used to stop the replica. Now it would stop payments for the sake of a copy, so it is only reported.
+- **Text.** `text` cannot hold NUL, so one such payment would block the feed for ever. The sink refuses it.
 
-**Two leaders.** Raft's word is not needed for safety. Under READ COMMITTED, `SELECT ... FOR UPDATE` waits
-for the holder and returns the row as it left it, and each later statement takes a new snapshot. So
-transactions run one at a time and each sees all before it; SERIALIZABLE would add only retries. The
-rules cache rosters and counters, so a leader that finds a count other than its own drops everything and
-reloads. One that finds a later term stays out.
-
-**A leader paused while it holds the lock.** `idle_in_transaction_session_timeout` was the first idea. It
-covers only a session that waits for its next query, and it makes every failover wait. A new leader ends
-the connections of its own and earlier terms instead, found by `application_name`. A role may do that to
-its own sessions. The term in the name keeps a woken leader from ending its successor's.
-
-**A lost acknowledgement.** Nobody tries to find out whether the commit happened. The leader reconnects,
-reloads and puts the unanswered calls again, and a step that was paid answers "repeated".
-
-**Visible is not durable.** A commit that waits for a synchronous standby becomes visible if its backend is
-ended or the primary restarts. The retry then only reads, says "repeated", and would acknowledge a payment
-that a failover can lose. So every transaction writes the counter, reads included, and its commit waits
-for the standby to hold all that came before.
-
-**A cancelled commit succeeds.** Cancelling that same wait returns success with a warning. The first
-version looked for SQLSTATE 57014 (query cancelled) on it. That was a wrong guess: the test, which cancels a
-real wait, saw the leader carry on as if all were well. Now any warning at commit counts as an unknown
-outcome.
-
-**`synchronous_commit = off`** loses acknowledged commits in a crash, and `local` and `remote_write` can in a
-failover. The session sets `on`, unless it finds `remote_apply`. `fsync` cannot be set by a session and can
-change on a reload, so it is read with the lock in every transaction.
-
-**A restored backup or an asynchronous failover** reopens old epochs and forgets steps, which would pay
-twice. Writing the mark once a second would have been cheaper, but the last second is just what an
-asynchronous standby loses. Marks compare by term first, as Raft's logs do: otherwise a deposed leader
-could count a restored database up past the mark.
-
-**Text.** `text` cannot hold NUL, so one such payment would have failed its transaction for ever and stopped
-every job. Replacing the character would alter a payment. Both stores now refuse it, and the worker checks
-first, so only that job fails. The same goes for fields that the sink does not know: dropped by SQL, they
-would turn a repeat into a conflict. Job ids are `COLLATE "C"`, to list in the embedded store's order.
+`DatabaseFailoverIT` takes a real primary and two standbys through a held lock, a lost standby, a failover, a fail-back and an old backup, under traffic and with the manual's reader.
 
 ## Speed
 
-A statement carries a whole batch as arrays, and the rows that a batch may need are read ahead, so a
-transaction costs about ten round trips whatever its size.
+A statement carries up to 1 MiB of payments as arrays, over one connection. `FeedBenchmark` times a backlog into PostgreSQL 15 with 512 MB of buffers. These are single runs on a
+32-core VM whose load average was 40 to 50, so they are lower bounds.
 
-100,000 jobs offered 25,000 payments a second to PostgreSQL 15 on the same overloaded 32-core VM. It took
-18,500, in transactions of about 4,100 payments and 220 ms. The backend used 37 µs of CPU a payment, or 70% of its
-one core, and the sink's thread about 6 µs. Even so saturated, 100 moves a second were all done, with a p99
-of 537 ms: an advance passes the queue, but waits for the transaction under way and then its own. A payment
-takes 310 bytes with its indexes.
+| Jobs | Payments | A second |
+| --- | --- | --- |
+| 100,000 | 1,000,000 | 56,000 |
+| 2,000,000 | 4,000,000 | 60,000 |
 
-So Halvard's 33,000 a second is beyond one connection. More would need a lock and a sequence for each range of job ids.
+The target is 33,000. `COPY` was not tried. The index on (job, step) takes inserts all over, so expect less once it outgrows memory.
+
+## Taking over a 0.2.0 database
+
+The leader checks the count as 0.2.0 did, and freezes the database with a format that 0.2.0 refuses, in a commit that waits for the standby. Then it logs the tables a page at a time.
+Each page is checked before it is logged, so that a fault leaves nothing to undo: no gap in the sequence, each step after its job's last, each job's row equal to what its payments say, every
+record's hash, and the totals. It cannot tell a database that had already been failed back to another history, which is whole in itself.

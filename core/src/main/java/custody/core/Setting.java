@@ -23,7 +23,7 @@ public enum Setting {
   /** The sink's cache of jobs, which takes at most a third of the heap, and only as it fills. */
   JOB_CACHE_MIB(1024, 1);
 
-  /** The one setting that is not a number: the JDBC URL of a database for the sink's ledger. */
+  /** The one setting that is not a number: the JDBC URL of a database that the sink feeds. */
   public static final String LEDGER = "ledger";
 
   private final int byDefault;

@@ -39,7 +39,6 @@ import custody.lineage.OpenBundle;
 import custody.transport.FederationFile;
 import custody.transport.Route;
 import java.io.IOException;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -72,15 +71,7 @@ class OldDataTest {
 
   @BeforeEach
   void unpackAndVerifyTheExport() throws IOException {
-    try (var zip =
-            FileSystems.newFileSystem(Path.of("src/test/resources/fixtures", release + ".zip"));
-        var paths = Files.walk(zip.getPath(""))) {
-      for (Path file : paths.filter(Files::isRegularFile).toList()) {
-        Path copy = home.resolve(file.toString());
-        Files.createDirectories(requireNonNull(copy.getParent()));
-        Files.copy(file, copy);
-      }
-    }
+    RevivedSite.unpack(release, home);
     federation = FederationFile.read(home.resolve("federation.json"));
     try (var export = Files.newInputStream(home.resolve("export.jsonl"))) {
       ExportVerifier.verify(export, federation, chain -> exported.put(chain.job(), chain));

@@ -19,6 +19,8 @@ import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <S> the site's state
  */
-final class RevivedSite<S> implements AutoCloseable {
+public final class RevivedSite<S> implements AutoCloseable {
   private final Function<Store, S> load;
   private final BiConsumer<S, Committed> apply;
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -47,13 +49,26 @@ final class RevivedSite<S> implements AutoCloseable {
   private final List<Replica> replicas = new ArrayList<>();
   private final List<Follower> followers = new ArrayList<>();
 
-  RevivedSite(Function<Store, S> load, BiConsumer<S, Committed> apply) {
+  public RevivedSite(Function<Store, S> load, BiConsumer<S, Committed> apply) {
     this.load = load;
     this.apply = apply;
   }
 
+  /** Unpacks the fixture of that name. */
+  public static void unpack(String fixture, Path home) throws IOException {
+    try (var zip =
+            FileSystems.newFileSystem(Path.of("src/test/resources/fixtures", fixture + ".zip"));
+        var paths = Files.walk(zip.getPath(""))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Path copy = home.resolve(file.toString());
+        Files.createDirectories(Objects.requireNonNull(copy.getParent()));
+        Files.copy(file, copy);
+      }
+    }
+  }
+
   /** Returns once they have elected a leader, and all have applied its whole log. */
-  void start(Path home, Site site) throws IOException {
+  public void start(Path home, Site site) throws IOException {
     Map<Integer, String> members = Membership.addresses(site);
     for (var member : members.entrySet()) {
       var follower = new Follower();
@@ -81,7 +96,7 @@ final class RevivedSite<S> implements AutoCloseable {
     failure.getNow(null);
   }
 
-  void checkEachReplica(Consumer<S> check) {
+  public void checkEachReplica(Consumer<S> check) {
     for (Follower follower : followers) {
       CompletableFuture.runAsync(() -> check.accept(Objects.requireNonNull(follower.state)), loop)
           .join();

@@ -14,6 +14,7 @@ import custody.cli.Errors;
 import custody.cli.Text;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
+import custody.client.SinkClient;
 import custody.drill.Await;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,6 +97,10 @@ public record SiteStatus(
                 : "it has no leader, and serves nothing until enough replicas are back");
       } else if (Shards.isSink(name)) {
         sink = await(client.sink().shard(name).info());
+        SinkClient.lossIn(sink).ifPresent(problems::add);
+        if (!sink.getDatabase().getProblem().isEmpty()) {
+          problems.add("it pays, but cannot feed its database: " + sink.getDatabase().getProblem());
+        }
       } else {
         zone = askZone(client, name);
         problems.addAll(problemsOf(zone, site, client.directory().shards()));

@@ -75,6 +75,9 @@ final class StatusView {
       facts.add("Payments", sink.getPayments());
       facts.add("Stale writes rejected", sink.getStaleRejected());
       facts.add("Forks refused", sink.getForksRefused());
+      if (sink.hasDatabase()) {
+        facts.add("Payments in the database", sink.getDatabase().getSequence());
+      }
     } else if (zone != null) {
       addFacts(facts, zone);
     }

@@ -48,6 +48,7 @@ final class Audit {
     TreeCheck.Result trees =
         new TreeCheck(inquiry).run(onlyZone == null ? inquiry.zones() : List.of(onlyZone));
     trees.findings().forEach(this::report);
+    new LedgerCheck(inquiry).run().forEach(this::report);
     var census = new Census(inquiry);
     Stream.generate(census::nextPage)
         .takeWhile(Objects::nonNull)

@@ -180,6 +180,7 @@ record Catalogue(
     }
     state.otherZones().forEach(zone -> describeLink(zone, info));
     state.drains().recent().forEach(drain -> info.addDrains(drain.getInfo()));
+    sink.all().forEach(link -> info.addSinkMarks(state.sinkMarks().of(link.shard())));
     return info;
   }
 

@@ -22,7 +22,7 @@ final class MarkDesk {
   private final History history;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
-  private final Map<String, Long> strangersRefusedMs = new TreeMap<>();
+  private final Map<String, Long> strangersSeenMs = new TreeMap<>();
   private boolean judging;
 
   /** The secret becomes the key of the shard's marks, if it has none. */
@@ -37,13 +37,17 @@ final class MarkDesk {
 
   /** Returns the request without its mark, or throws {@link Refused} if it must not be served. */
   Request admit(Caller caller, Request request) {
-    if (holdsMarks(caller) && !isKnown(caller.toString(), request.getMark())) {
+    // A halted shard can still be read. Until then an auditor may show it a zone's mark.
+    boolean checked = holdsMarks(caller) || history.halted().isEmpty();
+    if (checked && !isKnown(caller.toString(), request.getMark())) {
       forgetOldStrangers();
-      if (strangersRefusedMs.size() < MAX_STRANGERS) {
-        strangersRefusedMs.put(caller.toString(), host.monotonicMs());
+      if (strangersSeenMs.size() < MAX_STRANGERS) {
+        strangersSeenMs.put(caller.toString(), host.monotonicMs());
       }
-      throw Refused.unavailable(
-          "this sink never gave the caller's mark: it was founded anew, or restored from before its first mark");
+      if (holdsMarks(caller)) {
+        throw Refused.unavailable(
+            "this sink never gave the caller's mark: it was founded anew, or restored from before its first mark");
+      }
     }
     return request.hasMark() ? request.toBuilder().clearMark().build() : request;
   }
@@ -78,9 +82,7 @@ final class MarkDesk {
     if (reply.hasGetSink()) {
       forgetOldStrangers();
       var info = reply.getGetSink().toBuilder().setHalted(history.halted());
-      return reply.toBuilder()
-          .setGetSink(info.addAllStrangers(strangersRefusedMs.keySet()))
-          .build();
+      return reply.toBuilder().setGetSink(info.addAllStrangers(strangersSeenMs.keySet())).build();
     }
     // A restored shard's mark must not displace the one that exposes it.
     boolean served = !reply.hasRefusal() && history.halted().isEmpty();
@@ -90,7 +92,7 @@ final class MarkDesk {
   }
 
   private void forgetOldStrangers() {
-    strangersRefusedMs.values().removeIf(refusedMs -> host.monotonicMs() - refusedMs > STRANGER_MS);
+    strangersSeenMs.values().removeIf(seenMs -> host.monotonicMs() - seenMs > STRANGER_MS);
   }
 
   private static boolean holdsMarks(Caller caller) {

@@ -13,7 +13,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A throwaway PostgreSQL server on loopback, to be a sink's ledger and to be killed. */
+/** A throwaway PostgreSQL server on loopback, to be fed by a sink and to be killed. */
 public final class LocalPostgres implements AutoCloseable {
   private static final Path DEBIAN_VERSIONS = Path.of("/usr/lib/postgresql");
   private static final boolean AS_ROOT = System.getProperty("user.name").equals("root");
@@ -22,7 +22,7 @@ public final class LocalPostgres implements AutoCloseable {
 
   private final Ports ports = new Ports();
   private final String port = ports.freeAddress().replaceFirst(".*:", "");
-  private final String password = UUID.randomUUID().toString();
+  private final String password;
   private final Tether tether = new Tether();
   // Not the caller's directory, which the user postgres might not be allowed to enter.
   private final Path home = Files.createTempDirectory("custody-postgres");
@@ -30,16 +30,56 @@ public final class LocalPostgres implements AutoCloseable {
   private final Path log = home.resolve("log");
   private @Nullable Process server;
 
-  private LocalPostgres() throws IOException {}
+  private LocalPostgres(String password) throws IOException {
+    this.password = password;
+    if (AS_ROOT) {
+      Files.setOwner(
+          home,
+          home.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
+    }
+  }
 
   /** Makes a server and waits until it takes connections. */
   public static LocalPostgres create() {
+    return make(
+        UUID.randomUUID().toString(),
+        postgres -> {
+          postgres.initialize();
+          postgres.start();
+        });
+  }
+
+  /** Takes a base backup, as a server that is not yet started. A standby will follow this one. */
+  public LocalPostgres backUp(boolean asStandby) {
+    return make(
+        password,
+        copy -> {
+          var arguments =
+              new ArrayList<>(
+                  List.of(
+                      "--dbname=" + uri(),
+                      "--pgdata=" + copy.data,
+                      "--checkpoint=fast",
+                      "--no-sync"));
+          if (asStandby) {
+            arguments.add("--write-recovery-conf");
+          }
+          if (!copy.succeeds("pg_basebackup", arguments.toArray(String[]::new))) {
+            throw copy.failure("Cannot back up PostgreSQL");
+          }
+        });
+  }
+
+  private interface Setup {
+    void run(LocalPostgres postgres) throws IOException;
+  }
+
+  private static LocalPostgres make(String password, Setup setup) {
     try {
-      var postgres = new LocalPostgres();
+      var postgres = new LocalPostgres(password);
       Runtime.getRuntime().addShutdownHook(new Thread(postgres::close));
       try {
-        postgres.initialize();
-        postgres.start();
+        setup.run(postgres);
         return postgres;
       } catch (IOException | RuntimeException e) {
         postgres.close();
@@ -50,6 +90,14 @@ public final class LocalPostgres implements AutoCloseable {
     }
   }
 
+  public String address() {
+    return "127.0.0.1:" + port;
+  }
+
+  private String uri() {
+    return "postgresql://custody:%s@%s/postgres".formatted(password, address());
+  }
+
   /** The value for the sink's setting {@code ledger}. The database "postgres" exists at first. */
   public String url(String database) {
     return "jdbc:postgresql://127.0.0.1:%s/%s?user=custody&password=%s"
@@ -57,20 +105,14 @@ public final class LocalPostgres implements AutoCloseable {
   }
 
   public void createDatabase(String name) {
-    String existing = "postgresql://custody:%s@127.0.0.1:%s/postgres".formatted(password, port);
-    if (!succeeds("createdb", "--maintenance-db=" + existing, name)) {
+    if (!succeeds("createdb", "--maintenance-db=" + uri(), name)) {
       throw failure("Cannot make the database " + name);
     }
   }
 
   private void initialize() throws IOException {
     Path passwordFile = Files.writeString(home.resolve("password"), password);
-    if (AS_ROOT) {
-      var owner =
-          home.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres");
-      Files.setOwner(home, owner);
-      Files.setOwner(passwordFile, owner);
-    }
+    Files.setOwner(passwordFile, Files.getOwner(home));
     if (!succeeds(
         "initdb",
         "--pgdata=" + data,

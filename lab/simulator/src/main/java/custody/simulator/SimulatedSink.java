@@ -27,6 +27,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   private final Shard shard;
   private @Nullable SinkState state;
+  private long payments;
 
   SimulatedSink(World world, Shard shard) {
     super(world, shard.site());
@@ -52,6 +53,11 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
               @Override
               public void addPayment(Payment payment) {
+                Promise.LEDGER_ONLY_GROWS.require(
+                    payment.getSequence() == ++payments,
+                    "%s gave out sequence %d again",
+                    name,
+                    payment.getSequence());
                 world.books.onPayment(payment);
                 super.addPayment(payment);
               }

@@ -1,0 +1,53 @@
+package custody.client.audit;
+
+import custody.api.GetSinkRequest;
+import custody.api.GetZoneRequest;
+import custody.api.Mark;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.client.SinkClient;
+import custody.client.audit.Finding.Check;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Checks that no shard of the sink has lost what it confirmed, by showing it each zone's mark. So
+ * it also finds a loss that only a zone which is cut off from the sink knows of.
+ */
+record LedgerCheck(Inquiry inquiry) {
+  List<Finding> run() {
+    List<List<Mark>> byZone = Inquiry.concurrently(inquiry.zones(), this::marksOf);
+    return Inquiry.concurrently(
+            IntStream.range(0, inquiry.shards().count()).boxed().toList(),
+            shard -> check(shard, byZone))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private List<Mark> marksOf(String zone) {
+    Reply reply =
+        inquiry.ask(zone, Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()));
+    return reply == null ? List.of() : reply.getGetZone().getSinkMarksList();
+  }
+
+  private Optional<Finding> check(int shard, List<List<Mark>> byZone) {
+    String site = inquiry.shards().site(shard);
+    var marks = new ArrayList<>(List.of(Mark.getDefaultInstance()));
+    byZone.stream().filter(held -> shard < held.size()).forEach(held -> marks.add(held.get(shard)));
+    return Inquiry.concurrently(marks, mark -> problem(site, mark)).stream()
+        .flatMap(Optional::stream)
+        .findFirst()
+        .map(problem -> new Finding(Check.LEDGER, site, problem));
+  }
+
+  private Optional<String> problem(String shard, Mark mark) {
+    Reply reply =
+        inquiry.ask(
+            shard,
+            Request.newBuilder().setMark(mark).setGetSink(GetSinkRequest.getDefaultInstance()));
+    return reply == null ? Optional.empty() : SinkClient.lossIn(reply.getGetSink());
+  }
+}

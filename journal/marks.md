@@ -1,0 +1,37 @@
+# Marks: noticing a restored sink
+
+**Problem.** Every replica of a shard was put back to a backup. In 0.2.0 it served again, paid old steps a second time, and `audit`
+passed, since it lets a zone be any distance ahead of the sink. Nothing inside a restored site can know. Only those who heard its later answers can.
+
+**Decision.** A shard chains a hash over its log entries. Replies carry the newest position and hash, with an HMAC. Zones, workers and
+the database keep the newest and show it. A shard that finds its own tag on a point that it lacks logs a halt.
+
+## Choices
+
+These were settled by reasoning and by the model of R14. Only the chosen ones were built.
+
+| Question | Chosen | Turned down |
+| --- | --- | --- |
+| When is a mark shown? | With every request, about 45 bytes and one row read | First on each connection, as the model has it. That needs state for each stream, a round through the log before it is served, and a carrier that has connections. Every request is a stronger rule with less code. |
+| Who judges it? | A mark that is in the applied history passes at once, since what is applied is committed. Only a missing one goes through the log | The log for both: an entry for each request. The leader alone: a deposed one would halt a sound shard. |
+| What is hashed? | Each entry's bytes as the log holds them | Decisions as they are stored, which means encoding each again, in a way that two releases must agree on. Payments alone miss a lost Seal. |
+| How is an old position checked? | One row of 16 bytes of hash for each entry | One row for each term, with a random id, as in PostgreSQL's timelines. It is smaller, but passes a virtual machine whose memory was restored too, once it has caught up. |
+| Where does the chain start? | At the entry that brings the key | At the upgrade: replicas have applied different amounts by then, and would disagree. |
+| When does a zone log it? | Beside the confirmation or the Create that the reply causes anyway, and otherwise once a second | At every reply: two entries a second for each shard of an idle zone. |
+
+## Traps
+
+- **A relayed mark is hearsay.** A peer could hand a zone a made-up mark with a high position, for which the sink would refuse that zone for ever.
+  Zones take marks only from the shard itself. The relay keeps the real one.
+- **A restored shard must give no marks once it knows.** Its position goes on rising with each election. If its refusals carried marks, they would overtake and
+  replace the evidence, and would later halt the true data when that was put back.
+- **A backup from before the key** makes every real mark look forged. Halting on those would let any caller halt any sink. So such a caller is refused, and named by `status` and `audit`.
+  That contains it: no new worker can pay until its zone has had a record confirmed.
+- **The audit cannot compare epochs.** A zone commits before the sink hears, so being ahead is normal. It shows each zone's logged mark to the shard instead,
+  which also works while that zone is cut off from the sink.
+
+## Left out
+
+No command lifts a halt. Zones do not send confirmed records again, so a shard that went on would leave those jobs behind for ever, and pay the others' steps twice.
+
+`RestoredSinkTest` plays these stories, and `lab/planted/sink-ignores-marks.patch` shows that without the rule a step is paid again.

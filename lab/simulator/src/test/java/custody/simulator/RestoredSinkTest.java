@@ -1,0 +1,127 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.AdvanceRequest;
+import custody.api.Caller;
+import custody.api.GetSinkRequest;
+import custody.api.Mark;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkInfo;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** R14. Each story that loses data ends by finding it again, after which everything must settle. */
+final class RestoredSinkTest extends Script {
+  private final SimulatedSink sink = world.sinks.getFirst();
+
+  @Test
+  void aZonesLogHaltsItBeforeANewWorkerPaysOldStepsAgain() {
+    network.cut("z2", SINK);
+    network.cut("z3", SINK);
+    SimulatedSite.Backup old = sink.backUp();
+    awaitPayment(JOB);
+    z1.workers().getFirst().pause();
+    seconds(2);
+    SimulatedSite.Backup whole = sink.backUp();
+    z1.workers().getFirst().kill();
+    z1.depose().loop().kill();
+
+    sink.restore(old);
+    z1.elect();
+    z1.addWorker();
+
+    assertPaysNothingFor(20);
+    sink.replaceLeader();
+    assertThat(info().getHalted()).contains("restore", "z1/peer/");
+    sink.restore(whole);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void soDoesAWorkerThatNoZoneBacksUp() {
+    SimulatedSite.Backup old = sink.backUp();
+    seconds(3);
+    List.of(z1, z2, z3).forEach(zone -> requireNonNull(zone.leader()).loop().pause());
+    seconds(1);
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old);
+
+    assertPaysNothingFor(5);
+    assertThat(info().getHalted()).contains("z1/worker/");
+    sink.restore(whole);
+  }
+
+  @Test
+  void aLostSealIsNoticedEvenOnceTheSinkHasMadeMoreEntriesThanItLost() {
+    z1.workers().getFirst().pause();
+    z2.workers().getFirst().pause();
+    seconds(1);
+    SimulatedSite.Backup old = sink.backUp();
+    moveAndWait(z1, z2);
+    List.of(z1, z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    seconds(1);
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old);
+    while (sink.backUp().log().size() <= whole.log().size()) {
+      seconds(1);
+      sink.replaceLeader();
+    }
+    assertThat(info().getHalted()).isEmpty();
+    network.heal();
+
+    assertPaysNothingFor(5);
+    assertThat(info().getHalted()).contains("/peer/");
+    sink.restore(whole);
+  }
+
+  @Test
+  void aRestoreThatLosesNothingGoesOn() {
+    seconds(2);
+
+    sink.restore(sink.backUp());
+
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aMadeUpMarkShutsOutOnlyItsCaller() {
+    Mark real = probe(Mark.getDefaultInstance()).getMark();
+
+    for (Mark.Builder forged :
+        List.of(
+            real.toBuilder().setPosition(real.getPosition() + 1000),
+            real.toBuilder().setPosition(-1),
+            real.toBuilder().setHash(ByteString.copyFromUtf8("other")))) {
+      assertThat(probe(forged.build()).getRefusal().getMessage()).contains("never gave");
+    }
+
+    assertThat(info().getStrangersList()).containsExactly("z3/peer/liar");
+    assertThat(info().getHalted()).isEmpty();
+    assertPaysIn(z1);
+  }
+
+  private Reply probe(Mark mark) {
+    var advance = AdvanceRequest.newBuilder().setZone("z3").setRoster(z3.foundingRoster);
+    return call(
+        new Caller("z3", Caller.Role.PEER, "liar"),
+        Request.newBuilder().setMark(mark).setAdvance(advance));
+  }
+
+  private SinkInfo info() {
+    return call(
+            new Caller(SINK, Caller.Role.OPERATOR, "admin"),
+            Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()))
+        .getGetSink();
+  }
+
+  private Reply call(Caller caller, Request.Builder request) {
+    return new Call(world, sink, caller, request.build()).await();
+  }
+}
