@@ -24,6 +24,8 @@ the longest log decides whom to wait for.
   second, and only answers count.
 - **The library is not told.** Its voters never change. The entry is a membership operation of our own that carries the whole
   membership, and requests to the suspended are dropped on their way out.
+- **A replica that returned got no entries for up to a second,** since the library had been backing off from the requests
+  that were dropped. The simulation's hasty leader then suspended it again, over and over. The commit of a return now ends that.
 - **Silence is counted within one term.** A new leader waits two minutes of its own. Carrying the count over would need a
   clock or more entries, for a rare gain.
 - **Beginning afresh nearly weakened vouching.** A vouch covers the replicas that have answered, and a fresh survey has no

@@ -73,6 +73,10 @@ final class Feed {
     progress.resetRequestBackoff();
   }
 
+  void stopBackingOff() {
+    progress.resetRequestBackoff();
+  }
+
   /** Whether this is the follower's first request for a floor. */
   boolean wantFloor() {
     boolean first = !wantsFloor;

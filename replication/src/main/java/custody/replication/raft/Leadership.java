@@ -15,6 +15,7 @@ import io.microraft.impl.state.FollowerState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -137,7 +138,14 @@ final class Leadership {
    */
   void reconfigure(Membership.Builder next) {
     reconfiguring = true;
-    orStepDown(library.replicate(new Change(next.build())), () -> reconfiguring = false);
+    List<Member> suspended = node.membership().getSuspendedList();
+    orStepDown(
+        library.replicate(new Change(next.build())),
+        () -> {
+          reconfiguring = false;
+          // The library has been backing off from requests that were never sent.
+          suspended.stream().map(this::feed).filter(Objects::nonNull).forEach(Feed::stopBackingOff);
+        });
   }
 
   void onAnswer(Member member) {
