@@ -1,5 +1,5 @@
 // A Custody worker that uses nothing but the .proto files: see docs/worker-protocol.md.
-import { randomBytes, X509Certificate } from 'node:crypto';
+import { createHash, randomBytes, X509Certificate } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -13,6 +13,7 @@ import { LeaderStream } from './leader-stream.js';
 const INVENTORY_MS = 500;
 const REPEAT_MS = 1000;
 const CHECKPOINT_STEPS = 100;
+const LONGEST_SLEEP_MS = 600_000;
 
 if (process.argv.length !== 5) {
   console.error('usage: node worker.js PROTO_DIR WORKER_DIR FEDERATION_FILE');
@@ -30,7 +31,12 @@ const runs = new Map();
 /** @type {Map<number, (written: T.Written) => void>} By request id. */
 const awaitingReply = new Map();
 let newest = { term: 0, sequence: 0 };
+/** @type {T.Mark[]} The newest from each shard. */
+const marks = [];
 let lastRequestId = 0;
+
+/** The sink's objection to a step. Its text holds nothing of the state. */
+class Refused extends Error {}
 
 /** @param {T.WorkerOrders} orders */
 function obey({ term, sequence, orders, sendInventory }) {
@@ -49,69 +55,100 @@ function start(run) {
   runs.set(run.job, run);
   execute(run).catch((error) => {
     if (!isLive(run)) return;
-    run.problem = `step ${run.step + 1} failed: ${error}`.slice(0, 1024);
-    report(run, 'FAILED', { problem: run.problem });
+    // An error's text may quote the state, so other sites hear only its name.
+    const failed = `step ${run.computing} failed: `;
+    run.failure = {
+      problem: `${failed}${error}`.slice(0, 1024),
+      publicProblem: `${failed}${error instanceof Refused ? error.message : error.name}`,
+    };
+    report(run, 'FAILED', run.failure);
   });
 }
 
 /** @param {T.Stop} order */
 function stop(order) {
   const run = runs.get(order.job);
-  report(order, 'STOPPED', run?.epoch === order.epoch ? { state: run.state, step: run.step } : {});
+  report(order, 'STOPPED', run?.epoch === order.epoch ? run.confirmed : {});
   if (run && run.epoch <= order.epoch) runs.delete(order.job);
 }
 
-/** @param {T.Run} run */
+/**
+ * A replayed step is written like a new one. The sink pays nothing for it, and says if it differs.
+ * @param {T.Run} run
+ */
 async function execute(run) {
-  while (isLive(run)) {
-    const number = run.step + 1;
-    const next = job.step(run.state, number);
-    const replaying = number <= run.lastStep;
-    if (!replaying && !(await pay(run, number, next.effects))) return;
-    if (!next.state) return finish(run);
-    run.state = next.state;
-    run.step = number;
-    if (number % CHECKPOINT_STEPS === 0)
-      report(run, 'CHECKPOINT', { state: run.state, step: number });
-    if (!replaying && number === run.lastStep) await sleep(next.delayMs);
+  let { state, step, waitMs } = run;
+  /** @type {number | undefined} */
+  let previousDelayMs;
+  for (;;) {
+    // If a sleep is cut short, the sink says how long is left.
+    if (waitMs > 0) await sleep(Math.min(waitMs, LONGEST_SLEEP_MS));
+    if (!isLive(run)) return;
+    run.computing = step + 1;
+    const next = job.step(state, step + 1);
+    const written = await write(run, {
+      step: step + 1,
+      effects: next.effects,
+      stateHash: createHash('sha256')
+        .update(run.salt)
+        .update(next.state ?? '')
+        .digest(),
+      finishes: !next.state,
+      delayMs: Math.ceil(next.delayMs ?? 0),
+      previousDelayMs,
+    });
+    if (!written) return;
+    const { result, dueMs, receipt } = written;
+    waitMs = written.waitMs;
+    if (result === 'EARLY' || result === 'NOT_YET') {
+      waitMs = Math.max(waitMs, 10);
+    } else if (result === 'STALE') {
+      report(run, 'FENCED');
+      runs.delete(run.job);
+    } else if (result !== 'PAID' && result !== 'REPEATED') {
+      throw new Refused(`the sink answered ${result} ${written.problem}`.trim());
+    } else if (!next.state) {
+      if (written.lastStep > step + 1) throw new Refused('it ends the job, but later steps paid');
+      return finish(run);
+    } else {
+      state = next.state;
+      step++;
+      previousDelayMs = Math.ceil(next.delayMs ?? 0);
+      if (receipt.length === 0) continue;
+      run.confirmed = { state, step, dueMs, receipt };
+      if (step % CHECKPOINT_STEPS === 0) report(run, 'CHECKPOINT', run.confirmed);
+    }
   }
 }
 
 /**
- * Returns true once the sink has the step, and false if the run ends first.
+ * Returns the sink's answer, or nothing if the run ends first.
  * @param {T.Run} run
- * @param {number} step
- * @param {T.Effect[]} effects
+ * @param {T.Write} step
  */
-async function pay(run, step, effects) {
+async function write(run, step) {
   const id = ++lastRequestId;
-  const writes = [{ job: run.job, epoch: run.epoch, opening: run.opening, step, effects }];
-  const shard = shards[(crc32.buf(Buffer.from(run.job)) >>> 0) % shards.length];
+  const writes = [{ job: run.job, epoch: run.epoch, opening: run.opening, ...step }];
+  const shard = (crc32.buf(Buffer.from(run.job)) >>> 0) % shards.length;
   /** @type {Promise<T.Written>} */
   const reply = new Promise((resolve) => awaitingReply.set(id, resolve));
   /** @type {T.Written | undefined} */
   let written;
   while (!written && isLive(run)) {
-    shard.send({ requests: [{ id, write: { worker, writes } }] });
+    shards[shard].send({ requests: [{ id, mark: marks[shard], write: { worker, writes } }] });
     written = await Promise.race([reply, sleep(REPEAT_MS, undefined)]);
   }
   awaitingReply.delete(id);
-  if (!written || !isLive(run)) return false;
-  if (written.result === 'STALE') {
-    report(run, 'FENCED');
-    runs.delete(run.job);
-    return false;
-  }
-  if (written.result === 'CONFLICT' || written.lastStep < step) {
-    throw new Error(`the sink answered ${written.result}`);
-  }
-  run.lastStep = written.lastStep;
-  return true;
+  return isLive(run) ? written : undefined;
 }
 
-/** @param {T.Replies} replies */
-function takeReplies({ replies }) {
-  for (const { id, write, refusal } of replies) {
+/**
+ * @param {number} shard
+ * @param {T.Replies} replies
+ */
+function takeReplies(shard, { replies }) {
+  for (const { id, mark, write, refusal } of replies) {
+    if (mark && mark.position > (marks[shard]?.position ?? 0)) marks[shard] = mark;
     if (write) awaitingReply.get(id)?.(write.results[0]);
     if (refusal) console.error(`the sink refused a payment, which will wait: ${refusal.message}`);
   }
@@ -145,11 +182,10 @@ function report({ job, epoch }, event, details = {}) {
 /** @param {boolean} complete */
 function reportInventory(complete) {
   const jobs = complete
-    ? [...runs.values()].map(({ job, epoch, problem }) => ({ job, epoch, problem }))
+    ? [...runs.values()].map(({ job, epoch, failure }) => ({ job, epoch, ...failure }))
     : [];
-  zone.send({
-    inventory: { worker, kinds: [job.kind], ...newest, count: runs.size, complete, jobs },
-  });
+  const self = { worker, protocol: 1, kinds: [job.kind] };
+  zone.send({ inventory: { ...self, ...newest, count: runs.size, complete, jobs } });
 }
 
 const options = { includeDirs: [protoDirectory], longs: Number, enums: String, defaults: true };
@@ -173,8 +209,8 @@ zone.keepOpen(directory, home, api['custody.v1.Workers'].Attach);
 const sinks = federation.sink ? [federation.sink] : federation.sinkShards;
 for (const site of sinks.sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true }))) {
   const shard = new LeaderStream();
-  shards.push(shard);
-  shard.onMessage = takeReplies;
+  const index = shards.push(shard) - 1;
+  shard.onMessage = (replies) => takeReplies(index, replies);
   shard.keepOpen(directory, site, api['custody.v1.Session'].Open);
 }
 setInterval(() => reportInventory(false), INVENTORY_MS);

@@ -45,7 +45,9 @@ public final class Access {
           case SET_SITE -> caller.role() == Role.OPERATOR;
           case RESERVE, ADVANCE -> servedIf(sink, site) && fromZone && caller.role() == Role.PEER;
           case WRITE -> servedIf(sink, site) && fromZone && caller.role() == Role.WORKER;
-          case GET_HEADS, LIST_HEADS, GET_SINK -> servedIf(sink, site) && reader;
+          case GET_HEADS ->
+              servedIf(sink, site) && (reader || (fromZone && caller.role() == Role.PEER));
+          case LIST_HEADS, GET_SINK -> servedIf(sink, site) && reader;
           case LIST_PAYMENTS -> servedIf(sink, site) && own && reader;
           case CALL_NOT_SET -> servedIf(false, site);
         };

@@ -1,5 +1,6 @@
 package custody.server;
 
+import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.Member;
 import custody.api.PeerCall;
@@ -14,11 +15,14 @@ import custody.core.log.Entry;
 import custody.core.log.Signing;
 import custody.keys.SiteDirectory;
 import custody.transport.Directory;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Function;
 
 /** Connects one term's leader to the sink and to the other zones' leaders. Used on the loop. */
 final class ZoneWiring implements ZoneHost {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final Host host;
   private final Directory directory;
   private final SiteStreams streams;
@@ -93,6 +97,13 @@ final class ZoneWiring implements ZoneHost {
   @Override
   public long monotonicMs() {
     return host.monotonicMs();
+  }
+
+  @Override
+  public ByteString randomBytes(int count) {
+    byte[] bytes = new byte[count];
+    RANDOM.nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
   }
 
   @Override

@@ -30,8 +30,9 @@ class RolesIT {
       Map.of(
           "Zone/(CreateJob|RetireJob|Move|Abort|SetPolicy|StartDrain|UpdateDrain|Reopen|SetRoster|SetSite)|Replica/Vouch",
               "z01/operator",
-          "Zone/(Get.*|List.*|PreviewDrain|WatchDrain)|Sink/(GetHeads|ListHeads|GetSink)|Replica/GetReplica",
+          "Zone/(Get.*|List.*|PreviewDrain|WatchDrain)|Sink/(ListHeads|GetSink)|Replica/GetReplica",
               ".*/(operator|auditor)",
+          "Sink/GetHeads", ".*/(operator|auditor)|z0./peer",
           "Sink/ListPayments", "sink/(operator|auditor)",
           "Sink/SetSite", "sink/operator",
           "Sink/(Reserve|Advance)", "z0./peer",

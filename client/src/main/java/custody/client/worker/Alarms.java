@@ -18,9 +18,9 @@ final class Alarms {
 
   private final TreeMap<Long, Set<Run>> slots = new TreeMap<>();
 
-  void set(Run run, long nowMs) {
-    long slotMs = run.dueMs - nowMs >= 100 * WIDE_SLOT_MS ? WIDE_SLOT_MS : SLOT_MS;
-    run.alarmMs = Math.ceilDiv(run.dueMs, slotMs) * slotMs;
+  void set(Run run, long nowMs, long waitMs) {
+    long slotMs = waitMs >= 100 * WIDE_SLOT_MS ? WIDE_SLOT_MS : SLOT_MS;
+    run.alarmMs = Math.ceilDiv(nowMs + waitMs, slotMs) * slotMs;
     slots.computeIfAbsent(run.alarmMs, _ -> new LinkedHashSet<>()).add(run);
   }
 

@@ -1,19 +1,23 @@
 package custody.client.worker;
 
 import com.google.protobuf.ByteString;
+import custody.api.Write;
+import java.util.List;
 
 /** What came of a {@link Task}. */
 public sealed interface Computed {
   Task task();
 
-  /** Replay reached {@code state}, after {@code step} steps, and {@code next} is the new step. */
-  record Stepped(Task task, ByteString state, long step, Step next) implements Computed {}
+  /** Steps for the sink to pay or compare, in order. The last one left {@code state}. */
+  record Stepped(Task task, List<Write> writes, ByteString state) implements Computed {}
 
-  /** Replay reached {@code state}, after {@code step} steps, and has further to go. */
-  record Replayed(Task task, ByteString state, long step) implements Computed {}
+  /** A long replay has further to go, and {@code rest} goes on with it. */
+  record Interrupted(Task task, Task rest) implements Computed {}
 
-  /** The sink already has the job's final step. */
-  record Finished(Task task) implements Computed {}
-
-  record Failed(Task task, String problem) implements Computed {}
+  /** Other sites see only {@code publicProblem}, which holds nothing of the state (R16). */
+  record Failed(Task task, String problem, String publicProblem) implements Computed {
+    Failed(Task task, String publicProblem) {
+      this(task, publicProblem, publicProblem);
+    }
+  }
 }

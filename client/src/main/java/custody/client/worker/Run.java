@@ -3,6 +3,7 @@ package custody.client.worker;
 import com.google.protobuf.ByteString;
 import custody.api.JobReport;
 import custody.api.Start;
+import java.util.OptionalLong;
 
 /**
  * One job on this worker, from a Start until it is dropped. Answers find their run by identity, not
@@ -26,6 +27,7 @@ final class Run {
   final String kind;
   final long epoch;
   final ByteString opening;
+  final ByteString salt;
 
   Phase phase = Phase.COMPUTING;
 
@@ -36,35 +38,57 @@ final class Run {
   ByteString state;
 
   long step;
+
+  /** The sink's receipt for that state, if it gave this run one, and the time that it covers. */
+  ByteString receipt = ByteString.EMPTY;
+
+  long dueMs;
+
+  /** The delay after {@link #step}, if this run computed it. */
+  OptionalLong delayMs = OptionalLong.empty();
+
   long checkpointedStep;
 
-  /** Whether the sink has yet to confirm a step of this run. */
+  /** The sink has at least this many steps. */
+  long lastStep;
+
+  /** Whether a replay shows the sink every step, and not only the last. */
+  boolean comparesEachStep;
+
+  /** Whether it was due at its Start, or had steps to replay, and has yet to pay. */
   boolean arriving = true;
 
-  /** When the current step fell due or, if it is asleep or finished, when it next wakes. */
-  long dueMs;
+  boolean hasPaid;
+
+  /** Whether it has caught up with the ledger since its Start. */
+  boolean ready;
 
   /** The slot that {@link Alarms} last put it in. */
   long alarmMs;
 
   String problem = "";
+  String publicProblem = "";
 
-  Run(Start start, String kind, long nowMs) {
+  Run(Start start, String kind) {
     this.job = start.getJob();
     this.kind = kind;
     this.epoch = start.getEpoch();
     this.opening = start.getOpening();
+    this.salt = start.getSalt();
     this.state = start.getState();
     this.step = start.getStep();
     this.checkpointedStep = step;
-    this.dueMs = nowMs;
+    this.lastStep = start.getLastStep();
   }
 
   JobReport.Builder report(JobReport.Event event) {
     return JobReport.newBuilder().setJob(job).setEpoch(epoch).setEvent(event);
   }
 
+  /** With no receipt there is no state to offer: the zone keeps to the one that it stored. */
   JobReport reportWithState(JobReport.Event event) {
-    return report(event).setState(state).setStep(step).build();
+    return receipt.isEmpty()
+        ? report(event).build()
+        : report(event).setState(state).setStep(step).setDueMs(dueMs).setReceipt(receipt).build();
   }
 }

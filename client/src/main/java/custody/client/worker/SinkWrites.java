@@ -35,15 +35,23 @@ final class SinkWrites {
    */
   static final int COPIES_BYTES = 256 << 10;
 
-  /** A computed step that the sink has yet to confirm. */
-  record Unconfirmed(Run run, Step step, Write write) {
+  /** Computed steps of one job, which the sink has yet to confirm. */
+  private record Unconfirmed(Run run, Computed.Stepped stepped) {
     boolean wanted() {
       return run.phase == Run.Phase.PAYING;
+    }
+
+    List<Write> writes() {
+      return stepped.writes();
     }
   }
 
   private record Batch(
       Line line, long id, List<Unconfirmed> steps, int bytes, long waitMs, long resendAtMs) {
+    int countWrites() {
+      return steps.stream().mapToInt(step -> step.writes().size()).sum();
+    }
+
     int copyBytes() {
       return waitMs > FIRST_RESEND_MS ? bytes : 0;
     }
@@ -74,16 +82,8 @@ final class SinkWrites {
     this.worker = worker;
   }
 
-  void add(Run run, Step step) {
-    Write write =
-        Write.newBuilder()
-            .setJob(run.job)
-            .setEpoch(run.epoch)
-            .setOpening(run.opening)
-            .setStep(run.step + 1)
-            .addAllEffects(step.effects())
-            .build();
-    lineOf(run).queued.put(run, new Unconfirmed(run, step, write));
+  void add(Run run, Computed.Stepped stepped) {
+    lineOf(run).queued.put(run, new Unconfirmed(run, stepped));
   }
 
   void cancel(Run run) {
@@ -100,18 +100,21 @@ final class SinkWrites {
   }
 
   /** Passes on each result that is still wanted. A refusal counts as silence: the batch waits. */
-  void onReply(Reply reply, BiConsumer<Unconfirmed, Written> onWritten) {
+  void onReply(Reply reply, BiConsumer<Computed.Stepped, List<Written>> onWritten) {
     mark.hear(reply.getMark());
     Batch batch = unanswered.get(reply.getId());
-    if (batch == null || reply.getWrite().getResultsCount() != batch.steps().size()) {
+    List<Written> results = reply.getWrite().getResultsList();
+    if (batch == null || results.size() != batch.countWrites()) {
       return;
     }
     forget(batch);
-    for (int i = 0; i < batch.steps().size(); i++) {
-      Unconfirmed step = batch.steps().get(i);
+    int from = 0;
+    for (Unconfirmed step : batch.steps()) {
+      int to = from + step.writes().size();
       if (step.wanted()) {
-        onWritten.accept(step, reply.getWrite().getResults(i));
+        onWritten.accept(step.stepped(), results.subList(from, to));
       }
+      from = to;
     }
   }
 
@@ -150,10 +153,14 @@ final class SinkWrites {
     while (!line.queued.isEmpty() && unansweredBytes < window) {
       var steps = new ArrayList<Unconfirmed>();
       int bytes = 0;
-      while (!line.queued.isEmpty() && steps.size() < BATCH_WRITES && bytes < BATCH_BYTES) {
+      int writes = 0;
+      while (!line.queued.isEmpty() && writes < BATCH_WRITES && bytes < BATCH_BYTES) {
         Unconfirmed step = line.queued.pollFirstEntry().getValue();
         steps.add(step);
-        bytes += step.write().getSerializedSize();
+        for (Write write : step.writes()) {
+          writes++;
+          bytes += write.getSerializedSize();
+        }
       }
       send(++lastId, steps, FIRST_RESEND_MS, nowMs, out);
     }
@@ -179,7 +186,7 @@ final class SinkWrites {
     }
     Line line = lineOf(steps.getFirst().run());
     var writes = WriteRequest.newBuilder().setWorker(worker).setArrivals(line == arrivals);
-    steps.forEach(step -> writes.addWrites(step.write()));
+    steps.forEach(step -> writes.addAllWrites(step.writes()));
     Requests message =
         Requests.newBuilder()
             .addRequests(mark.showIn(Request.newBuilder().setId(id).setWrite(writes)))

@@ -13,8 +13,7 @@ public sealed interface Step {
   /**
    * The job goes on.
    *
-   * @param delay from when this step fell due until the next does; a job that starts on a worker
-   *     steps at once, however much of the delay is left
+   * @param delay from when this step fell due until the next does, wherever the job is by then
    */
   record Continue(List<Effect> effects, ByteString state, Duration delay) implements Step {
     public Continue {

@@ -1,30 +1,53 @@
 package custody.client.worker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import custody.api.Effects;
 import custody.api.Limits;
-import java.util.Objects;
+import custody.api.Write;
+import custody.lineage.Hashes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
 
 /**
- * A call for a job's next step: replay what the sink already has, then compute one more. It holds a
- * copy of all that it needs, so any thread may run it.
+ * A call for a job's next write: of the sink's last step if there are steps to replay, and
+ * otherwise of a new one. It holds a copy of all that it needs, so any thread may run it.
  */
 public final class Task {
   /** Lets other jobs have a turn during a long replay, and ends one whose job has been stopped. */
   static final int REPLAY_STEPS = 256;
 
+  private static final int REPLAY_BYTES = 64 << 10;
+
+  /** Longer than any job lives, and short enough that times cannot overflow. */
+  private static final Duration LONGEST_DELAY = Duration.ofMillis(1L << 50);
+
   final Run run;
-  final long lastStep;
+  final boolean arriving;
   private final ByteString fromState;
   private final long fromStep;
-  final boolean arriving;
+  private final long toStep;
+  private final boolean writesEachStep;
+  private final boolean computesTwice;
+  private final OptionalLong previousDelayMs;
 
-  Task(Run run, long lastStep) {
+  Task(Run run) {
+    this(run, run.state, run.step);
+  }
+
+  /** The run does not change while it has a task, but for being dropped. */
+  private Task(Run run, ByteString fromState, long fromStep) {
     this.run = run;
-    this.lastStep = lastStep;
-    this.fromState = run.state;
-    this.fromStep = run.step;
     this.arriving = run.arriving;
+    this.fromState = fromState;
+    this.fromStep = fromStep;
+    this.toStep = Math.max(run.lastStep, run.step + 1);
+    this.writesEachStep = run.comparesEachStep;
+    this.computesTwice = !run.hasPaid && toStep > run.lastStep;
+    this.previousDelayMs = toStep > run.lastStep ? run.delayMs : OptionalLong.empty();
   }
 
   public String job() {
@@ -39,31 +62,59 @@ public final class Task {
   public Computed compute(Job job) {
     ByteString state = fromState;
     long number = fromStep + 1;
+    var writes = new ArrayList<Write>(1);
     try {
-      for (; number <= lastStep; number++) {
-        if (number - fromStep > REPLAY_STEPS) {
-          return new Computed.Replayed(this, state, number - 1);
+      for (int bytes = 0; ; number++) {
+        Step step = checked(job.step(state, number));
+        if (computesTwice && !agree(step, checked(job.step(state, number)))) {
+          throw new BadStep(
+              "is not deterministic: two calls with one state gave different results");
         }
-        if (checked(job.step(state, number)) instanceof Step.Continue replayed) {
-          state = replayed.state();
-        } else if (number == lastStep) {
-          return new Computed.Finished(this);
-        } else {
-          throw new BadStep("is not deterministic: it ends the job, but later steps were paid");
+        state = stateAfter(step);
+        boolean last = number == toStep || step instanceof Step.Finish;
+        if (last || writesEachStep) {
+          writes.add(write(number, step));
+          bytes += writes.getLast().getSerializedSize();
+        }
+        if (last || number - fromStep == REPLAY_STEPS || bytes >= REPLAY_BYTES) {
+          return writes.isEmpty()
+              ? new Computed.Interrupted(this, new Task(run, state, number))
+              : new Computed.Stepped(this, List.copyOf(writes), state);
         }
       }
-      Step next = checked(job.step(state, number));
-      if (arriving && !agree(next, checked(job.step(state, number)))) {
-        throw new BadStep("is not deterministic: two calls with one state gave different results");
-      }
-      return new Computed.Stepped(this, state, number - 1, next);
     } catch (BadStep e) {
       return new Computed.Failed(this, "step " + number + " " + e.getMessage());
     } catch (Throwable e) {
       StackTraceElement[] trace = e.getStackTrace();
       String where = trace.length == 0 ? "" : " at " + trace[0];
-      return new Computed.Failed(this, "step " + number + " threw " + e + where);
+      String threw = "step " + number + " threw ";
+      return new Computed.Failed(this, threw + e + where, threw + e.getClass().getName());
     }
+  }
+
+  private Write write(long number, Step step) {
+    var write =
+        Write.newBuilder()
+            .setJob(run.job)
+            .setEpoch(run.epoch)
+            .setOpening(run.opening)
+            .setStep(number)
+            .addAllEffects(step.effects())
+            .setStateHash(Hashes.state(run.salt, stateAfter(step)));
+    previousDelayMs.ifPresent(write::setPreviousDelayMs);
+    return switch (step) {
+      case Step.Continue next -> write.setDelayMs(roundedUpMs(next.delay())).build();
+      case Step.Finish _ -> write.setFinishes(true).build();
+    };
+  }
+
+  private static long roundedUpMs(Duration delay) {
+    return MILLISECONDS.convert(
+        delay.compareTo(LONGEST_DELAY) < 0 ? delay.plusNanos(999_999) : LONGEST_DELAY);
+  }
+
+  private static ByteString stateAfter(Step step) {
+    return step instanceof Step.Continue next ? next.state() : ByteString.EMPTY;
   }
 
   private static Step checked(Step step) throws BadStep {
@@ -74,19 +125,21 @@ public final class Task {
     if (objection != null) {
       throw new BadStep(objection);
     }
-    if (step instanceof Step.Continue next && next.state().size() > Limits.STATE_BYTES) {
+    if (stateAfter(step).size() > Limits.STATE_BYTES) {
       throw new BadStep(
-          "made " + next.state().size() + " bytes of state: the limit is " + Limits.STATE_BYTES);
+          "made "
+              + stateAfter(step).size()
+              + " bytes of state: the limit is "
+              + Limits.STATE_BYTES);
     }
     return step;
   }
 
-  /** Delays may differ, since they change nothing that is paid. */
+  /** Delays may differ: the sink keeps the one that came with the payment. */
   private static boolean agree(Step first, Step second) {
-    return first.effects().equals(second.effects())
-        && Objects.equals(
-            first instanceof Step.Continue a ? a.state() : null,
-            second instanceof Step.Continue b ? b.state() : null);
+    return first.getClass() == second.getClass()
+        && first.effects().equals(second.effects())
+        && stateAfter(first).equals(stateAfter(second));
   }
 
   private static final class BadStep extends Exception {

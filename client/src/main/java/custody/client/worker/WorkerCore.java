@@ -5,8 +5,8 @@ import static custody.api.JobReport.Event.FAILED;
 import static custody.api.JobReport.Event.FENCED;
 import static custody.api.JobReport.Event.FINISHED;
 import static custody.api.JobReport.Event.STOPPED;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import custody.api.Inventory;
 import custody.api.JobReport;
@@ -20,14 +20,17 @@ import custody.api.Start;
 import custody.api.Stop;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
+import custody.api.Write;
 import custody.api.Written;
 import custody.client.worker.Run.Phase;
-import custody.client.worker.SinkWrites.Unconfirmed;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -41,8 +44,14 @@ public final class WorkerCore {
   static final long CHECKPOINT_EVERY_STEPS = 100;
   static final long REPEAT_FINISHED_MS = 2000;
 
-  /** Longer than any process lives, and short enough that times cannot overflow. */
-  private static final long LONGEST_DELAY_MS = 1L << 50;
+  /** A Start's wait is by the zone's clock. If that is wrong, the sink says so after this long. */
+  static final long LONGEST_FIRST_WAIT_MS = 600_000;
+
+  private static final int PROTOCOL = 1;
+  private static final Set<Written.Result> TAKEN =
+      EnumSet.of(Written.Result.PAID, Written.Result.REPEATED);
+  private static final String USE_THE_OLD_CODE =
+      "restart the worker with the code that paid it, or make the job deterministic";
 
   /**
    * What to do now.
@@ -50,8 +59,12 @@ public final class WorkerCore {
    * @param toZone to be sent in order, with none lost unless the stream ends
    * @param toSink may be lost, repeated or reordered
    * @param tasks each to be computed once, in any order, and answered by {@link #onComputed}
+   * @param ready jobs that have started and caught up with the ledger, and so step once due
    */
-  public record Output(List<WorkerReport> toZone, List<ToShard> toSink, List<Task> tasks) {}
+  public record Output(
+      List<WorkerReport> toZone, List<ToShard> toSink, List<Task> tasks, List<Ready> ready) {}
+
+  public record Ready(String job, long epoch) {}
 
   /** Requests for the shard of the sink that has this index. */
   public record ToShard(int shard, Requests requests) {}
@@ -64,6 +77,7 @@ public final class WorkerCore {
   private final Shards shards;
   private final List<SinkWrites> sinks;
   private List<Task> tasks = new ArrayList<>();
+  private List<Ready> ready = new ArrayList<>();
   private long term;
   private long sequence;
 
@@ -110,29 +124,25 @@ public final class WorkerCore {
     }
   }
 
-  public void onComputed(Computed computed, long nowMs) {
+  public void onComputed(Computed computed) {
     Run run = computed.task().run;
     if (run.phase != Phase.COMPUTING) {
       return;
     }
     switch (computed) {
-      case Computed.Stepped(_, ByteString state, long step, Step next) -> {
-        confirm(run, state, step);
+      case Computed.Stepped stepped -> {
         run.phase = Phase.PAYING;
-        sinkOf(run).add(run, next);
+        sinkOf(run).add(run, stepped);
       }
-      case Computed.Replayed(Task task, ByteString state, long step) -> {
-        confirm(run, state, step);
-        compute(run, task.lastStep);
-      }
-      case Computed.Finished _ -> finish(run, nowMs);
-      case Computed.Failed(_, String problem) -> fail(run, problem);
+      case Computed.Interrupted(_, Task rest) -> tasks.add(rest);
+      case Computed.Failed(_, String problem, String publicProblem) ->
+          fail(run, problem, publicProblem);
     }
   }
 
   public void onReplies(int shard, Replies replies, long nowMs) {
     for (Reply reply : replies.getRepliesList()) {
-      sinks.get(shard).onReply(reply, (step, written) -> onWritten(step, written, nowMs));
+      sinks.get(shard).onReply(reply, (stepped, results) -> onWritten(stepped, results, nowMs));
     }
   }
 
@@ -145,8 +155,9 @@ public final class WorkerCore {
         toSink.add(new ToShard(shard, requests));
       }
     }
-    var output = new Output(zone.poll(nowMs, this::inventory, runs.values()), toSink, tasks);
+    var output = new Output(zone.poll(nowMs, this::inventory, runs.values()), toSink, tasks, ready);
     tasks = new ArrayList<>();
+    ready = new ArrayList<>();
     return output;
   }
 
@@ -177,13 +188,13 @@ public final class WorkerCore {
       drop(earlier);
     }
     int known = kinds.indexOf(start.getKind());
-    var run = new Run(start, known < 0 ? start.getKind() : kinds.get(known), nowMs);
+    var run = new Run(start, known < 0 ? start.getKind() : kinds.get(known));
     runs.put(run.job, run);
     if (known < 0) {
       fail(
           run, "this worker has no job of kind \"" + run.kind + "\": start it with that job's jar");
     } else {
-      compute(run, start.getLastStep());
+      goOn(run, Math.clamp(start.getWaitMs(), 0, LONGEST_FIRST_WAIT_MS), nowMs);
     }
   }
 
@@ -201,90 +212,148 @@ public final class WorkerCore {
     }
   }
 
-  private void onWritten(Unconfirmed unconfirmed, Written written, long nowMs) {
-    Run run = unconfirmed.run();
-    long step = run.step + 1;
-    long lastStep = written.getLastStep();
+  /** The first write that the sink did not take decides, or else the last. */
+  private void onWritten(Computed.Stepped stepped, List<Written> results, long nowMs) {
+    int deciding = 0;
+    while (deciding < results.size() - 1 && TAKEN.contains(results.get(deciding).getResult())) {
+      deciding++;
+    }
+    Run run = stepped.task().run;
+    Write write = stepped.writes().get(deciding);
+    Written written = results.get(deciding);
+    String step = "step " + write.getStep();
+    boolean skipped = stepped.writes().getFirst().getStep() > run.step + 1;
     switch (written.getResult()) {
-      case PAID -> onPaid(run, unconfirmed.step(), nowMs);
-      case REPEATED -> {
-        if (lastStep > step) {
-          compute(run, lastStep);
+      case PAID, REPEATED -> {
+        run.lastStep = Math.max(run.lastStep, written.getLastStep());
+        if (skipped && written.getReceipt().isEmpty()) {
+          // No state's hash was compared, so this step says nothing of those before it.
+          compareEachStep(run);
         } else {
-          onPaid(run, unconfirmed.step(), nowMs);
+          confirm(run, write, stepped.state(), written, nowMs);
         }
       }
-      case OUT_OF_ORDER -> {
-        if (lastStep >= step) {
-          compute(run, lastStep);
+      case CONFLICT -> {
+        if (skipped) {
+          compareEachStep(run);
         } else {
-          fail(run, "step " + step + " cannot follow the sink's last step, " + lastStep);
+          fail(
+              run,
+              "%s differs from the ledger's, which %s: %s"
+                  .formatted(step, written.getProblem(), USE_THE_OLD_CODE));
         }
       }
+      case EARLY, NOT_YET -> sleep(run, Math.max(1, written.getWaitMs()), nowMs);
+      case OUT_OF_ORDER ->
+          fail(run, step + " cannot follow the sink's last step, " + written.getLastStep());
       case STALE -> {
         zone.add(run.report(FENCED).build());
         drop(run);
       }
-      case CONFLICT ->
-          fail(run, "step " + step + " is not deterministic: it was paid with other effects");
-      case EARLY, NOT_YET, INVALID, RESULT_UNSPECIFIED, UNRECOGNIZED ->
-          fail(run, "step " + step + " got an unknown answer from the sink: upgrade this worker");
-    }
-  }
-
-  private void onPaid(Run run, Step paid, long nowMs) {
-    run.arriving = false;
-    switch (paid) {
-      case Step.Finish _ -> finish(run, nowMs);
-      case Step.Continue next -> {
-        confirm(run, next.state(), run.step + 1);
-        // Counting from when the step fell due keeps the sink's round trip out of the period.
-        long delayMs = Math.min(MILLISECONDS.convert(next.delay()), LONGEST_DELAY_MS);
-        run.dueMs = Math.max(nowMs, run.dueMs + delayMs);
-        if (run.dueMs == nowMs) {
-          compute(run, run.step);
-        } else {
-          run.phase = Phase.SLEEPING;
-          alarms.set(run, nowMs);
-        }
+      case INVALID -> {
+        String refused = step + " was refused by the sink";
+        fail(run, refused + ": it " + written.getProblem(), refused);
       }
+      case RESULT_UNSPECIFIED, UNRECOGNIZED ->
+          fail(run, step + " got an unknown answer from the sink: upgrade this worker");
     }
   }
 
-  private void confirm(Run run, ByteString state, long step) {
-    run.state = state;
-    run.step = step;
-    if (step - run.checkpointedStep >= CHECKPOINT_EVERY_STEPS
-        && zone.add(run.reportWithState(CHECKPOINT))) {
-      run.checkpointedStep = step;
+  private void compareEachStep(Run run) {
+    run.comparesEachStep = true;
+    compute(run);
+  }
+
+  /** R13: the one place where a run's state changes, once the ledger has agreed with it. */
+  private void confirm(Run run, Write write, ByteString state, Written written, long nowMs) {
+    if (written.getResult() == Written.Result.PAID) {
+      run.hasPaid = true;
+      run.arriving = false;
     }
+    if (!write.getFinishes()) {
+      run.state = state;
+      run.step = write.getStep();
+      run.receipt = written.getReceipt();
+      run.dueMs = written.getDueMs();
+      run.delayMs = OptionalLong.of(write.getDelayMs());
+      offerCheckpoint(run);
+      goOn(run, written.getWaitMs(), nowMs);
+    } else if (write.getStep() < run.lastStep) {
+      fail(
+          run,
+          "step %d ends the job, but later steps were paid: %s"
+              .formatted(write.getStep(), USE_THE_OLD_CODE));
+    } else {
+      announce(run);
+      finish(run, nowMs);
+    }
+  }
+
+  private void offerCheckpoint(Run run) {
+    if (run.step - run.checkpointedStep >= CHECKPOINT_EVERY_STEPS
+        && !run.receipt.isEmpty()
+        && zone.add(run.reportWithState(CHECKPOINT))) {
+      run.checkpointedStep = run.step;
+    }
+  }
+
+  /** R12: the sink counts each delay from a due time, so no lateness here adds up. */
+  private void goOn(Run run, long waitMs, long nowMs) {
+    if (run.step < run.lastStep) {
+      compute(run);
+      return;
+    }
+    announce(run);
+    if (waitMs > 0) {
+      run.arriving = false;
+      sleep(run, waitMs, nowMs);
+    } else {
+      compute(run);
+    }
+  }
+
+  private void announce(Run run) {
+    if (!run.ready) {
+      run.ready = true;
+      ready.add(new Ready(run.job, run.epoch));
+    }
+  }
+
+  private void sleep(Run run, long waitMs, long nowMs) {
+    run.phase = Phase.SLEEPING;
+    alarms.set(run, nowMs, waitMs);
   }
 
   private void wake(Run run, long nowMs) {
     if (run.phase == Phase.FINISHED) {
       finish(run, nowMs);
     } else {
-      compute(run, run.step);
+      compute(run);
     }
   }
 
-  private void compute(Run run, long lastStep) {
+  private void compute(Run run) {
     run.phase = Phase.COMPUTING;
-    tasks.add(new Task(run, lastStep));
+    tasks.add(new Task(run));
   }
 
   /** No inventory says that a job has finished, so the report repeats until the zone stops it. */
   private void finish(Run run, long nowMs) {
     run.phase = Phase.FINISHED;
     zone.add(run.report(FINISHED).build());
-    run.dueMs = nowMs + REPEAT_FINISHED_MS;
-    alarms.set(run, nowMs);
+    alarms.set(run, nowMs, REPEAT_FINISHED_MS);
   }
 
-  private void fail(Run run, String problem) {
+  private void fail(Run run, String publicProblem) {
+    fail(run, publicProblem, publicProblem);
+  }
+
+  private void fail(Run run, String problem, String publicProblem) {
     run.phase = Phase.FAILED;
-    run.problem = problem.substring(0, Math.min(problem.length(), Limits.REASON_CHARS));
-    zone.add(run.report(FAILED).setProblem(run.problem).build());
+    run.problem = Ascii.truncate(problem, Limits.REASON_CHARS, "");
+    run.publicProblem = Ascii.truncate(publicProblem, Limits.REASON_CHARS, "");
+    zone.add(
+        run.report(FAILED).setProblem(run.problem).setPublicProblem(run.publicProblem).build());
   }
 
   private void drop(Run run) {
@@ -301,6 +370,7 @@ public final class WorkerCore {
   private Inventory.Builder inventory() {
     return Inventory.newBuilder()
         .setWorker(worker)
+        .setProtocol(PROTOCOL)
         .addAllKinds(kinds)
         .setTerm(term)
         .setSequence(sequence);

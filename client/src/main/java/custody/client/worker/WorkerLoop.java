@@ -111,14 +111,14 @@ final class WorkerLoop {
       inbox.drainTo(inputs);
       inputs.forEach(Runnable::run);
     }
-    long nowMs = nowMs();
-    runners.values().forEach(runner -> runner.collect(result -> core.onComputed(result, nowMs)));
+    runners.values().forEach(runner -> runner.collect(core::onComputed));
   }
 
   /** Does what the core asks, and returns when to ask it again. */
   private long carryOut() {
     long nowMs = nowMs();
     WorkerCore.Output output = core.poll(nowMs);
+    output.ready().forEach(ready -> Starts.log(ready.job(), ready.epoch()));
     unsent.addAll(output.toZone());
     while (!unsent.isEmpty() && zone.send(unsent.element())) {
       logFailures(unsent.remove());
@@ -135,9 +135,6 @@ final class WorkerLoop {
 
   private void onOrders(WorkerOrders orders) {
     core.onOrders(orders, nowMs());
-    orders.getOrdersList().stream()
-        .filter(order -> order.hasStart())
-        .forEach(order -> Starts.log(order.getStart().getJob(), order.getStart().getEpoch()));
   }
 
   private void onZoneLost() {

@@ -97,9 +97,10 @@ final class ZoneReports {
     for (Run run : runs) {
       var held = HeldJob.newBuilder().setJob(run.job).setEpoch(run.epoch);
       if (run.phase == Run.Phase.FAILED) {
-        problemChars += run.problem.length();
-        held.setProblem(
-            problemChars <= INVENTORY_PROBLEM_CHARS ? run.problem : "one of many failures");
+        problemChars += run.problem.length() + run.publicProblem.length();
+        boolean fits = problemChars <= INVENTORY_PROBLEM_CHARS;
+        held.setProblem(fits ? run.problem : "one of many failures");
+        held.setPublicProblem(fits ? run.publicProblem : "");
       }
       HeldJob entry = held.build();
       bytes += CodedOutputStream.computeMessageSize(Inventory.JOBS_FIELD_NUMBER, entry);

@@ -12,10 +12,10 @@ class AlarmsTest {
   @CsvSource({"1, 50", "24751, 24800", "25001, 25250", "60000, 60000"})
   void aRunWakesNeverEarlyAndOnlyALongSleepMuchLate(long dueMs, long wakesMs) {
     var alarms = new Alarms();
-    var run = new Run(Start.getDefaultInstance(), "kind", dueMs);
-    var cancelled = new Run(Start.getDefaultInstance(), "kind", dueMs);
-    alarms.set(run, 0);
-    alarms.set(cancelled, 0);
+    var run = new Run(Start.getDefaultInstance(), "kind");
+    var cancelled = new Run(Start.getDefaultInstance(), "kind");
+    alarms.set(run, 0, dueMs);
+    alarms.set(cancelled, 0, dueMs);
     alarms.cancel(cancelled);
 
     var woken = new ArrayList<Run>();

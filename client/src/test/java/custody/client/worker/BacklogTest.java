@@ -22,8 +22,8 @@ final class BacklogTest {
   }
 
   private void add(String job, boolean arriving) {
-    var run = new Run(Start.newBuilder().setJob(job).build(), Counter.KIND, 0);
+    var run = new Run(Start.newBuilder().setJob(job).build(), Counter.KIND);
     run.arriving = arriving;
-    backlog.add(new Task(run, 0));
+    backlog.add(new Task(run));
   }
 }

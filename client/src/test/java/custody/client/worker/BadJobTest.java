@@ -8,6 +8,7 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.google.protobuf.ByteString;
 import custody.api.Effect;
+import custody.api.JobReport;
 import custody.api.Limits;
 import custody.api.Order;
 import custody.client.worker.ScriptedJob.Script;
@@ -29,7 +30,7 @@ class BadJobTest {
   @SuppressWarnings("NullAway") // A job that nobody has checked may return null.
   static Stream<Arguments> badSteps() {
     var calls = new AtomicLong();
-    Effect big = Effect.newBuilder().setReference("x".repeat(64 << 10)).build();
+    Effect big = Counter.pay(1).getFirst().toBuilder().setReference("x".repeat(64 << 10)).build();
     ByteString huge = ByteString.copyFrom(new byte[Limits.STATE_BYTES + 1]);
     return Stream.of(
         bad("threw java.io.IOException: no", (_, _) -> raise(new IOException("no"))),
@@ -69,31 +70,21 @@ class BadJobTest {
         .startsWith("step 1 ")
         .contains(problem)
         .hasSizeLessThanOrEqualTo(Limits.REASON_CHARS);
-    assertThat(bench.reports(STOPPED).getFirst().getState()).isEqualTo(BAD);
+    assertThat(bench.reports(STOPPED).getFirst().hasState()).isFalse();
     assertThat(bench.sink.lastStep("bad")).isZero();
     assertThat(bench.sink.lastStep("good")).isEqualTo(3);
   }
 
   @Test
-  void theSinkCatchesAStepThatChangedBetweenRuns() {
-    var amount = new AtomicLong(1);
-    var bench =
-        new Bench(
-            new ScriptedJob(Counter.KIND, (_, _) -> new Step.Finish(Counter.pay(amount.get()))));
-    bench.create("j");
-    bench.runFor(0);
-    amount.set(2);
-    bench.order(Orders.stop("j", 1), Orders.start("j", 1, 0, 0));
-    bench.runFor(0);
-    assertThat(bench.reports(FAILED).getFirst().getProblem()).contains("paid with other effects");
-  }
-
-  @Test
-  void replayCatchesAJobThatEndsTooSoon() {
-    var bench = new Bench(new Counter(ZERO, 2));
-    bench.order(Orders.start("j", 2, 0, 5));
+  void onlyTheClassOfAnExceptionIsPublic() {
+    var bench = new Bench(Counter.every(1000));
+    Order.Builder start = Orders.start("j", 1, 0, 0).toBuilder();
+    start.getStartBuilder().setState(ByteString.copyFromUtf8("secret"));
+    bench.order(start.build());
     bench.compute();
-    assertThat(bench.reports(FAILED).getFirst().getProblem()).contains("later steps were paid");
+    JobReport failed = bench.reports(FAILED).getFirst();
+    assertThat(failed.getProblem()).contains("secret");
+    assertThat(failed.getPublicProblem()).isEqualTo("step 1 threw java.lang.NumberFormatException");
   }
 
   @Test

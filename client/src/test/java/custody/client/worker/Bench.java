@@ -12,13 +12,14 @@ import java.util.List;
 /** A connected core with a hand-stepped clock. What it puts out waits until a test passes it on. */
 final class Bench {
   final WorkerCore core = new WorkerCore("w", List.of(Counter.KIND), Shards.ONE);
-  final ModelSink sink = new ModelSink();
+  final ModelSink sink = new ModelSink(() -> this.nowMs);
   final List<WorkerReport> toZone = new ArrayList<>();
   final List<Requests> toSink = new ArrayList<>();
   final List<Task> tasks = new ArrayList<>();
+  final List<WorkerCore.Ready> ready = new ArrayList<>();
   long nowMs;
+  Job job;
 
-  private final Job job;
   private long sequence;
 
   Bench(Job job) {
@@ -34,6 +35,13 @@ final class Bench {
     order(Orders.start(name, 1, 0, 0));
   }
 
+  /** Gives the job a new epoch, as after its worker's death, from the state after this step. */
+  void restart(String name, long step) {
+    long epoch = core.epochOf(name) + 1;
+    sink.open(name, epoch);
+    order(Orders.start(name, epoch, step, sink.lastStep(name)));
+  }
+
   void order(Order... orders) {
     core.onOrders(Orders.of(1, ++sequence, orders), nowMs);
     poll();
@@ -44,10 +52,11 @@ final class Bench {
     toZone.addAll(output.toZone());
     output.toSink().forEach(out -> toSink.add(out.requests()));
     tasks.addAll(output.tasks());
+    ready.addAll(output.ready());
   }
 
   void compute() {
-    take(tasks).forEach(task -> core.onComputed(task.compute(job), nowMs));
+    take(tasks).forEach(task -> core.onComputed(task.compute(job)));
     poll();
   }
 

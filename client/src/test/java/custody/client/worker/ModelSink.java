@@ -8,16 +8,25 @@ import custody.api.Write;
 import custody.api.WriteReply;
 import custody.api.Written;
 import custody.api.Written.Result;
+import custody.lineage.Receipts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** The sink's rule for writes, as sink.proto states it. */
 final class ModelSink {
+  private record Paid(Write write, long timeMs, long nextDueMs) {}
+
   private final Map<String, Long> openEpochs = new HashMap<>();
-  private final Map<String, List<Write>> ledgers = new HashMap<>();
+  private final Map<String, List<Paid>> ledgers = new HashMap<>();
+  private final LongSupplier clock;
   private long payments;
+
+  ModelSink(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   synchronized long payments() {
     return payments;
@@ -36,7 +45,7 @@ final class ModelSink {
   }
 
   synchronized List<Long> amounts(String job) {
-    return ledger(job).stream().map(write -> write.getEffects(0).getAmount()).toList();
+    return ledger(job).stream().map(paid -> paid.write().getEffects(0).getAmount()).toList();
   }
 
   synchronized Replies answer(Requests requests) {
@@ -44,32 +53,74 @@ final class ModelSink {
     for (Request request : requests.getRequestsList()) {
       var results = WriteReply.newBuilder();
       for (Write write : request.getWrite().getWritesList()) {
-        results.addResults(
-            Written.newBuilder().setResult(apply(write)).setLastStep(lastStep(write.getJob())));
+        results.addResults(apply(write).setLastStep(lastStep(write.getJob())));
       }
       replies.addReplies(Reply.newBuilder().setId(request.getId()).setWrite(results));
     }
     return replies.build();
   }
 
-  synchronized Result apply(Write write) {
-    List<Write> ledger = ledger(write.getJob());
-    if (openEpochs.getOrDefault(write.getJob(), 0L) != write.getEpoch()) {
-      return Result.STALE;
-    }
-    if (write.getStep() == ledger.size() + 1L) {
-      ledger.add(write);
-      payments++;
-      return Result.PAID;
-    }
-    Write paid = write.getStep() > ledger.size() ? null : ledger.get((int) write.getStep() - 1);
-    if (paid == null || paid.getEpoch() != write.getEpoch()) {
-      return Result.OUT_OF_ORDER;
-    }
-    return paid.getEffectsList().equals(write.getEffectsList()) ? Result.REPEATED : Result.CONFLICT;
+  /** Makes the job's steps look as 0.2.0 left them. */
+  synchronized void forgetHashes(String job) {
+    ledger(job)
+        .replaceAll(
+            paid -> new Paid(paid.write().toBuilder().clearStateHash().build(), paid.timeMs(), 0));
   }
 
-  private List<Write> ledger(String job) {
+  synchronized void makeDue(String job) {
+    ledger(job).replaceAll(paid -> new Paid(paid.write(), paid.timeMs(), clock.getAsLong()));
+  }
+
+  private Written.Builder apply(Write write) {
+    List<Paid> ledger = ledger(write.getJob());
+    if (openEpochs.getOrDefault(write.getJob(), 0L) != write.getEpoch()) {
+      return result(Result.STALE);
+    }
+    if (write.getStep() > ledger.size() + 1L) {
+      return result(Result.OUT_OF_ORDER);
+    }
+    if (write.getStep() <= ledger.size()) {
+      Paid paid = ledger.get((int) write.getStep() - 1);
+      return agrees(paid.write(), write)
+          ? taken(Result.REPEATED, paid, write)
+          : result(Result.CONFLICT);
+    }
+    long nowMs = clock.getAsLong();
+    long dueMs = ledger.isEmpty() ? nowMs : dueAfter(ledger.getLast(), write.getPreviousDelayMs());
+    if (nowMs < dueMs) {
+      return result(Result.EARLY).setDueMs(dueMs).setWaitMs(dueMs - nowMs);
+    }
+    ledger.add(new Paid(write, nowMs, dueMs + write.getDelayMs()));
+    payments++;
+    return taken(Result.PAID, ledger.getLast(), write);
+  }
+
+  private static boolean agrees(Write paid, Write again) {
+    return paid.getEffectsList().equals(again.getEffectsList())
+        && (paid.getStateHash().isEmpty()
+            || (paid.getStateHash().equals(again.getStateHash())
+                && paid.getFinishes() == again.getFinishes()));
+  }
+
+  private static long dueAfter(Paid paid, long delayMs) {
+    return paid.write().getStateHash().isEmpty() ? paid.timeMs() + delayMs : paid.nextDueMs();
+  }
+
+  private Written.Builder taken(Result result, Paid paid, Write write) {
+    long dueMs = dueAfter(paid, write.getDelayMs());
+    var written = result(result).setDueMs(dueMs).setWaitMs(Math.max(0, dueMs - clock.getAsLong()));
+    return paid.write().getStateHash().isEmpty()
+        ? written
+        : written.setReceipt(
+            Receipts.of(
+                write.getJob(), write.getStep(), write.getStateHash(), dueMs, write.getFinishes()));
+  }
+
+  private static Written.Builder result(Result result) {
+    return Written.newBuilder().setResult(result);
+  }
+
+  private List<Paid> ledger(String job) {
     return ledgers.computeIfAbsent(job, _ -> new ArrayList<>());
   }
 }

@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import com.google.protobuf.ByteString;
 import custody.api.Order;
 import custody.api.Start;
 import custody.api.Stop;
@@ -8,6 +9,8 @@ import java.util.List;
 
 /** A leader's orders, for {@link Counter} jobs. */
 final class Orders {
+  static final ByteString SALT = ByteString.copyFromUtf8("sixteen bytes ok");
+
   private Orders() {}
 
   static Order start(String job, long epoch, long step, long lastStep) {
@@ -16,6 +19,7 @@ final class Orders {
             .setJob(job)
             .setKind(Counter.KIND)
             .setEpoch(epoch)
+            .setSalt(SALT)
             .setState(Counter.stateAfter(step))
             .setStep(step)
             .setLastStep(lastStep);

@@ -30,7 +30,7 @@ class SinkWritesTest {
     assertThat(resentAtMs).containsExactly(750L, 2250L, 5250L, 8250L);
 
     bench.core.onReplies(0, bench.sink.answer(first), bench.nowMs);
-    bench.poll();
+    bench.skip(1000);
     bench.compute();
     assertThat(bench.writes()).extracting(Write::getStep).containsExactly(2L);
   }

@@ -28,7 +28,7 @@ import java.util.function.BiConsumer;
 
 /** A scripted zone z01 and a {@link ModelSink}, on loopback with mutual TLS. */
 final class StandIns implements AutoCloseable {
-  final ModelSink sink = new ModelSink();
+  final ModelSink sink = new ModelSink(System::currentTimeMillis);
   final BlockingQueue<WorkerReport> reports = new LinkedBlockingQueue<>();
   final WorkerConfig config;
 

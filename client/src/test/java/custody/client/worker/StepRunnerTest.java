@@ -80,7 +80,7 @@ class StepRunnerTest {
 
   private void add(String name, ByteString state) {
     var start = Start.newBuilder().setJob(name).setState(state).build();
-    runner.add(new Task(new Run(start, Counter.KIND, 0), 0));
+    runner.add(new Task(new Run(start, Counter.KIND)));
   }
 
   private void superviseUntil(int count) throws InterruptedException {

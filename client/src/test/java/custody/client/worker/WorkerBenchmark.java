@@ -75,6 +75,7 @@ final class WorkerBenchmark {
     List<WorkerOrders> orders =
         orders(job -> {
           sites.sink.open(job, epoch);
+          sites.sink.makeDue(job);
           long step = sites.sink.lastStep(job);
           ByteString state = ByteString.copyFromUtf8(job).concat(STATE).substring(0, STATE.size());
           return Order.newBuilder()

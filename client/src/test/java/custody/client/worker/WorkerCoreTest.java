@@ -10,17 +10,22 @@ import static custody.client.worker.Orders.stop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.JobReport;
+import custody.api.Order;
 import custody.api.Replies;
 import custody.api.Write;
+import custody.lineage.Hashes;
+import custody.lineage.Receipts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job's life on one worker, and the races in it. */
 class WorkerCoreTest {
   private final Bench bench = new Bench(Counter.every(1000));
 
   @Test
-  void paysOnArrivingAndThenFollowsTheDelay() {
+  void paysItsFirstStepAtOnceAndThenFollowsTheDelay() {
     bench.create("j");
     bench.runFor(999);
     assertThat(bench.sink.amounts("j")).containsExactly(1L);
@@ -31,10 +36,39 @@ class WorkerCoreTest {
   @Test
   void aSlowSinkDoesNotStretchThePeriod() {
     bench.create("j");
+    bench.runFor(0);
+    bench.skip(1000);
     bench.compute();
     bench.skip(340);
     bench.runFor(660);
-    assertThat(bench.sink.lastStep("j")).isEqualTo(2);
+    assertThat(bench.sink.lastStep("j")).isEqualTo(3);
+  }
+
+  @Test
+  void aJobThatIsFasterThanTheAlarmsKeepsItsPace() {
+    var fast = new Bench(Counter.every(10));
+    fast.create("j");
+    fast.runFor(10_000);
+    assertThat(fast.sink.lastStep("j")).isEqualTo(1001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_600_000, 0, 9_999_999_999L})
+  void aStartPaysWhenDueWhateverTheZonesClockSays(long waitMs) {
+    var hourly = new Bench(Counter.every(3_600_000));
+    hourly.create("j");
+    hourly.runFor(0);
+    hourly.sink.open("j", 2);
+    hourly.order(waiting(start("j", 2, 1, 1), waitMs));
+    assertThat(hourly.tasks.isEmpty()).isEqualTo(waitMs > 0);
+    hourly.runFor(3_599_999);
+    assertThat(hourly.sink.lastStep("j")).isEqualTo(1);
+    hourly.runFor(1);
+    assertThat(hourly.sink.lastStep("j")).isEqualTo(2);
+  }
+
+  private static Order waiting(Order order, long waitMs) {
+    return Order.newBuilder().setStart(order.getStart().toBuilder().setWaitMs(waitMs)).build();
   }
 
   @Test
@@ -44,18 +78,6 @@ class WorkerCoreTest {
     patient.create("j");
     patient.runFor(10_000);
     assertThat(patient.sink.lastStep("j")).isEqualTo(1);
-  }
-
-  @Test
-  void replayEmitsNothingHoweverLongItIs() {
-    bench.order(start("j", 2, 3, 1000));
-    while (!bench.tasks.isEmpty()) {
-      bench.compute();
-    }
-    Write write = bench.writes().getFirst();
-    assertThat(bench.writes()).hasSize(1);
-    assertThat(write.getStep()).isEqualTo(1001);
-    assertThat(write.getEffectsList()).isEqualTo(Counter.pay(Counter.sumAfter(1001)));
   }
 
   @Test
@@ -71,6 +93,9 @@ class WorkerCoreTest {
     JobReport stopped = bench.reports(STOPPED).getFirst();
     assertThat(stopped.getStep()).isEqualTo(2);
     assertThat(stopped.getState()).isEqualTo(Counter.stateAfter(2));
+    assertThat(stopped.getDueMs()).isEqualTo(2000);
+    assertThat(stopped.getReceipt())
+        .isEqualTo(Receipts.of("j", 2, Hashes.state(Orders.SALT, stopped.getState()), 2000, false));
   }
 
   @Test
@@ -84,7 +109,10 @@ class WorkerCoreTest {
 
   @Test
   void everyStopIsAnsweredButOnlyItsOwnEpochGivesAState() {
+    bench.sink.open("later", 3);
+    bench.sink.open("earlier", 1);
     bench.order(start("later", 3, 0, 0), start("earlier", 1, 0, 0));
+    bench.runFor(0);
     bench.order(stop("later", 2), stop("earlier", 2), stop("unknown", 2));
     assertThat(bench.reports(STOPPED))
         .hasSize(3)
@@ -107,11 +135,9 @@ class WorkerCoreTest {
     bench.create("j");
     bench.runFor(4000);
     bench.order(stop("j", 1), start("j", 1, 0, 0));
-    bench.compute();
-    bench.pay();
-    bench.compute();
-    assertThat(bench.writes()).extracting(Write::getStep).containsExactly(6L);
-    bench.pay();
+    bench.runFor(999);
+    assertThat(bench.sink.lastStep("j")).isEqualTo(5);
+    bench.runFor(1);
     assertThat(bench.sink.amounts("j")).containsExactly(1L, 3L, 6L, 10L, 15L, 21L);
   }
 
@@ -152,7 +178,7 @@ class WorkerCoreTest {
     bench.runFor(2000);
     bench.sink.open("j", 2);
     bench.order(start("j", 2, 0, 1));
-    bench.runFor(0);
+    bench.runFor(1000);
     assertThat(bench.sink.amounts("j")).containsExactly(1L, 3L, 6L, 10L);
   }
 
@@ -212,7 +238,7 @@ class WorkerCoreTest {
     assertThat(bench.reports(CHECKPOINT))
         .allMatch(report -> report.getState().equals(Counter.stateAfter(report.getStep())))
         .extracting(JobReport::getStep)
-        .containsExactly(100L, 250L);
+        .containsExactly(100L, 251L);
   }
 
   @Test
@@ -231,16 +257,16 @@ class WorkerCoreTest {
 
   @Test
   void aJobThatMovesAfterItsFinalStepFinishesThereWithoutPaying() {
-    var sender = new Bench(new Counter(Duration.ZERO, 2));
-    sender.create("j");
-    sender.runFor(0);
-    sender.order(stop("j", 1));
+    var brief = new Bench(new Counter(Duration.ZERO, 2));
+    brief.create("j");
+    brief.runFor(0);
+    brief.order(stop("j", 1));
 
-    var receiver = new Bench(new Counter(Duration.ZERO, 2));
-    receiver.order(start("j", 2, sender.reports(STOPPED).getFirst().getStep(), 2));
-    receiver.compute();
+    brief.sink.open("j", 2);
+    brief.order(start("j", 2, brief.reports(STOPPED).getFirst().getStep(), 2));
+    brief.runFor(0);
 
-    assertThat(receiver.writes()).isEmpty();
-    assertThat(receiver.reports(FINISHED)).hasSize(1);
+    assertThat(brief.sink.payments()).isEqualTo(2);
+    assertThat(brief.reports(FINISHED)).extracting(JobReport::getEpoch).containsExactly(1L, 2L);
   }
 }

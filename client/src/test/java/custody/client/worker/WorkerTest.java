@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.jar.JarOutputStream;
@@ -68,13 +69,23 @@ class WorkerTest {
   void answersEveryStopEvenWhenTheStatesOverfillTheStream() throws Exception {
     ByteString state = ByteString.copyFrom(new byte[Limits.STATE_BYTES]);
     List<String> jobs = IntStream.range(0, 20).mapToObj(i -> "big-" + i).toList();
-    try (var _ = Worker.start(sites.config, THREE_STEPS)) {
+    Job growing =
+        new ScriptedJob(
+            Counter.KIND,
+            (_, number) ->
+                number == 1
+                    ? new Step.Continue(List.of(), state, Duration.ZERO)
+                    : new Step.Finish(List.of()));
+    try (var _ = Worker.start(sites.config, List.of(growing))) {
       awaitCompleteInventory();
       long sequence = 0;
       for (String job : jobs) {
-        Order.Builder start = Orders.start(job, 1, 0, 0).toBuilder();
-        start.getStartBuilder().setState(state).setKind("idle");
-        sites.order(Orders.of(1, ++sequence, start.build()));
+        sites.sink.open(job, 1);
+        sites.order(Orders.of(1, ++sequence, Orders.start(job, 1, 0, 0)));
+      }
+      var finished = new HashSet<String>();
+      while (finished.size() < jobs.size()) {
+        awaitReports(Event.FINISHED, 1).forEach(report -> finished.add(report.getJob()));
       }
       Order[] stops = jobs.stream().map(job -> Orders.stop(job, 1)).toArray(Order[]::new);
       sites.order(Orders.of(1, ++sequence, stops));

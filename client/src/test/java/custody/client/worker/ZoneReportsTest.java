@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import static java.time.Duration.ofDays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -66,13 +67,12 @@ class ZoneReportsTest {
   void theLargestStatesAreSpreadOverMessages() {
     ByteString state = ByteString.copyFrom(new byte[Limits.STATE_BYTES]);
     List<String> jobs = List.of("a", "b", "c", "d", "e");
-    for (String job : jobs) {
-      Order.Builder start = Orders.start(job, 1, 0, 0).toBuilder();
-      start.getStartBuilder().setState(state);
-      bench.order(start.build());
-    }
+    bench.job =
+        new ScriptedJob(Counter.KIND, (_, _) -> new Step.Continue(List.of(), state, ofDays(1)));
+    jobs.forEach(bench::create);
+    bench.runFor(0);
     bench.order(jobs.stream().map(job -> Orders.stop(job, 1)).toArray(Order[]::new));
-    assertThat(bench.reports(JobReport.Event.STOPPED)).hasSize(5);
+    assertThat(bench.reports(JobReport.Event.STOPPED)).hasSize(5).allMatch(JobReport::hasState);
     assertThat(bench.toZone).allMatch(m -> m.getSerializedSize() < Limits.MESSAGE_BYTES);
   }
 

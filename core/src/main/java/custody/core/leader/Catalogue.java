@@ -30,7 +30,8 @@ record Catalogue(
     Term term, Links links, SinkLinks sink, Crew crew, Evictor evictor, Latencies latencies) {
   private static final int SCANNED_PER_PAGE = 5000;
 
-  JobInfo describe(String job) {
+  /** R16: why a job failed may quote its state, so other sites are told less. */
+  JobInfo describe(String job, boolean ownSite) {
     JobRow row = term.jobs().get(job);
     Head head = row.getHead();
     var info =
@@ -44,7 +45,7 @@ record Catalogue(
     // R6: a job has neither left nor retired until the sink has ended its epoch.
     boolean ended = JobView.hasEnded(row);
     return (switch (row.getStanding()) {
-          case HELD -> describeHeld(row, info);
+          case HELD -> describeHeld(row, info, ownSite);
           case SEALED -> {
             boolean admitted = links.isAdmitted(head);
             yield info.setStatus(admitted && ended ? Status.DEPARTED : Status.SEALED)
@@ -66,11 +67,11 @@ record Catalogue(
         .build();
   }
 
-  private JobInfo.Builder describeHeld(JobRow row, JobInfo.Builder info) {
+  private JobInfo.Builder describeHeld(JobRow row, JobInfo.Builder info, boolean ownSite) {
     Crew.Placement placement = crew.placement(info.getJob());
     if (placement != null && term.state().workers().isLive(row.getWorker())) {
       return info.setStatus(placement.problem().isEmpty() ? Status.RUNNING : Status.FAILED)
-          .setProblem(placement.problem());
+          .setProblem(placement.problemFor(ownSite));
     }
     String awaited =
         term.state().workers().choose(row.getHead()).isEmpty()
@@ -79,7 +80,7 @@ record Catalogue(
     return info.setStatus(Status.WAITING).setProblem(awaited);
   }
 
-  ListJobsReply.Builder list(ListJobsRequest request) {
+  ListJobsReply.Builder list(ListJobsRequest request, boolean ownSite) {
     Predicate<Head> labelled = Routing.labelled(request.getLabelsMap());
     int limit = Inputs.pageSize(request.getLimit());
     var reply = ListJobsReply.newBuilder();
@@ -92,7 +93,7 @@ record Catalogue(
                 job -> {
                   if (reply.getJobsCount() < limit
                       && labelled.test(term.state().jobs().get(job).getHead())) {
-                    JobInfo info = describe(job);
+                    JobInfo info = describe(job, ownSite);
                     if (info.getStatus() != Status.DEPARTED && info.getStatus() != Status.RETIRED) {
                       reply.addJobs(info);
                     }

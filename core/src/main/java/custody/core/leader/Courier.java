@@ -8,6 +8,7 @@ import custody.core.rows.Place;
 import custody.core.rows.Transfer;
 import custody.core.rows.Unconfirmed;
 import custody.core.zone.Archive;
+import custody.core.zone.Parcels;
 import custody.core.zone.ZoneState;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -127,7 +128,7 @@ final class Courier {
       envelopes.addParcels(
           outgoing.reclaiming || state.routing().isRefusedBy(zone, transfer.getSeal())
               ? Parcel.getDefaultInstance()
-              : Parcel.newBuilder().setState(state.jobs().state(transfer.getStay())).build());
+              : Parcels.of(transfer.getStay(), state.jobs().state(transfer.getStay())));
     }
     long[] leaves = batch.keySet().stream().mapToLong(Long::longValue).toArray();
     return envelopes

@@ -2,6 +2,7 @@ package custody.core.leader;
 
 import static java.util.function.Predicate.not;
 
+import com.google.protobuf.ByteString;
 import custody.api.Head;
 import custody.api.HeldJob;
 import custody.api.Inventory;
@@ -14,10 +15,14 @@ import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.core.log.Command;
 import custody.core.log.RetireJob;
+import custody.core.log.SaltJob;
 import custody.core.log.StoreCheckpoint;
 import custody.core.rows.JobRow;
+import custody.core.rows.Stay;
 import custody.core.zone.Confirmations;
 import custody.core.zone.Workforce;
+import custody.lineage.Hashes;
+import custody.lineage.Receipts;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,16 +34,33 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps each held job running on the one worker that the log names, and nowhere else (R4, R7). */
 final class Crew {
-  /** A job that a worker is known to have. */
-  record Placement(Hand hand, long epoch, String problem) {
+  /** A job that a worker is known to have. Its problem, if any, may quote its state. */
+  record Placement(Hand hand, long epoch, String problem, String publicProblem) {
+    Placement(Hand hand, long epoch) {
+      this(hand, epoch, "", "");
+    }
+
+    /** R16: what a caller from this zone, or from another site, is told. */
+    String problemFor(boolean ownSite) {
+      if (ownSite || problem.isEmpty()) {
+        return problem;
+      }
+      return publicProblem.isEmpty() ? "only its own zone's operators are told why" : publicProblem;
+    }
+
     void count(int change) {
       hand.jobs += change;
       hand.failed += problem.isEmpty() ? 0 : change;
     }
   }
 
+  private static final String NOT_FINISHED =
+      "its worker calls it finished, but the ledger has no final step";
+
   private final Term term;
+  private final SinkLinks sink;
   private final Roll roll;
+  private final Finishes finishes;
   private final Map<String, Placement> placed = new HashMap<>();
   private final Queue<String> toReview = new ArrayDeque<>();
 
@@ -47,10 +69,16 @@ final class Crew {
 
   private final Map<String, Consumer<JobReport>> stopping = new HashMap<>();
   private final Set<String> withoutWorker = new HashSet<>();
+
+  private final HeldStarts notDue;
+
   private long sequence;
 
-  Crew(Term term) {
+  Crew(Term term, SinkLinks sink) {
     this.term = term;
+    this.sink = sink;
+    this.finishes = new Finishes(sink);
+    this.notDue = new HeldStarts(sink);
     // Jobs are first reviewed when a worker reports or is dropped. Until then nothing can be done.
     this.roll = new Roll(term, this::reviewAll);
   }
@@ -77,10 +105,14 @@ final class Crew {
 
   /**
    * Keeps the job from running until {@link #release}, and asks its worker for its state. Returns
-   * false if there is no worker to ask.
+   * false if there is no worker to ask. The report has a state only if the sink confirmed it.
    */
   boolean stop(String job, Consumer<JobReport> onStopped) {
     stopping.put(job, onStopped);
+    JobRow row = term.state().jobs().get(job);
+    if (row.getStay().getSalt().isEmpty()) {
+      term.proposals().submit(salting(job, row), _ -> {});
+    }
     Placement placement = placed.get(job);
     return placement != null && takeAway(job, placement);
   }
@@ -131,7 +163,9 @@ final class Crew {
 
   private void adopt(Hand hand, HeldJob held) {
     if (isRightful(row(held.getJob()), hand, held.getEpoch())) {
-      place(held.getJob(), new Placement(hand, held.getEpoch(), held.getProblem()));
+      place(
+          held.getJob(),
+          new Placement(hand, held.getEpoch(), held.getProblem(), held.getPublicProblem()));
     } else {
       hand.order(stopOrder(held.getJob(), held.getEpoch()));
     }
@@ -140,54 +174,81 @@ final class Crew {
   private void onReport(Hand hand, JobReport report) {
     String job = report.getJob();
     long epoch = report.getEpoch();
-    Placement placement = placed.get(job);
-    boolean current =
-        placement != null && placement.hand().equals(hand) && placement.epoch() == epoch;
-    if (current && report.getEvent() == JobReport.Event.FENCED) {
+    if (report.getEvent() == JobReport.Event.FENCED && isPlaced(job, hand, epoch)) {
       unplace(job);
     }
-    if (!isRightful(hand, job, epoch)) {
+    JobRow row = term.state().jobs().getActive(job);
+    if (!isRightful(row, hand, epoch)) {
       return;
     }
     switch (report.getEvent()) {
-      case STOPPED -> stopping.getOrDefault(job, _ -> {}).accept(report);
+      case STOPPED ->
+          stopping
+              .getOrDefault(job, _ -> {})
+              .accept(isConfirmed(report, row) ? report : report.toBuilder().clearState().build());
       case CHECKPOINT -> {
-        if (hasUsableState(report) && !term.proposals().isBulkBacklogged()) {
+        if (!term.proposals().isBulkBacklogged() && isConfirmed(report, row)) {
           var checkpoint =
               StoreCheckpoint.newBuilder()
                   .setJob(job)
                   .setEpoch(epoch)
                   .setState(report.getState())
-                  .setStep(report.getStep());
+                  .setStep(report.getStep())
+                  .setDueMs(report.getDueMs());
           term.proposals().submitBulk(Command.newBuilder().setCheckpoint(checkpoint), _ -> {});
         }
       }
       case FENCED -> assign(job, epoch, true);
       case FAILED -> {
-        if (current) {
-          place(
-              job,
-              new Placement(
-                  hand, epoch, report.getProblem().isEmpty() ? "failed" : report.getProblem()));
-        }
+        String problem = report.getProblem().isEmpty() ? "failed" : report.getProblem();
+        fail(job, new Placement(hand, epoch, problem, report.getPublicProblem()));
       }
-      case FINISHED -> {
-        var retire =
-            RetireJob.newBuilder()
-                .setJob(job)
-                .setRequestedBy(term.state().name() + "/worker/" + hand.id)
-                .setReason("finished");
-        decide(job, Command.newBuilder().setRetire(retire));
-      }
+      case FINISHED -> finishes.ask(job, finished -> onFinished(job, hand, epoch, finished));
       case EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
 
-  static boolean hasUsableState(JobReport report) {
-    return report.hasState() && report.getState().size() <= Limits.STATE_BYTES;
+  /** R13: whether the report has a state, with the sink's receipt for it, its step and its time. */
+  private static boolean isConfirmed(JobReport report, JobRow row) {
+    if (!report.hasState() || report.getState().size() > Limits.STATE_BYTES) {
+      return false;
+    }
+    ByteString hash = Hashes.state(row.getStay().getSalt(), report.getState());
+    return Receipts.of(report.getJob(), report.getStep(), hash, report.getDueMs(), false)
+        .equals(report.getReceipt());
+  }
+
+  private void onFinished(String job, Hand hand, long epoch, boolean finished) {
+    if (!finished) {
+      fail(job, new Placement(hand, epoch, NOT_FINISHED, NOT_FINISHED));
+    } else if (isRightful(row(job), hand, epoch)) {
+      var retire =
+          RetireJob.newBuilder()
+              .setJob(job)
+              .setRequestedBy(term.state().name() + "/worker/" + hand.id)
+              .setReason("finished");
+      decide(job, Command.newBuilder().setRetire(retire));
+    }
+  }
+
+  private void fail(String job, Placement failed) {
+    if (isPlaced(job, failed.hand(), failed.epoch())) {
+      place(job, failed);
+    }
+  }
+
+  private boolean isPlaced(String job, Hand hand, long epoch) {
+    Placement placement = placed.get(job);
+    return placement != null && placement.hand().equals(hand) && placement.epoch() == epoch;
+  }
+
+  void tick() {
+    roll.tick();
+    notDue.takeDue(this::review);
   }
 
   void flush() {
+    finishes.flush();
     while (!toReview.isEmpty()) {
       bringInLine(toReview.remove());
     }
@@ -233,12 +294,22 @@ final class Crew {
     if (hand == null || !hand.isReady()) {
       return;
     }
-    if (!hand.hasRoom()) {
+    Stay stay = row.getStay();
+    long waitMs = sink.waitMs(job, stay.getDueMs());
+    if (stay.getSalt().isEmpty()) {
+      decide(job, salting(job, row));
+    } else if (waitMs > 0 && !hand.knowsDueTimes) {
+      notDue.add(job, stay.getDueMs());
+    } else if (!hand.hasRoom()) {
       hand.deferred.add(job);
-      return;
+    } else {
+      start(job, row, hand, waitMs);
     }
+  }
+
+  private void start(String job, JobRow row, Hand hand, long waitMs) {
     Head head = row.getHead();
-    place(job, new Placement(hand, head.getEpoch(), ""));
+    place(job, new Placement(hand, head.getEpoch()));
     hand.order(
         Order.newBuilder()
             .setStart(
@@ -249,7 +320,19 @@ final class Crew {
                     .setOpening(head.getHash())
                     .setState(term.state().jobs().state(row.getStay()))
                     .setStep(row.getStay().getStep())
-                    .setLastStep(row.getLastStep())));
+                    .setLastStep(row.getLastStep())
+                    .setSalt(row.getStay().getSalt())
+                    .setWaitMs(waitMs)));
+  }
+
+  /** A job from 0.2.0 has no salt. It gets one before another hash of its state leaves the zone. */
+  private Command.Builder salting(String job, JobRow row) {
+    return Command.newBuilder()
+        .setSalt(
+            SaltJob.newBuilder()
+                .setJob(job)
+                .setEpoch(row.getHead().getEpoch())
+                .setSalt(term.host().randomBytes(Hashes.SALT_BYTES)));
   }
 
   private void assign(String job, long epoch, boolean fenced) {
@@ -270,10 +353,6 @@ final class Crew {
 
   private void reviewAll() {
     term.state().jobs().activeIds().forEach(toReview::add);
-  }
-
-  private boolean isRightful(Hand hand, String job, long epoch) {
-    return isRightful(term.state().jobs().getActive(job), hand, epoch);
   }
 
   private static boolean isRightful(JobRow row, Hand hand, long epoch) {

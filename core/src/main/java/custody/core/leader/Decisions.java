@@ -70,7 +70,10 @@ record Decisions(ZoneState zone) {
                 .addJobs(move.getJob())
                 .addEpochs(move.getEpoch())
                 .addCheckpoints(
-                    Checkpoint.newBuilder().setState(move.getState()).setStep(move.getStep())));
+                    Checkpoint.newBuilder()
+                        .setState(move.getState())
+                        .setStep(move.getStep())
+                        .setDueMs(move.getDueMs())));
   }
 
   /** Null if the envelopes are malformed. Each replica checks that they are certified. */

@@ -27,6 +27,7 @@ final class Hand {
   int failed;
   long silentMs;
   boolean changingRoll;
+  boolean knowsDueTimes;
 
   private final Queue<Order> orders = new ArrayDeque<>();
   private final Queue<Sent> unobeyed = new ArrayDeque<>();

@@ -50,6 +50,7 @@ final class JobDesk {
             .setKind(Inputs.name("the job's kind", request.getKind()))
             .setLabels(Inputs.labels(request.getLabelsMap()))
             .setState(request.getState())
+            .setSalt(term.host().randomBytes(Hashes.SALT_BYTES))
             .setRequestedBy(caller.toString())
             .setRequestId(
                 request.getRequestId().isEmpty()
@@ -224,7 +225,7 @@ final class JobDesk {
   }
 
   private Reply.Builder retired(String job, boolean already) {
-    JobInfo info = catalogue.describe(job);
+    JobInfo info = catalogue.describe(job, true);
     return Reply.newBuilder()
         .setRetireJob(
             RetireJobReply.newBuilder()

@@ -60,6 +60,7 @@ final class Roll {
     }
     Hand hand = hands.computeIfAbsent(id, Hand::new);
     hand.silentMs = 0;
+    hand.knowsDueTimes = inventory.getProtocol() > 0;
     if (!term.state().workers().isLive(id)) {
       change(
           hand,

@@ -150,8 +150,8 @@ final class Sealer {
   }
 
   private void onStopped(Move move, JobReport report) {
-    if (!move.proposed && Crew.hasUsableState(report)) {
-      move.seal.setState(report.getState()).setStep(report.getStep());
+    if (!move.proposed && report.hasState()) {
+      move.seal.setState(report.getState()).setStep(report.getStep()).setDueMs(report.getDueMs());
     }
     propose(move);
   }

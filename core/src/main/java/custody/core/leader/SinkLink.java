@@ -51,6 +51,8 @@ final class SinkLink {
   private long probedMs = Long.MIN_VALUE / 2;
 
   private int roundTripMs;
+  private long calendarMs;
+  private long calendarHeardMs;
 
   SinkLink(Term term, Links links, int shard) {
     this.shard = shard;
@@ -70,6 +72,15 @@ final class SinkLink {
 
   int roundTripMs() {
     return roundTripMs;
+  }
+
+  /**
+   * R12: how long until a due time, by this zone's clock or the shard's, whichever is ahead. Too
+   * short a wait costs one refused write, and too long a one makes a payment late.
+   */
+  long waitMs(long dueMs) {
+    long shardMs = calendarMs == 0 ? 0 : calendarMs + term.nowMs() - calendarHeardMs;
+    return Math.max(0, dueMs - Math.max(shardMs, term.host().wallMs()));
   }
 
   List<String> writtenOff() {
@@ -144,6 +155,7 @@ final class SinkLink {
   void onReply(Reply reply) {
     heardMs = term.nowMs();
     marks.onReply(reply);
+    hearCalendar(reply);
     Long probeMs = probesSentMs.get(reply.getId());
     if (probeMs != null) {
       roundTripMs = Math.clamp(heardMs - probeMs, 0, Integer.MAX_VALUE);
@@ -164,7 +176,15 @@ final class SinkLink {
   void onRelayed(Reply reply) {
     Call call = calls.get(reply.getId());
     if (call != null && relayed.contains(call)) {
+      hearCalendar(reply);
       end(call, relayed).onReply(reply, true);
+    }
+  }
+
+  private void hearCalendar(Reply reply) {
+    if (reply.getAdvance().getTimeMs() > 0) {
+      calendarMs = reply.getAdvance().getTimeMs();
+      calendarHeardMs = term.nowMs();
     }
   }
 

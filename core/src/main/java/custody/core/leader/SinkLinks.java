@@ -20,6 +20,10 @@ record SinkLinks(Shards shards, List<SinkLink> all) {
     return all.get(shards.indexOf(job));
   }
 
+  long waitMs(String job, long dueMs) {
+    return get(shards.indexOf(job)).waitMs(dueMs);
+  }
+
   /** A peer may name any number. */
   boolean has(int shard) {
     return shard >= 0 && shard < all.size();

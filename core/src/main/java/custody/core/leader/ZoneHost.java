@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import com.google.protobuf.ByteString;
 import custody.api.PeerCall;
 import custody.api.Request;
 import custody.core.Host;
@@ -14,6 +15,9 @@ public interface ZoneHost extends Host {
 
   /** Returns false if the message was dropped at once. */
   boolean toPeer(String zone, Lane lane, PeerCall call);
+
+  /** Bytes that nobody can guess. */
+  ByteString randomBytes(int count);
 
   /** Moves wait for this zone to be heard, so it should be dialled before idle ones. */
   void hurry(String zone);

@@ -66,7 +66,7 @@ public final class ZoneLeader implements Leader {
     term = new Term(number, state, host, settings);
     links = new Links(term);
     sink = new SinkLinks(term, links, Shards.of(federation));
-    crew = new Crew(term);
+    crew = new Crew(term, sink);
     advancers =
         sink.all().stream()
             .map(link -> new Advancer(term, sink.shards(), link, this::onSinkAnswer))
@@ -121,17 +121,19 @@ public final class ZoneLeader implements Leader {
       case GET_RECORDS -> evidence.records(request.getGetRecords(), answer);
       case LIST_RECORDS -> evidence.list(request.getListRecords(), answer);
       case GET_CONSISTENCY -> evidence.consistency(request.getGetConsistency(), answer);
-      default -> term.barriers().read(answer, () -> read(request));
+      default -> term.barriers().read(answer, () -> read(caller, request));
     }
   }
 
-  private Reply.Builder read(Request request) {
+  private Reply.Builder read(Caller caller, Request request) {
+    boolean ownSite = caller.site().equals(term.state().name());
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {
       case GET_JOB ->
           reply.setGetJob(
-              catalogue.describe(Inputs.name("the job's id", request.getGetJob().getJob())));
-      case LIST_JOBS -> reply.setListJobs(catalogue.list(request.getListJobs()));
+              catalogue.describe(
+                  Inputs.name("the job's id", request.getGetJob().getJob()), ownSite));
+      case LIST_JOBS -> reply.setListJobs(catalogue.list(request.getListJobs(), ownSite));
       case LIST_TRANSFERS -> reply.setListTransfers(catalogue.list(request.getListTransfers()));
       case GET_ZONE -> reply.setGetZone(catalogue.zone());
       case GET_POLICY -> reply.setGetPolicy(term.state().policy());
@@ -267,7 +269,7 @@ public final class ZoneLeader implements Leader {
       links.tick();
       sink.all().forEach(SinkLink::tick);
       advancers.forEach(Advancer::tick);
-      crew.roll().tick();
+      crew.tick();
       sealer.tick();
       moves.tick();
       drains.tick();

@@ -63,13 +63,21 @@ public final class SinkLeader implements Leader {
       } else if (request.hasWrite()) {
         payers.queue(caller.site(), request, answer);
       } else if (SinkRequests.isProbe(request, this::rosterNote)) {
-        answer.send(Reply.newBuilder().setAdvance(state.emptyReply(request.getAdvance())));
+        answer.send(dated(Reply.newBuilder().setAdvance(state.emptyReply(request.getAdvance()))));
       } else if (proposals.isBacklogged()) {
         throw Refused.overloaded("calls are waiting at the sink");
       } else {
-        proposals.submit(SinkRequests.command(caller.site(), request), answer::send);
+        proposals.submit(
+            SinkRequests.command(caller.site(), request), applied -> answer.send(dated(applied)));
       }
     });
+  }
+
+  private Reply.Builder dated(Reply.Builder reply) {
+    if (reply.hasAdvance()) {
+      reply.getAdvanceBuilder().setTimeMs(calendar.reachedMs());
+    }
+    return reply;
   }
 
   /** Takes another replica's answer to {@link Clocks#ask}. */

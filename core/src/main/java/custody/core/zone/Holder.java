@@ -6,6 +6,7 @@ import custody.api.RecordType;
 import custody.core.log.AssignJob;
 import custody.core.log.CreateJob;
 import custody.core.log.RetireJob;
+import custody.core.log.SaltJob;
 import custody.core.log.StoreCheckpoint;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
@@ -25,7 +26,7 @@ record Holder(ZoneState zone, Scribe scribe) {
       return List.of();
     }
     zone.checkDecidedBy(command.getPolicyVersion(), !zone.isClosed());
-    ByteString hash = Hashes.sha256(command.getState());
+    ByteString hash = Hashes.state(command.getSalt(), command.getState());
     var row = JobRow.newBuilder().setJudgedEpoch(known.getJudgedEpoch());
     Inscribed create =
         scribe.write(
@@ -46,18 +47,30 @@ record Holder(ZoneState zone, Scribe scribe) {
             Episode.newBuilder()
                 .addRecords(create.place())
                 .setFirstStateHash(Hashes.sha256(command.getState())));
+    var stay =
+        Stay.newBuilder()
+            .setArrival(create.place().getIndex())
+            .setStateHash(hash)
+            .setSalt(command.getSalt());
     scribe.open(
-        row,
-        create.head(),
-        zone.jobs().putState(create.place().getIndex(), command.getState(), hash, 0),
-        command.getWorker());
+        row, create.head(), zone.jobs().putState(stay, command.getState()), command.getWorker());
     return List.of(create.place().getIndex());
   }
 
   void checkpoint(StoreCheckpoint command) {
     JobRow row = zone.held(command.getJob(), command.getEpoch());
-    Stay stay = zone.newerStay(row.getStay(), command.getState(), command.getStep());
+    Stay stay =
+        zone.newerStay(row.getStay(), command.getState(), command.getStep(), command.getDueMs());
     zone.jobs().put(command.getJob(), row.toBuilder().setStay(stay).build());
+  }
+
+  void salt(SaltJob command) {
+    JobRow row = zone.held(command.getJob(), command.getEpoch());
+    if (row.getStay().getSalt().isEmpty()) {
+      ByteString hash = Hashes.state(command.getSalt(), zone.jobs().state(row.getStay()));
+      var stay = row.getStay().toBuilder().setSalt(command.getSalt()).setStateHash(hash);
+      zone.jobs().put(command.getJob(), row.toBuilder().setStay(stay).build());
+    }
   }
 
   /** R7: only an epoch that no worker ever had can be given to one without a Reassign. */

@@ -166,14 +166,10 @@ public final class Jobs {
         .getValue();
   }
 
-  Stay putState(long arrival, ByteString state, ByteString hash, long step) {
-    store.put(Key.of(Keys.STATES, arrival), BytesValue.of(state));
-    return Stay.newBuilder()
-        .setArrival(arrival)
-        .setStep(step)
-        .setStateHash(hash)
-        .setStateBytes(state.size())
-        .build();
+  /** Returns the stay, which must already have the state's hash and step. */
+  Stay putState(Stay.Builder stay, ByteString state) {
+    store.put(Key.of(Keys.STATES, stay.getArrival()), BytesValue.of(state));
+    return stay.setStateBytes(state.size()).build();
   }
 
   /** Residency rules apply to a job's state, so it goes when the job does. */

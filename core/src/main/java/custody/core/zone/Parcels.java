@@ -1,18 +1,29 @@
 package custody.core.zone;
 
+import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Limits;
 import custody.api.Parcel;
+import custody.core.rows.Stay;
 import custody.lineage.Hashes;
 
-/** The check of what travels beside a Seal. */
+/** What travels beside a Seal. */
 public final class Parcels {
   private Parcels() {}
+
+  public static Parcel of(Stay stay, ByteString state) {
+    return Parcel.newBuilder()
+        .setState(state)
+        .setSalt(stay.getSalt())
+        .setDueMs(stay.getDueMs())
+        .build();
+  }
 
   /** Whether the parcel holds the very state that was sealed. */
   public static boolean matches(Parcel parcel, CustodyRecord seal) {
     return parcel.hasState()
         && parcel.getState().size() <= Limits.STATE_BYTES
+        && (parcel.getSalt().isEmpty() || parcel.getSalt().size() == Hashes.SALT_BYTES)
         && Hashes.state(parcel.getSalt(), parcel.getState()).equals(seal.getStateHash());
   }
 }

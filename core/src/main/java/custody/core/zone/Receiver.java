@@ -106,13 +106,14 @@ final class Receiver {
             Keys.verdict(seal.record()),
             Episode.newBuilder().addRecords(verdict.place()).addRecords(sealPlace).build());
     if (objection == null) {
-      Stay stay =
-          zone.jobs()
-              .putState(
-                  verdict.place().getIndex(),
-                  parcel.getState(),
-                  sealed.getStateHash(),
-                  sealed.getStep());
+      var arrived =
+          Stay.newBuilder()
+              .setArrival(verdict.place().getIndex())
+              .setStep(sealed.getStep())
+              .setStateHash(sealed.getStateHash())
+              .setSalt(parcel.getSalt())
+              .setDueMs(parcel.getDueMs());
+      Stay stay = zone.jobs().putState(arrived, parcel.getState());
       scribe.open(next, verdict.head(), stay, run.getWorkers(seal.offset()));
     } else if (follows) {
       scribe.save(sealed.getJob(), next);

@@ -49,7 +49,9 @@ record Sender(ZoneState zone, Scribe scribe) {
   private long seal(SealJobs run, JobRow row, Checkpoint checkpoint) {
     Head head = row.getHead();
     String job = head.getJob();
-    Stay stay = zone.newerStay(row.getStay(), checkpoint.getState(), checkpoint.getStep());
+    Stay stay =
+        zone.newerStay(
+            row.getStay(), checkpoint.getState(), checkpoint.getStep(), checkpoint.getDueMs());
     var next = row.toBuilder();
     Inscribed seal =
         scribe.write(
@@ -158,7 +160,7 @@ record Sender(ZoneState zone, Scribe scribe) {
     Head seal = transfer.getSeal();
     var next = row.toBuilder();
     if (stillAway && row.getStanding() == Standing.SEALED) {
-      next.setStanding(Standing.DEPARTED);
+      next.setStanding(Standing.DEPARTED).getStayBuilder().clearSalt();
     }
     if (!transfer.getDrain().isEmpty()) {
       next.addUncounted(

@@ -138,6 +138,7 @@ public final class ZoneState {
           drains.restartEviction(command.getRestartEviction(), policy(), archive.tree().size());
       case ASSIGN -> holder.assign(command.getAssign());
       case CHECKPOINT -> holder.checkpoint(command.getCheckpoint());
+      case SALT -> holder.salt(command.getSalt());
       case RETIRE -> holder.retire(command.getRetire());
       case JOIN_WORKER -> workers.join(command.getJoinWorker());
       case DROP_WORKER -> workers.drop(command.getDropWorker());
@@ -308,9 +309,14 @@ public final class ZoneState {
   }
 
   /** Stores a worker's state, unless the stored one is as far along. */
-  Stay newerStay(Stay stay, ByteString state, long step) {
+  Stay newerStay(Stay stay, ByteString state, long step, long dueMs) {
     return step > stay.getStep()
-        ? jobs.putState(stay.getArrival(), state, Hashes.sha256(state), step)
+        ? jobs.putState(
+            stay.toBuilder()
+                .setStep(step)
+                .setDueMs(dueMs)
+                .setStateHash(Hashes.state(stay.getSalt(), state)),
+            state)
         : stay;
   }
 }

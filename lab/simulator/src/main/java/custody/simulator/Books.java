@@ -11,9 +11,12 @@ import custody.client.worker.Step;
 import custody.lineage.Hashes;
 import custody.lineage.Succession;
 import custody.promises.Promise;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Watches each row that the sink writes. These checks hold even when a zone lies. */
@@ -23,8 +26,10 @@ final class Books {
     ByteString headHash = ByteString.EMPTY;
     ByteString state = ByteString.EMPTY;
     long steps;
-    long paidEpoch;
-    Duration period = Duration.ZERO;
+    long dueMs;
+
+    /** Of the state after each step. */
+    final List<ByteString> stateHashes = new ArrayList<>();
 
     /** A zone that held it lied about its state, so only the order of its steps can be checked. */
     boolean misused;
@@ -32,6 +37,7 @@ final class Books {
 
   private final Lineages lineages;
   private final Map<String, Account> accounts = new HashMap<>();
+  private final Set<ByteString> requested = new HashSet<>();
   private final Map<ByteString, ByteString> firstStates = new HashMap<>();
 
   Books(Lineages lineages) {
@@ -39,7 +45,12 @@ final class Books {
   }
 
   void expectCreate(ByteString state) {
-    firstStates.put(Hashes.sha256(state), state);
+    requested.add(state);
+  }
+
+  void onCreate(ByteString salt, ByteString state) {
+    Promise.PAID_ONCE.require(requested.contains(state), "a job has a state that nobody gave it");
+    firstStates.put(Hashes.state(salt, state), state);
   }
 
   void onJob(SinkJob job) {
@@ -62,6 +73,12 @@ final class Books {
     account.misused |= record.getReason().equals(Liar.REASON);
     if (record.getType() == RecordType.CREATE) {
       account.state = requireNonNull(firstStates.get(record.getStateHash()));
+    } else if (record.getType() == RecordType.SEAL && record.getStep() > 0 && !account.misused) {
+      Promise.PAID_ONCE.require(
+          record.getStep() <= account.steps
+              && account.stateHashes.get((int) record.getStep() - 1).equals(record.getStateHash()),
+          "%s was sealed with a state that the sink never confirmed",
+          record.getJob());
     }
   }
 
@@ -95,21 +112,17 @@ final class Books {
         "step %d of %s was computed from a wrong state",
         payment.getStep(),
         job);
-    account.paidEpoch = payment.getEpoch();
+    account.dueMs = Math.max(payment.getNextDueMs(), payment.getTimeMs());
+    account.stateHashes.add(payment.getStateHash());
     account.state = ByteString.EMPTY;
     if (step instanceof Step.Continue next) {
       account.state = next.state();
-      account.period = next.delay();
     }
   }
 
-  /** The epoch of the job's last payment. */
-  long paidEpoch(String job) {
-    return account(job).paidEpoch;
-  }
-
-  Duration period(String job) {
-    return account(job).period;
+  /** When the job's next step falls due or, if the job is behind, when it last paid. */
+  long dueMs(String job) {
+    return account(job).dueMs;
   }
 
   long steps(String job) {

@@ -6,7 +6,9 @@ import custody.api.CustodyRecord;
 import custody.api.Start;
 import custody.promises.Promise;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Watches each order to start a job, as it leaves a leader. */
 final class Runners {
@@ -15,6 +17,7 @@ final class Runners {
   private final Lineages lineages;
   private final Books books;
   private final Map<Epoch, String> workers = new HashMap<>();
+  private final Set<Epoch> ready = new HashSet<>();
 
   Runners(Lineages lineages, Books books) {
     this.lineages = lineages;
@@ -23,6 +26,15 @@ final class Runners {
 
   boolean wasStarted(String job, long epoch) {
     return workers.containsKey(new Epoch(job, epoch));
+  }
+
+  /** Whether a worker has caught up with the ledger in this epoch. */
+  boolean wasReady(String job, long epoch) {
+    return ready.contains(new Epoch(job, epoch));
+  }
+
+  void onReady(String job, long epoch) {
+    ready.add(new Epoch(job, epoch));
   }
 
   void onStart(String zone, String worker, Start start) {

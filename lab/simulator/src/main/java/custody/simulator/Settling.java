@@ -97,13 +97,13 @@ final class Settling {
         .map(job -> job + " has not paid");
   }
 
-  /** However long its period, a job steps at once in each new epoch. */
+  /** A job that is not due yet must still be ready to step, on a worker of its present epoch. */
   private boolean owesAStep(String job) {
     CustodyRecord head = world.lineages.of(job).getLast();
     boolean resting =
         Succession.opensEpoch(head.getType())
-            && world.books.paidEpoch(job) == head.getEpoch()
-            && world.books.period(job).toMillis() > PROMISED_MS;
+            && world.runners.wasReady(job, head.getEpoch())
+            && world.books.dueMs(job) - World.START_OF_TIME_MS > world.time.nowMs() + PROMISED_MS;
     return head.getType() != RecordType.RETIRE && !resting;
   }
 
@@ -137,8 +137,10 @@ final class Settling {
       boolean live = head.getType() != RecordType.RETIRE;
       if (!world.books.hasTaken(job, head.getHash()) || (live && world.books.hasFinished(job))) {
         problems.add("the sink lacks the end of " + job);
-      } else if (live && world.books.paidEpoch(job) != head.getEpoch()) {
-        problems.add(job + " has not paid in epoch " + head.getEpoch());
+      } else if (live && !world.runners.wasReady(job, head.getEpoch())) {
+        problems.add(job + " is not ready to step in epoch " + head.getEpoch());
+      } else if (live && isOverdue(job)) {
+        problems.add(job + " has a step overdue");
       }
       for (SimulatedZone zone : world.zones()) {
         boolean holder = live && zone.name.equals(head.getZone());
@@ -161,6 +163,10 @@ final class Settling {
       }
     }
     return problems.stream();
+  }
+
+  private boolean isOverdue(String job) {
+    return world.books.dueMs(job) + PROMISED_MS < World.START_OF_TIME_MS + world.time.nowMs();
   }
 
   private void checkAtRest(SimulatedZone zone) {

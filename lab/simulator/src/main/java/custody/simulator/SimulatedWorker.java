@@ -14,12 +14,12 @@ import custody.client.worker.WorkerCore;
 import custody.core.leader.Lane;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The real worker's core, with a stream to its zone's leader and calls to the sink. */
 final class SimulatedWorker {
-  private static final Job JOB = new PayingJob();
   private static final int REDIAL_MS = 200;
 
   final String id;
@@ -27,6 +27,8 @@ final class SimulatedWorker {
   private final SimulatedZone zone;
   private final WorkerCore core;
   private final Loop loop;
+  private Job job = new PayingJob();
+  private UnaryOperator<WorkerReport> mistake = report -> report;
   private @Nullable Connection connection;
   private long nextPollMs = Long.MAX_VALUE;
   private int delayMs = 1;
@@ -57,6 +59,16 @@ final class SimulatedWorker {
   /** Sets how long each message to or from its zone takes. */
   void setDelay(int oneWayMs) {
     delayMs = oneWayMs;
+  }
+
+  /** Gives it other code for the same kind. */
+  void setJob(Job other) {
+    job = other;
+  }
+
+  /** Changes all that it tells its zone. */
+  void setMistake(UnaryOperator<WorkerReport> change) {
+    mistake = change;
   }
 
   void kill() {
@@ -119,14 +131,14 @@ final class SimulatedWorker {
   private void poll() {
     long nowMs = world.time.nowMs();
     WorkerCore.Output output = core.poll(nowMs);
-    output.toZone().forEach(report -> requireNonNull(connection).send(report));
+    output.toZone().forEach(report -> requireNonNull(connection).send(mistake.apply(report)));
+    output.ready().forEach(ready -> world.runners.onReady(ready.job(), ready.epoch()));
     for (WorkerCore.ToShard batch : output.toSink()) {
       batch.requests().getRequestsList().forEach(request -> write(batch.shard(), request));
     }
     for (Task task : output.tasks()) {
       world.time.after(
-          world.dice.between(0, 2),
-          () -> loop.run(() -> core.onComputed(task.compute(JOB), world.time.nowMs())));
+          world.dice.between(0, 2), () -> loop.run(() -> core.onComputed(task.compute(job))));
     }
     long dueMs = core.nextPollMs();
     if (dueMs < nextPollMs || nextPollMs <= nowMs) {

@@ -20,6 +20,7 @@ import custody.core.zone.Cosigning;
 import custody.core.zone.Rules;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
 import custody.lineage.NoteSigner;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
@@ -38,6 +39,8 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   private final Rules rules = new Rules();
   private ZoneState state;
   private long committedSize;
+  private long salts;
+  private boolean omitsNextSalt;
 
   SimulatedZone(World world, String name) {
     super(world, name);
@@ -58,6 +61,18 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   void addWorker() {
     workers.add(new SimulatedWorker(world, this, name + "-w" + (workers.size() + 1)));
     workers.getLast().start();
+  }
+
+  /** Its next job is created as 0.2.0 did. */
+  void omitNextSalt() {
+    omitsNextSalt = true;
+  }
+
+  /** Each is new, and the same in every run. */
+  ByteString nextSalt(int bytes) {
+    int length = omitsNextSalt ? 0 : bytes;
+    omitsNextSalt = false;
+    return Hashes.sha256(ByteString.copyFromUtf8(name + ++salts)).substring(0, length);
   }
 
   /** Gives the leader a peer's call that a script has made. Its answer is lost. */
@@ -123,6 +138,9 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   @Override
   void beforeApply(Committed entry) {
     for (Command command : entry.commands()) {
+      if (command.hasCreate()) {
+        world.books.onCreate(command.getCreate().getSalt(), command.getCreate().getState());
+      }
       world.trace.reachIf(command.hasCheckpoint(), Rarity.CHECKPOINT_STORED);
       world.trace.reachIf(command.getRetire().getReason().equals("finished"), Rarity.JOB_FINISHED);
       Envelopes envelopes = command.getReceive().getEnvelopes();

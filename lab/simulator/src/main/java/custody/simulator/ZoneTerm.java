@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.PeerCall;
@@ -104,6 +105,11 @@ final class ZoneTerm extends Term implements ZoneHost {
         call,
         () -> world.zone(name).deliver(peer -> peer.answer(this, lane, call)));
     return true;
+  }
+
+  @Override
+  public ByteString randomBytes(int count) {
+    return zone.nextSalt(count);
   }
 
   @Override

@@ -27,6 +27,10 @@ final class ZoneView {
     this.state = state;
   }
 
+  ByteString salt(String job) {
+    return state.jobs().get(job).getStay().getSalt();
+  }
+
   boolean holds(String job) {
     return row(job).getStanding() == Standing.HELD;
   }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 /** The same request hears its first outcome. Another takes effect or is refused. */
 class RepeatsTest extends Script {
   private CreateJobReply create(CreateJobRequest.Builder create) {
+    world.books.expectCreate(create.getState());
     return z1.operator.call(Request.newBuilder().setCreateJob(create)).await().getCreateJob();
   }
 

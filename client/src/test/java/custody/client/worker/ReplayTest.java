@@ -1,0 +1,116 @@
+package custody.client.worker;
+
+import static custody.api.JobReport.Event.CHECKPOINT;
+import static custody.api.JobReport.Event.FAILED;
+import static custody.api.JobReport.Event.FINISHED;
+import static custody.api.JobReport.Event.STOPPED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.JobReport;
+import custody.api.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** R13, for a job that has paid 600 steps and starts again from its first state. */
+class ReplayTest {
+  private static final Job OLD = Counter.every(1000);
+
+  private final Bench bench = new Bench(OLD);
+
+  @BeforeEach
+  void pay600Steps() {
+    bench.create("j");
+    bench.runFor(599_000);
+    bench.toZone.clear();
+    bench.ready.clear();
+  }
+
+  @Test
+  void oneWriteProvesALongReplayAndTheNextStepWaitsForItsTime() {
+    bench.restart("j", 0);
+    while (!bench.tasks.isEmpty()) {
+      bench.compute();
+    }
+    assertThat(bench.writes()).extracting(Write::getStep).containsExactly(600L);
+    assertThat(bench.reports(CHECKPOINT)).isEmpty();
+    assertThat(bench.ready).isEmpty();
+
+    assertPaysNextInOneSecond();
+    assertThat(bench.reports(CHECKPOINT)).extracting(JobReport::getStep).containsExactly(600L);
+    assertThat(bench.ready).containsExactly(new WorkerCore.Ready("j", 2));
+  }
+
+  @Test
+  void aStateThatDiffersIsFoundThoughNoEffectDoes() {
+    changeStep(400, step -> new Step.Continue(step.effects(), padded(step.state()), step.delay()));
+    changeStep(600, step -> new Step.Continue(step.effects(), padded(step.state()), step.delay()));
+    assertFailsWith("step 400 differs from the ledger's");
+  }
+
+  @Test
+  void aJobThatEndsTooSoonIsNotReportedFinished() {
+    bench.job = new Counter(Duration.ofSeconds(1), 300);
+    assertFailsWith("step 300 differs from the ledger's");
+  }
+
+  @Test
+  void stepsWithNoHashAreComparedByTheirEffects() {
+    bench.sink.forgetHashes("j");
+    changeStep(300, step -> new Step.Continue(List.of(), step.state(), step.delay()));
+    assertFailsWith("step 300 differs from the ledger's");
+  }
+
+  @Test
+  void aJobThatEndsAmongStepsWithNoHashFails() {
+    bench.sink.forgetHashes("j");
+    bench.job = new Counter(Duration.ofSeconds(1), 300);
+    assertFailsWith("step 300 ends the job, but later steps were paid");
+  }
+
+  /** Nothing is paid or handed over meanwhile, so the old code resumes it. */
+  private void assertFailsWith(String problem) {
+    bench.restart("j", 0);
+    bench.runFor(0);
+    assertThat(bench.reports(FAILED))
+        .singleElement()
+        .extracting(JobReport::getPublicProblem)
+        .asString()
+        .startsWith(problem);
+    bench.order(Orders.stop("j", 2));
+    assertThat(bench.reports(FINISHED)).isEmpty();
+    for (var event : List.of(CHECKPOINT, STOPPED)) {
+      assertThat(bench.reports(event))
+          .allMatch(it -> !it.hasState() || it.getState().equals(Counter.stateAfter(it.getStep())));
+    }
+
+    bench.job = OLD;
+    bench.restart("j", 0);
+    assertPaysNextInOneSecond();
+  }
+
+  private void assertPaysNextInOneSecond() {
+    bench.runFor(999);
+    assertThat(bench.sink.lastStep("j")).isEqualTo(600);
+    bench.runFor(1);
+    assertThat(bench.sink.amounts("j")).hasSize(601).endsWith(Counter.sumAfter(601));
+  }
+
+  private void changeStep(long changed, UnaryOperator<Step.Continue> change) {
+    Job before = bench.job;
+    bench.job =
+        new ScriptedJob(
+            Counter.KIND,
+            (state, number) -> {
+              var step = (Step.Continue) before.step(state, number);
+              return number == changed ? change.apply(step) : step;
+            });
+  }
+
+  private static ByteString padded(ByteString number) {
+    return ByteString.copyFromUtf8("0").concat(number);
+  }
+}
