@@ -53,4 +53,5 @@ killing one replica for good, and then cutting the power of the rest. Each rule 
 | At most a minority | Passes | Fails: the site stops |
 | Waiting for learners | Fails: a commit is lost | Passes |
 
-Random faults missed five of eleven, so the scripts follow the model's counterexamples.
+Random faults missed five of eleven, so the scripts follow the model's counterexamples. The table is of the first version.
+Later changes altered what each seed does, and the second fault then showed first as a site that stops.
