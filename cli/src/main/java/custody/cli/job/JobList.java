@@ -35,7 +35,7 @@ final class JobList {
           .thenComparing(JobList::isOnlyAHead)
           .thenComparing(JobInfo::getEpoch, Comparator.reverseOrder());
 
-  private record Coming(String zone, CompletableFuture<JobInfo> job) {}
+  private record Coming(String zone, boolean listed, CompletableFuture<JobInfo> job) {}
 
   private final CustodyClient client;
   private final Map<String, String> labels;
@@ -100,9 +100,9 @@ final class JobList {
     last = sighting.getJob();
     String zone = sighting.getZone();
     if (!isOnlyAHead(sighting)) {
-      coming.add(new Coming(zone, CompletableFuture.completedFuture(sighting)));
+      coming.add(new Coming(zone, true, CompletableFuture.completedFuture(sighting)));
     } else if (sites.contains(zone) && !silentZones.containsKey(zone)) {
-      coming.add(new Coming(zone, client.locate(last)));
+      coming.add(new Coming(zone, false, client.locate(last)));
     }
   }
 
@@ -111,7 +111,10 @@ final class JobList {
       Coming next = coming.removeFirst();
       try {
         JobInfo job = CustodyClient.await(next.job());
-        if (job.getStatus() != Status.RETIRED) {
+        // A stranded job's chain takes no Retire. Its zone lists it until it is retired.
+        boolean isGone =
+            job.getStatus() == Status.STRANDED ? !next.listed() : job.getStatus() == Status.RETIRED;
+        if (!isGone) {
           each.accept(job);
         }
       } catch (CustodyException e) {

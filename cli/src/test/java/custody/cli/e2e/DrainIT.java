@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import custody.api.Policy;
 import custody.api.SetPolicyRequest;
 import custody.client.CustodyClient;
 import custody.client.ZoneClient;
@@ -26,7 +27,8 @@ class DrainIT {
     try (CustodyClient client = CLUSTER.client()) {
       for (String name : List.of("z01", "z02", "z03")) {
         ZoneClient zone = client.zone(name);
-        var _ = await(zone.setPolicy(SetPolicyRequest.getDefaultInstance()));
+        var noRules = SetPolicyRequest.newBuilder().setPolicy(Policy.getDefaultInstance());
+        var _ = await(zone.setPolicy(noRules.build()));
         var _ = await(zone.reopen());
         zone.jobs(Map.of())
             .map(job -> client.retire(job.getJob(), ""))
