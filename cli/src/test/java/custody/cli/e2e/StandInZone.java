@@ -176,6 +176,7 @@ final class StandInZone implements AutoCloseable {
                 .setEpoch(1)
                 .setOpening(opening(index))
                 .setStep(step)
+                .setStateHash(Hashes.sha256(next.state()))
                 .addAllEffects(next.effects()));
       }
       return call(worker, Request.newBuilder().setWrite(request))
