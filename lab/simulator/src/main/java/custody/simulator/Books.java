@@ -11,6 +11,7 @@ import custody.client.worker.Step;
 import custody.lineage.Hashes;
 import custody.lineage.Succession;
 import custody.promises.Promise;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ final class Books {
     @Nullable CustodyRecord head;
     ByteString headHash = ByteString.EMPTY;
     ByteString state = ByteString.EMPTY;
+    ByteString previousState = ByteString.EMPTY;
     long steps;
     long dueMs;
 
@@ -36,11 +38,13 @@ final class Books {
   }
 
   private final Lineages lineages;
+  private final Timetable timetable;
   private final Map<String, Account> accounts = new HashMap<>();
   private final Set<ByteString> requested = new HashSet<>();
   private final Map<ByteString, ByteString> firstStates = new HashMap<>();
 
-  Books(Lineages lineages) {
+  Books(Lineages lineages, Timetable timetable) {
+    this.timetable = timetable;
     this.lineages = lineages;
   }
 
@@ -113,7 +117,9 @@ final class Books {
         payment.getStep(),
         job);
     account.dueMs = Math.max(payment.getNextDueMs(), payment.getTimeMs());
+    timetable.onPayment(job, payment.getStep(), step instanceof Step.Continue next ? next.delay() : Duration.ZERO);
     account.stateHashes.add(payment.getStateHash());
+    account.previousState = account.state;
     account.state = ByteString.EMPTY;
     if (step instanceof Step.Continue next) {
       account.state = next.state();
@@ -123,6 +129,11 @@ final class Books {
   /** When the job's next step falls due or, if the job is behind, when it last paid. */
   long dueMs(String job) {
     return account(job).dueMs;
+  }
+
+  /** Whether some job's last paid step was computed from this state. */
+  boolean wasLastPaidFrom(ByteString state) {
+    return accounts.values().stream().anyMatch(account -> account.previousState.equals(state));
   }
 
   long steps(String job) {

@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -8,6 +9,7 @@ import java.util.function.Predicate;
 final class Faults {
   private final World world;
   private final Dice dice;
+  private final List<Runnable> atHeal = new ArrayList<>();
   private boolean healed;
 
   Faults(World world) {
@@ -34,11 +36,14 @@ final class Faults {
         this::pauseWorker,
         this::cutOffWorker,
         this::slowWorker,
+        this::changeCode,
+        () -> withWorker(worker -> worker.jumpClock(dice.spread(100, 100_000))),
         () -> withWorker(SimulatedWorker::redial));
   }
 
   void stop() {
     healed = true;
+    atHeal.forEach(Runnable::run);
   }
 
   private void changeWeather() {
@@ -178,6 +183,25 @@ final class Faults {
       worker.setDelay(dice.spread(20, 5000));
       later(duration(), worker::resume);
     });
+  }
+
+  /** A worker is replaced by one whose code computes the steps paid so far in another way. */
+  private void changeCode() {
+    SimulatedZone zone = anyZone();
+    if (!zone.workers().isEmpty()) {
+      dice.pick(zone.workers()).kill();
+      zone.addWorker();
+      SimulatedWorker changed = zone.workers().getLast();
+      changed.setJob(new ChangedJob(world.books));
+      Runnable putBack = () -> {
+        if (!changed.isKilled()) {
+          changed.kill();
+          zone.addWorker();
+        }
+      };
+      later(duration(), putBack);
+      atHeal.add(putBack);
+    }
   }
 
   private void withWorker(Consumer<SimulatedWorker> fault) {

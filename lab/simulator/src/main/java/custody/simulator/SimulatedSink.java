@@ -99,6 +99,8 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     for (Written written : reply.getWrite().getResultsList()) {
       world.trace.reachIf(written.getResult() == Written.Result.STALE, Rarity.STALE_WRITE_REJECTED);
       world.trace.reachIf(written.getResult() == Written.Result.REPEATED, Rarity.WRITE_REPEATED);
+      world.trace.reachIf(written.getResult() == Written.Result.EARLY, Rarity.WRITE_EARLY);
+      world.trace.reachIf(written.getResult() == Written.Result.CONFLICT, Rarity.REPLAY_DIFFERED);
     }
   }
 }

@@ -119,6 +119,7 @@ abstract class SimulatedSite<T extends Term> {
 
   private void serve(T term, Caller caller, Request request, Consumer<Reply> sendBack) {
     world.answers.onRequest(request);
+    world.timetable.onArrival(request.getWrite());
     term.leader()
         .onRequest(
             caller,

@@ -31,6 +31,7 @@ final class SimulatedWorker {
   private UnaryOperator<WorkerReport> mistake = report -> report;
   private @Nullable Connection connection;
   private long nextPollMs = Long.MAX_VALUE;
+  private long aheadMs;
   private int delayMs = 1;
   private boolean nextDialStalls;
   private boolean cutOff;
@@ -71,6 +72,13 @@ final class SimulatedWorker {
     mistake = change;
   }
 
+  /** Its sleeping jobs wake, and write steps that are not due. */
+  void jumpClock(long byMs) {
+    world.trace.note("the clock of %s jumps by %d ms", id, byMs);
+    aheadMs += byMs;
+    loop.run(() -> {});
+  }
+
   void kill() {
     world.trace.note("%s is killed", id);
     loop.kill();
@@ -104,6 +112,10 @@ final class SimulatedWorker {
     loop.resume();
   }
 
+  private long clockMs() {
+    return world.time.nowMs() + aheadMs;
+  }
+
   private void keepConnected() {
     if (connection != null && connection.isBroken()) {
       disconnect();
@@ -129,7 +141,7 @@ final class SimulatedWorker {
   }
 
   private void poll() {
-    long nowMs = world.time.nowMs();
+    long nowMs = clockMs();
     WorkerCore.Output output = core.poll(nowMs);
     output.toZone().forEach(report -> requireNonNull(connection).send(mistake.apply(report)));
     output.ready().forEach(ready -> world.runners.onReady(ready.job(), ready.epoch()));
@@ -162,7 +174,7 @@ final class SimulatedWorker {
                     core.onReplies(
                         shard,
                         Replies.newBuilder().addReplies(reply).build(),
-                        world.time.nowMs())));
+                        clockMs())));
   }
 
   /** A stream: in order, and with nothing lost until it breaks. */
@@ -221,7 +233,7 @@ final class SimulatedWorker {
             () ->
                 loop.run(() -> {
                   world.trace.message(zone.name, id, orders);
-                  core.onOrders(orders, world.time.nowMs());
+                  core.onOrders(orders, clockMs());
                 }));
       }
     }

@@ -25,6 +25,7 @@ final class World {
   final Trace trace;
   final Network network;
   final Lineages lineages;
+  final Timetable timetable = new Timetable(time);
   final Books books;
   final Runners runners;
   final Answers answers;
@@ -41,7 +42,7 @@ final class World {
     trace = new Trace(time, printer);
     network = new Network(time, dice, trace);
     lineages = new Lineages(time, trace);
-    books = new Books(lineages);
+    books = new Books(lineages, timetable);
     runners = new Runners(lineages, books);
     answers = new Answers(lineages, books);
     this.shards = shards;
