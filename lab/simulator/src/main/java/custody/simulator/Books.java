@@ -117,7 +117,8 @@ final class Books {
         payment.getStep(),
         job);
     account.dueMs = Math.max(payment.getNextDueMs(), payment.getTimeMs());
-    timetable.onPayment(job, payment.getStep(), step instanceof Step.Continue next ? next.delay() : Duration.ZERO);
+    timetable.onPayment(
+        job, payment.getStep(), step instanceof Step.Continue next ? next.delay() : Duration.ZERO);
     account.stateHashes.add(payment.getStateHash());
     account.previousState = account.state;
     account.state = ByteString.EMPTY;

@@ -193,12 +193,13 @@ final class Faults {
       zone.addWorker();
       SimulatedWorker changed = zone.workers().getLast();
       changed.setJob(new ChangedJob(world.books));
-      Runnable putBack = () -> {
-        if (!changed.isKilled()) {
-          changed.kill();
-          zone.addWorker();
-        }
-      };
+      Runnable putBack =
+          () -> {
+            if (!changed.isKilled()) {
+              changed.kill();
+              zone.addWorker();
+            }
+          };
       later(duration(), putBack);
       atHeal.add(putBack);
     }

@@ -172,9 +172,7 @@ final class SimulatedWorker {
             reply ->
                 loop.run(() ->
                     core.onReplies(
-                        shard,
-                        Replies.newBuilder().addReplies(reply).build(),
-                        clockMs())));
+                        shard, Replies.newBuilder().addReplies(reply).build(), clockMs())));
   }
 
   /** A stream: in order, and with nothing lost until it breaks. */

@@ -1,0 +1,96 @@
+# The sink's calendar
+
+**Problem.** In 0.2.0 only a job's worker knew when its next step was due, and each start stepped at once. In the
+simulator a job with a 24-day period paid 13 steps in 26 s, over 12 moves. Every step was paid once, and twelve
+of them weeks early. Nor was a replay compared with the ledger, so a loan of 2,000 paid 2,500 after a change of jar.
+
+The sink is the one party that sees every step of a job, so it keeps the due time and the state's hash. That
+makes it need the time, from machines of which one may be wrong.
+
+## Which clock
+
+The model in `lab/models` (`calendar.cc`) settled this before any code. Each rule was taken out in turn.
+
+| Option | Result |
+| --- | --- |
+| The leader's clock | One fast clock pays everything early |
+| A time that a majority has reached, for everything | With one replica down and one clock slow, a first delay counts from too early, and so ends early |
+| For a first delay, the highest of any majority | Never early, but a clock a year fast puts the job to sleep for a year, even once it is mended |
+| The highest of a majority that agrees within a second, read after the write arrived | Holds, in 828,010 states for three clocks and 6,236,814 for five |
+
+## Getting the readings
+
+These were weighed by reasoning, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Readings in Raft's heartbeats, and the leader's monotonic clock in between | It trusts the pace of one clock, and a first step still needs a reading that is newer than its write |
+| A calendar in the replicated rows that only rises | Two wrong clocks for a moment would leave it ahead for ever, and every advance is a log entry |
+| A round before every request | Simple, but it adds a trip to the followers to the first payment after a move, which is seldom early |
+| A round when a request needs one, and five a second otherwise | Chosen |
+
+A request needs a round if a step in it is not due by the last readings, or is a first step. One round is out at a time, so
+a busy leader shares it among all that arrived meanwhile. It touches no disk. The leader logs the calendar with the
+request, and applying it compares two numbers. Nothing about clocks outlives a term.
+
+A reading is dropped after two seconds. Otherwise a fast clock that died would go on voting, and a second wrong clock,
+months later, would make a majority with it.
+
+A payment is still dated by the leader's clock, held within a second above the calendar. The calendar alone can be
+200 ms old, which would have flattered every measured time to a first payment.
+
+## What the leader answers without the log
+
+Early writes, bad effects and repeats change nothing, so they are not logged. That matters most for repeats: every move
+ends in one, and finding an old step takes up to 64 reads, which every replica would have made. A repeat waits for a
+barrier, or a deposed leader would confirm a step for an epoch that has ended. Effects are checked only there, so a later
+release may tighten them without changing what an old log paid.
+
+Whatever is logged is judged again, since entries in flight can change the job after the leader has looked.
+
+## Replays
+
+The plan was a digest of the effects and the state's hash, which a repeat would get back for the worker to compare.
+The ledger has the effects already, so the sink stores the hash beside them and makes the comparison itself. A replay is
+then an ordinary repeated write, a step of 0.2.0 is simply one with no hash, and the answer can say which part differs.
+
+The receipt that a worker shows its zone was first drafted as a MAC, with a key in the sink's log. A key buys nothing: a
+worker that would forge a receipt can write the step instead. It is a plain hash, against mistakes.
+
+## Old workers and old steps
+
+A worker of 0.2.0 fails a job on a result that it does not know, and has none that means "wait".
+
+| Answer to its early write | What the worker does |
+| --- | --- |
+| `PAID` | Pays early |
+| `STALE` | Has the job reassigned and writes again, so the chain grows without end |
+| A refusal of the request | Sends it again, holding up the other jobs in it. Used if at most 3 s are left |
+| `OUT_OF_ORDER` | Fails that job alone, until it is next started. Used otherwise |
+
+Zones hold back such a worker's Start until the job is due, so both are rare.
+
+0.2.0 recorded no delays. A worker that replays the last step finds its delay, and says so with the next write. If the stored
+state is already past that step, the sink can only guess. The last gap between payments is too short whenever a move paid
+early, and the next step's delay is zero for a final step, so it takes the longest of the recent gaps, capped by that delay. The leader
+logs its guess, so the rule can change. The delay after that counts from a fresh reading, so the hours of an upgrade
+cause no burst of steps.
+
+## Cost
+
+`SinkBenchmark`, with 100,000 jobs and 33,000 payments a second, once each, on a 32-core machine at a load of about 100.
+So these are CPU times, and its latencies meant nothing. The difference includes the marks' running hash.
+
+| CPU of a replica for a payment | 0.2.0 | With hashes, due times and marks |
+| --- | --- | --- |
+| First 20 s: the JIT is cold, and one write in seven is a first step | 31.9 µs | 33.9 µs |
+| Next 20 s | 22.3 µs | 24.3 µs |
+
+The leader reads each job's row twice now. Only it computes receipts. The benchmark's delays are zero, so after the
+first steps it does not measure rounds on demand.
+
+## Checks
+
+The simulator judges by the true time and by the job's own delays, never by the sink's. Honest workers seldom write early
+and never replay wrongly, so seeds also jump their clocks and change their code. The changed code keeps the effects and alters only the
+state. `lab/planted` has a sink that ignores delays, one that trusts its fastest clock, and one that ignores hashes.
