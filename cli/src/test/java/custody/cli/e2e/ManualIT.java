@@ -1,5 +1,15 @@
 package custody.cli.e2e;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.ArrayList;
+import custody.transport.FederationFile;
+import custody.lineage.Descriptions;
+import custody.keys.SiteKeys;
+import custody.keys.SiteDirectory;
+import custody.api.Shards;
+import custody.api.Site;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,11 +32,50 @@ class ManualIT {
   @ParameterizedTest
   @ValueSource(strings = {"commands.md", "operating.md"})
   void everyExampleSucceedsInOrder(String page) throws IOException {
-    String text = Files.readString(Custody.ROOT.resolve("docs").resolve(page));
-    String examples =
-        EXAMPLE.matcher(text).results().map(match -> match.group(1)).collect(joining());
-    assertThat(examples).startsWith("custody up");
+    assertThat(examplesIn(page)).startsWith("custody up");
+    run(examplesIn(page));
+  }
 
+  /** Its subject is the keys. Other tests open the data that earlier releases wrote. */
+  @Test
+  void theUpgradeSucceedsFromKeysAsTheLastReleaseMadeThem() throws IOException {
+    Path home = directory.resolve(".custody");
+    try (var ports = new Ports()) {
+      var sites = new ArrayList<Site>();
+      for (String name : List.of("sink", "z01", "z02")) {
+        sites.add(foundUnsigned(new SiteDirectory(home.resolve(name)), name, ports));
+      }
+      Path federation = home.resolve("federation.json");
+      FederationFile.write(federation, FederationFile.of(sites));
+      Custody.in(directory)
+          .run("node", "--dir", home.resolve("z01/replica-1"), "--federation", federation)
+          .exits(2)
+          .says("custody keys sign z01");
+
+      run(examplesIn("upgrading.md") + "custody job create a --zone z01; custody move a --to z02");
+    }
+  }
+
+  private static Site foundUnsigned(SiteDirectory keys, String name, Ports ports)
+      throws IOException {
+    Site site =
+        SiteKeys.create(keys.path(), name, Stream.generate(ports::freeAddress).limit(3).toList());
+    var old = site.toBuilder().setTlsAuthority(Descriptions.authorities(site));
+    Files.delete(keys.lastNumberFile());
+    if (Shards.isSink(name)) {
+      Files.delete(keys.rootKey());
+      old.clearRootKey();
+    }
+    FederationFile.writeSite(keys.path().resolve(SiteKeys.SITE), old.build());
+    return old.build();
+  }
+
+  private static String examplesIn(String page) throws IOException {
+    String text = Files.readString(Custody.ROOT.resolve("docs").resolve(page));
+    return EXAMPLE.matcher(text).results().map(match -> match.group(1)).collect(joining());
+  }
+
+  private void run(String examples) throws IOException {
     Custody custody = Custody.in(directory);
     try (var ports = new Ports()) {
       String script = ADDRESS.matcher(examples).replaceAll(_ -> ports.freeAddress());
