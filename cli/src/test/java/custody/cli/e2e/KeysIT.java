@@ -130,7 +130,10 @@ class KeysIT {
       cluster.run("status", "sink", "--credentials", stolen).exits(1).says("certificate");
 
       // The client's connection dies too, so it must trust the new authority.
-      Node dead = processes.leader("z01");
+      Node dead;
+      try (LocalCluster afterRotation = cluster.processes()) {
+        dead = afterRotation.leader("z01");
+      }
       processes.kill(dead);
       assertThat(await(lasting.zone("z01").info()).getSite().getVersion()).isEqualTo(3);
 

@@ -99,7 +99,7 @@ class ReshapeIT {
 
   @Test
   void aZoneComesBackWithItsDisksAtOtherAddresses() {
-    try (var traffic = new Traffic(cluster, "busy")) {
+    cluster.ok("job", "create", "a", "--zone", "z01");
       IntStream.rangeClosed(1, 3).forEach(number -> processes.kill(Node.replica("z01", number)));
       cluster.ok(
           "replica",
@@ -112,8 +112,9 @@ class ReshapeIT {
 
       cluster.ok("replica", "apply", "z01", "--timeout", "2m");
       eventually(() -> cluster.ok("status"));
-      traffic.awaitMore();
-    }
+    cluster.ok("move", "a", "--to", "z02");
+    cluster.ok("move", "a", "--to", "z01");
+    cluster.ok("audit");
   }
 
   @Test
