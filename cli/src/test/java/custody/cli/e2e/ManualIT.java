@@ -1,23 +1,23 @@
 package custody.cli.e2e;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.ArrayList;
-import custody.transport.FederationFile;
-import custody.lineage.Descriptions;
-import custody.keys.SiteKeys;
-import custody.keys.SiteDirectory;
-import custody.api.Shards;
-import custody.api.Site;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Shards;
+import custody.api.Site;
 import custody.drill.Ports;
+import custody.keys.SiteDirectory;
+import custody.keys.SiteKeys;
+import custody.lineage.Descriptions;
+import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

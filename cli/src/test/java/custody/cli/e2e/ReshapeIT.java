@@ -100,18 +100,18 @@ class ReshapeIT {
   @Test
   void aZoneComesBackWithItsDisksAtOtherAddresses() {
     cluster.ok("job", "create", "a", "--zone", "z01");
-      IntStream.rangeClosed(1, 3).forEach(number -> processes.kill(Node.replica("z01", number)));
-      cluster.ok(
-          "replica",
-          "readdress",
-          "z01",
-          processes.freeAddress(),
-          processes.freeAddress(),
-          processes.freeAddress());
-      IntStream.rangeClosed(1, 3).forEach(number -> cluster.serve("node", "z01/replica-" + number));
+    IntStream.rangeClosed(1, 3).forEach(number -> processes.kill(Node.replica("z01", number)));
+    cluster.ok(
+        "replica",
+        "readdress",
+        "z01",
+        processes.freeAddress(),
+        processes.freeAddress(),
+        processes.freeAddress());
+    IntStream.rangeClosed(1, 3).forEach(number -> cluster.serve("node", "z01/replica-" + number));
 
-      cluster.ok("replica", "apply", "z01", "--timeout", "2m");
-      eventually(() -> cluster.ok("status"));
+    cluster.ok("replica", "apply", "z01", "--timeout", "2m");
+    eventually(() -> cluster.ok("status"));
     cluster.ok("move", "a", "--to", "z02");
     cluster.ok("move", "a", "--to", "z01");
     cluster.ok("audit");
