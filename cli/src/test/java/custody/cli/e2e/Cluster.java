@@ -33,7 +33,7 @@ public final class Cluster implements AutoCloseable {
   /** Starts a cluster for a test that breaks or reshapes it. Others use {@link Shared}. */
   public static Cluster up(Object... options) {
     try {
-      var cluster = new Cluster(Custody.in(Files.createTempDirectory("custody-test")));
+      Cluster cluster = empty();
       Result up = cluster.run(Stream.concat(Stream.of("up"), Stream.of(options)).toArray());
       if (up.exitCode() != 0) {
         cluster.close();
@@ -43,6 +43,11 @@ public final class Cluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A directory with no cluster in it yet. */
+  static Cluster empty() throws IOException {
+    return new Cluster(Custody.in(Files.createTempDirectory("custody-test")));
   }
 
   /** The command, in a directory where it finds this cluster by itself. */

@@ -1,0 +1,122 @@
+package custody.cli.e2e;
+
+import static custody.api.RecordType.ABORT;
+import static custody.api.RecordType.ADMIT;
+import static custody.api.RecordType.CREATE;
+import static custody.api.RecordType.REASSIGN;
+import static custody.api.RecordType.RETURN;
+import static custody.api.RecordType.SEAL;
+import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainInfo;
+import custody.api.JobInfo;
+import custody.api.RecordType;
+import custody.client.CustodyClient;
+import custody.client.audit.Auditor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Starts an {@link OldCluster}. Each part of its story has a busy loan and an idle one. */
+class UpgradeIT {
+  private static final int INSTALMENTS = 150;
+  private static final long CRASHED_BY_MS = Instant.parse("2025-01-02T00:00:00Z").toEpochMilli();
+  private static final List<String> IN_FLIGHT = List.of("admitted", "sealed", "drained");
+  private static final Map<String, String> ZONES =
+      Map.of(
+          "early", "z02",
+          "aborted", "z01",
+          "refused", "z01",
+          "stays", "z01",
+          "admitted", "z02",
+          "sealed", "z02",
+          "drained", "z02");
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.2.0")
+  void aKilledClusterOpensWholeSettlesAndPaysNothingEarly(String release) throws IOException {
+    try (OldCluster old = OldCluster.unpack(release)) {
+      Cluster cluster = old.cluster();
+      cluster.ok("up");
+      try (CustodyClient client = cluster.client()) {
+        eventually(() -> ZONES.forEach((part, zone) -> checkSettled(client, part, zone)));
+        checkOrders(cluster, client);
+        checkHistory(client);
+        cluster.ok("move", "idle-early", "--to", "z01");
+        eventually(() -> checkStatus(client, "idle-early", "z01", JobInfo.Status.RUNNING));
+        cluster.ok("audit");
+        ZONES.keySet().forEach(part -> checkPayments(client, part));
+        checkSeenPayments(cluster, client);
+      }
+      // A replica that cannot read its data would be rebuilt from the others, and so pass.
+      try (var paths = Files.find(cluster.home(), 4, (path, _) -> path.endsWith("damaged"))) {
+        assertThat(paths).isEmpty();
+      }
+      cluster.ok("status");
+    }
+  }
+
+  private static void checkSettled(CustodyClient client, String part, String zone) {
+    checkStatus(client, "idle-" + part, zone, JobInfo.Status.RUNNING);
+    assertThat(client.sink().payments("busy-" + part)).hasSize(INSTALMENTS);
+    assertThat(await(client.zone(zone).info()).getUnsettled()).isZero();
+  }
+
+  private static void checkStatus(
+      CustodyClient client, String job, String zone, JobInfo.Status status) {
+    assertThat(await(client.zone(zone).job(job)).getStatus()).as(job).isEqualTo(status);
+  }
+
+  private static void checkOrders(Cluster cluster, CustodyClient client) {
+    cluster.ok("policy", "show", "z01").says("kind == \"loan\"").says("!= \"stays\"");
+    cluster.ok("policy", "show", "z02").says("!= \"refused\"");
+    cluster.run("move", "idle-stays", "--to", "z02").exits(1);
+    eventually(() ->
+        assertThat(await(client.zone("z01").drain("night")).getState())
+            .isEqualTo(DrainInfo.State.FINISHED));
+  }
+
+  private static void checkHistory(CustodyClient client) {
+    assertThat(types(client, "idle-aborted")).startsWith(CREATE, SEAL, ABORT, RETURN, REASSIGN);
+    assertThat(types(client, "idle-refused")).startsWith(CREATE, REASSIGN, SEAL, ABORT, RETURN);
+    for (String part : IN_FLIGHT) {
+      assertThat(types(client, "idle-" + part))
+          .startsWith(CREATE, REASSIGN, SEAL, ADMIT);
+    }
+  }
+
+  private static Stream<RecordType> types(CustodyClient client, String job) {
+    var auditor = new Auditor(client::call, client.directory().federation(), client.timeout());
+    return auditor.lineage(job).records().stream().map(it -> it.record().getType());
+  }
+
+  private static void checkPayments(CustodyClient client, String part) {
+    assertThat(client.sink().payments("busy-" + part).map(it -> it.getEffects(0).getAmount()))
+        .containsExactlyElementsOf(
+            LongStream.range(0, INSTALMENTS).mapToObj(paid -> INSTALMENTS - paid).toList());
+    // A state that was sealed after its last step does not say what delay that step asked for.
+    assertThat(client.sink().payments("idle-" + part).filter(it -> it.getTimeMs() > CRASHED_BY_MS))
+        .as("payments of idle-%s, a century early", part)
+        .hasSizeLessThanOrEqualTo(IN_FLIGHT.contains(part) ? 1 : 0);
+  }
+
+  private static void checkSeenPayments(Cluster cluster, CustodyClient client) throws IOException {
+    List<String> seen = Files.readAllLines(cluster.home().resolve("seen.csv"));
+    List<String> kept =
+        client.sink().payments("")
+            .filter(it -> it.getTimeMs() < CRASHED_BY_MS)
+            .map(it -> String.join(",", it.getJob(), "" + it.getStep(), "" + it.getEpoch(), it.getZone()))
+            .toList();
+    assertThat(seen.stream().skip(1).map(row -> row.replaceFirst(",2025-.*", "")))
+        .hasSizeGreaterThan(INSTALMENTS)
+        .isSubsetOf(kept);
+  }
+}
