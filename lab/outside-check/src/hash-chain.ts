@@ -3,6 +3,7 @@ import { sha256 } from './util.js';
 /** A job with a state of this size finishes at `LAST_STEP`. The others never do. */
 export const SHORT_LIVED_BYTES = 64;
 export const LAST_STEP = 6;
+export const STEP_MS = 2000;
 
 /** The hash of the state of `job/HashChain.java` after 0, 1, ... `steps` steps. */
 export function stateHashes(first: Buffer, steps: number): Buffer[] {

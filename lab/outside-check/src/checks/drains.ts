@@ -36,7 +36,9 @@ function drains(view: View) {
       end: end && { ...end.answer, ...must(end.answer.drain) },
       seals: view
         .ofType('SEAL')
-        .filter((seal) => seal.zone === drain.site && seal.reason === reason && seal.timeMs <= until),
+        .filter(
+          (seal) => seal.zone === drain.site && seal.reason === reason && seal.timeMs <= until,
+        ),
     };
   });
 }

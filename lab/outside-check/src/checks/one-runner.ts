@@ -1,4 +1,5 @@
-import { stateHashes } from '../hash-chain.js';
+import type { Payment } from '../api.js';
+import { STEP_MS, stateHashes } from '../hash-chain.js';
 import { bytes, groupBy, must } from '../util.js';
 import { byTrials } from './trials.js';
 import { type Check, quote, rewrite, show, type View } from './view.js';
@@ -37,6 +38,21 @@ export const oneRunner: Check[] = [
     },
   },
   byTrials('ONLY_THE_NEXT_STEP_PAYS'),
+  {
+    name: 'NEVER_EARLY',
+    *run(view) {
+      for (const [job, paid] of view.payments) {
+        if (view.chain(job)[0]?.kind === 'paid-by-the-check') continue;
+        const isEarly = ({ step, timeMs }: Payment) =>
+          timeMs < paid[0].timeMs + (step - 1) * STEP_MS;
+        yield* paid.filter(isEarly).map(quote);
+      }
+    },
+    doctor(view) {
+      const last = lastPayment(view);
+      last.timeMs = must(view.payments.get(last.job))[0].timeMs + (last.step - 1) * STEP_MS - 1;
+    },
+  },
   {
     name: 'STATE_SURVIVES',
     *run(view) {

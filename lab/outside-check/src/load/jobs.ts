@@ -161,7 +161,12 @@ export class Jobs {
   }
 
   private write(zone: string, write: NonNullable<Asked<'write'>['writes']>[0] & { job: string }) {
-    const writes = [{ ...write, effects: [{ payer: 'a', payee: 'b', amount: 1, currency: 'EUR', reference: 'stale' }] }];
+    const writes = [
+      {
+        ...write,
+        effects: [{ payer: 'a', payee: 'b', amount: 1, currency: 'EUR', reference: 'stale' }],
+      },
+    ];
     const options = { as: `${zone}/worker`, expect: 'STALE' };
     return this.client.call(
       this.cluster.homeOf(write.job),

@@ -18,7 +18,15 @@ export const clumsyWorker: Scene = {
     );
     const hashes = stateHashes(state, 3);
     const write = async (step: number, amount: number) => {
-      const effects = [{ payer: 'a', payee: 'b', amount, currency: 'EUR', reference: hashes[step - 1].toString('hex') }];
+      const effects = [
+        {
+          payer: 'a',
+          payee: 'b',
+          amount,
+          currency: 'EUR',
+          reference: hashes[step - 1].toString('hex'),
+        },
+      ];
       const writes = [{ job, epoch: 1, opening: head.hash, step, effects }];
       const asked = { writes, worker: 'clumsy' };
       const { results } = await client.read(cluster.homeOf(job), 'write', asked, `${zone}/worker`);

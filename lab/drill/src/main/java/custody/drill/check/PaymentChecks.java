@@ -10,14 +10,10 @@ import custody.client.worker.Step;
 import custody.drill.job.SettlementJob;
 import custody.drill.record.Call;
 import custody.drill.record.JobFacts;
-import custody.lineage.Hashes;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 
 /** Promise 1: each step is paid once, when and as the job's state dictates, by its holder. */
 record PaymentChecks(Timeline timeline, Findings findings) {
@@ -32,6 +28,7 @@ record PaymentChecks(Timeline timeline, Findings findings) {
     if (checkSteps(history)) {
       replay(history);
       checkTimes(history);
+      history.chain().transfers().forEach(transfer -> checkSeal(history, transfer));
     }
   }
 
@@ -56,6 +53,14 @@ record PaymentChecks(Timeline timeline, Findings findings) {
     List<Payment> early =
         payments.stream().filter(it -> earlyMs.applyAsLong(it) > slackMs).toList();
     findings.early.add(early.size());
+    if (!early.isEmpty()) {
+      findings.violation(
+          Check.PAID_WHEN_DUE,
+          history.job(),
+          "%s is %d ms early",
+          show(early.getFirst()),
+          earlyMs.applyAsLong(early.getFirst()));
+    }
   }
 
   /** Returns whether the steps run 1, 2, 3 and so on. */
@@ -122,19 +127,11 @@ record PaymentChecks(Timeline timeline, Findings findings) {
     }
   }
 
-  /** Runs the job from its first state, and compares each payment and each sealed state. */
+  /** Runs the job from its first state, and compares each payment. */
   private void replay(History history) {
-    Set<Long> sealedSteps =
-        history.chain().transfers().stream()
-            .map(transfer -> transfer.seal().getStep())
-            .collect(Collectors.toSet());
     ByteString state =
         SettlementJob.initialState(
             history.job(), history.creator().stateBytes(), history.creator().stepMs());
-    Map<Long, ByteString> stateHashes = new HashMap<>();
-    if (sealedSteps.contains(0L)) {
-      stateHashes.put(0L, requireNonNull(history.chain().opening(1)).getStateHash());
-    }
     for (Payment payment : history.ledger().payments()) {
       Step.Continue step = JOB.step(state, payment.getStep());
       if (!step.effects().equals(payment.getEffectsList())) {
@@ -146,20 +143,14 @@ record PaymentChecks(Timeline timeline, Findings findings) {
         return;
       }
       state = step.state();
-      if (sealedSteps.contains(payment.getStep())) {
-        // A salt is secret, so its hash is known only from the ledger. The next payment proves it.
-        ByteString salted = payment.getStateHash();
-        stateHashes.put(payment.getStep(), salted.isEmpty() ? Hashes.sha256(state) : salted);
-      }
     }
-    history.chain().transfers().forEach(transfer -> checkSeal(history, transfer, stateHashes));
   }
 
-  private void checkSeal(History history, Chain.Transfer transfer, Map<Long, ByteString> hashes) {
+  private void checkSeal(History history, Chain.Transfer transfer) {
     CustodyRecord seal = transfer.seal();
     Payment last = history.ledger().lastUpTo(seal.getEpoch());
     if (seal.getStep() > (last == null ? 0 : last.getStep())
-        || !seal.getStateHash().equals(hashes.get(seal.getStep()))) {
+        || !seal.getStateHash().equals(stateHashAfter(history, seal.getStep()))) {
       findings.violation(
           Check.SEAL_CARRIES_STATE,
           history.job(),
@@ -167,6 +158,13 @@ record PaymentChecks(Timeline timeline, Findings findings) {
           transfer,
           seal.getStep());
     }
+  }
+
+  /** The salt is secret, so a hash is known only from the record. The next payment proves it. */
+  private static ByteString stateHashAfter(History history, long step) {
+    return step == 0
+        ? requireNonNull(history.chain().opening(1)).getStateHash()
+        : history.ledger().payments().get((int) step - 1).getStateHash();
   }
 
   static String show(Payment payment) {

@@ -170,6 +170,10 @@ class CheckerTest {
               s.ledger.get(1).setTimeMs(Story.ms(5000));
             }),
         new Flaw(
+            Check.PAID_WHEN_DUE,
+            "a step paid 1 ms before its delay is over",
+            s -> s.ledger.get(1).setTimeMs(Story.ms(-701) + firstDelayMs(1000))),
+        new Flaw(
             Check.PAID_BY_HOLDER,
             "the sender pays in the new epoch",
             s -> s.ledger.get(1).setZone("z01")),
@@ -326,7 +330,7 @@ class CheckerTest {
 
     assertThat(report.violations())
         .extracting(Report.Violation::check)
-        .containsExactly(Check.SETTLES_WITHIN_30_S);
+        .containsExactly(Check.PAID_WHEN_DUE, Check.SETTLES_WITHIN_30_S);
     assertThat(report.payments().early()).isEqualTo(1);
   }
 

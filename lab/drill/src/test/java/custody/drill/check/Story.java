@@ -187,7 +187,7 @@ final class Story {
     state = step.state();
     var payment = Payment.newBuilder().setJob(JOB).setStep(number).setSequence(number);
     payment.setEpoch(epoch).setZone(zone).setWorker("w").setTimeMs(ms(atMs));
-    ledger.add(payment.addAllEffects(step.effects()));
+    ledger.add(payment.addAllEffects(step.effects()).setStateHash(Hashes.sha256(state)));
     return payment;
   }
 
