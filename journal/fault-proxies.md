@@ -73,3 +73,14 @@ The sender's gate delivers, so a packet stays on one thread. Each gate has one h
 leave together. Loss follows Gilbert's two states. For a `burst` of 1 that model would never lose two packets in a row, so the chance of a second loss is at least `loss`.
 
 A gate that falls behind overflows its socket, which would pass for the link's loss. The drill reads the kernel's count of drops, and fails if there are any.
+
+One gate, packets of 1,400 bytes and a round trip of 340 ms, for 4 s a row, on a 32-core VM with a load average of 70. Only the CPU figures can be trusted.
+
+| Packets a second | CPU a packet, µs | Late by, p50, ms | Lost by the gate | Counted by the drill |
+| --- | --- | --- | --- | --- |
+| 20,000, from cold | 23 | 0.6 | 4,391 | 4,391 |
+| 5,000 | 39 | 0.2 | 0 | 0 |
+| 20,000 | 21 | 0.6 | 0 | 0 |
+| 50,000 | 12 | 14 | 11,010 | 11,010 |
+
+The cost falls as packets share wake-ups. Reading several in one system call was not tried: Netty slices them from one buffer, which a single delayed packet would hold.
