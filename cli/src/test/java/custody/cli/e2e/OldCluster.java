@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import org.awaitility.Awaitility;
 
@@ -34,6 +35,7 @@ record OldCluster(Cluster cluster, ServerSocket claim) implements AutoCloseable 
         Path copy = cluster.home().resolve(file.toString());
         Files.createDirectories(requireNonNull(copy.getParent()));
         Files.copy(file, copy);
+        Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("rw-------"));
       }
     }
     return new OldCluster(cluster, claim);
