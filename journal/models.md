@@ -53,7 +53,7 @@ records. The simulator runs those on the real code.
 These five are C++ and not Promela. They were written before their code, with a checker of under 200 lines that
 also asks whether the goal can still be reached from every state, and whether each situation that the
 model exists for was ever met. `suspension.cc` has its own, which keeps only a hash of each state, and can walk at random.
-`start.cc`, the instructions in `steps.cc`, and suspension itself are ahead of the code.
+`start.cc` and the instructions in `steps.cc` are ahead of the code.
 
 Each rule is taken out in turn. The ones that looked needless:
 
