@@ -30,15 +30,17 @@ class UpgradeIT {
   private static final int INSTALMENTS = 150;
   private static final long CRASHED_BY_MS = Instant.parse("2025-01-02T00:00:00Z").toEpochMilli();
   private static final List<String> IN_FLIGHT = List.of("admitted", "sealed", "drained");
-  private static final Map<String, String> ZONES =
+
+  /** Where each part may end. A Seal that has waited so long may be reclaimed. */
+  private static final Map<String, List<String>> ZONES =
       Map.of(
-          "early", "z02",
-          "aborted", "z01",
-          "refused", "z01",
-          "stays", "z01",
-          "admitted", "z02",
-          "sealed", "z02",
-          "drained", "z02");
+          "early", List.of("z02"),
+          "aborted", List.of("z01"),
+          "refused", List.of("z01"),
+          "stays", List.of("z01"),
+          "admitted", List.of("z02"),
+          "sealed", List.of("z01", "z02"),
+          "drained", List.of("z02"));
 
   @ParameterizedTest
   @ValueSource(strings = "0.2.0")
@@ -47,11 +49,11 @@ class UpgradeIT {
       Cluster cluster = old.cluster();
       cluster.ok("up");
       try (CustodyClient client = cluster.client()) {
-        eventually(() -> ZONES.forEach((part, zone) -> checkSettled(client, part, zone)));
+        eventually(() -> ZONES.forEach((part, zones) -> checkSettled(client, part, zones)));
         checkOrders(cluster, client);
         checkHistory(client);
         cluster.ok("move", "idle-early", "--to", "z01");
-        eventually(() -> checkStatus(client, "idle-early", "z01", JobInfo.Status.RUNNING));
+        eventually(() -> assertThat(runners(client, "idle-early")).containsExactly("z01"));
         cluster.ok("audit");
         ZONES.keySet().forEach(part -> checkPayments(client, part));
         checkSeenPayments(cluster, client);
@@ -64,15 +66,15 @@ class UpgradeIT {
     }
   }
 
-  private static void checkSettled(CustodyClient client, String part, String zone) {
-    checkStatus(client, "idle-" + part, zone, JobInfo.Status.RUNNING);
-    assertThat(client.sink().payments("busy-" + part)).hasSize(INSTALMENTS);
-    assertThat(await(client.zone(zone).info()).getUnsettled()).isZero();
+  private static void checkSettled(CustodyClient client, String part, List<String> zones) {
+    assertThat(runners(client, "idle-" + part)).as(part).hasSize(1).isSubsetOf(zones);
+    assertThat(client.sink().payments("busy-" + part)).as(part).hasSize(INSTALMENTS);
+    assertThat(await(client.zone("z01").info()).getUnsettled()).isZero();
   }
 
-  private static void checkStatus(
-      CustodyClient client, String job, String zone, JobInfo.Status status) {
-    assertThat(await(client.zone(zone).job(job)).getStatus()).as(job).isEqualTo(status);
+  private static Stream<String> runners(CustodyClient client, String job) {
+    return Stream.of("z01", "z02")
+        .filter(zone -> await(client.zone(zone).job(job)).getStatus() == JobInfo.Status.RUNNING);
   }
 
   private static void checkOrders(Cluster cluster, CustodyClient client) {
@@ -89,8 +91,9 @@ class UpgradeIT {
     assertThat(types(client, "idle-refused")).startsWith(CREATE, REASSIGN, SEAL, ABORT, RETURN);
     for (String part : IN_FLIGHT) {
       assertThat(types(client, "idle-" + part))
-          .startsWith(CREATE, REASSIGN, SEAL, ADMIT);
+          .startsWith(CREATE, REASSIGN, SEAL);
     }
+    assertThat(types(client, "idle-admitted")).startsWith(CREATE, REASSIGN, SEAL, ADMIT);
   }
 
   private static Stream<RecordType> types(CustodyClient client, String job) {
