@@ -90,8 +90,7 @@ class UpgradeIT {
     assertThat(types(client, "idle-aborted")).startsWith(CREATE, SEAL, ABORT, RETURN, REASSIGN);
     assertThat(types(client, "idle-refused")).startsWith(CREATE, REASSIGN, SEAL, ABORT, RETURN);
     for (String part : IN_FLIGHT) {
-      assertThat(types(client, "idle-" + part))
-          .startsWith(CREATE, REASSIGN, SEAL);
+      assertThat(types(client, "idle-" + part)).startsWith(CREATE, REASSIGN, SEAL);
     }
     assertThat(types(client, "idle-admitted")).startsWith(CREATE, REASSIGN, SEAL, ADMIT);
   }
@@ -114,9 +113,12 @@ class UpgradeIT {
   private static void checkSeenPayments(Cluster cluster, CustodyClient client) throws IOException {
     List<String> seen = Files.readAllLines(cluster.home().resolve("seen.csv"));
     List<String> kept =
-        client.sink().payments("")
+        client
+            .sink()
+            .payments("")
             .filter(it -> it.getTimeMs() < CRASHED_BY_MS)
-            .map(it -> String.join(",", it.getJob(), "" + it.getStep(), "" + it.getEpoch(), it.getZone()))
+            .map(it ->
+                String.join(",", it.getJob(), "" + it.getStep(), "" + it.getEpoch(), it.getZone()))
             .toList();
     assertThat(seen.stream().skip(1).map(row -> row.replaceFirst(",2025-.*", "")))
         .hasSizeGreaterThan(INSTALMENTS)

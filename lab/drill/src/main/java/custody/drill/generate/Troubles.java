@@ -15,7 +15,9 @@ import java.util.random.RandomGenerator;
 
 /** The recipes about faults. */
 final class Troubles {
-  private static final List<Harm.Kind> HARMS = List.of(Harm.Kind.KILL, Harm.Kind.PAUSE, Harm.Kind.ISOLATE, Harm.Kind.WIPE, Harm.Kind.ROLLBACK);
+  private static final List<Harm.Kind> HARMS =
+      List.of(
+          Harm.Kind.KILL, Harm.Kind.PAUSE, Harm.Kind.ISOLATE, Harm.Kind.WIPE, Harm.Kind.ROLLBACK);
   private static final List<String> Z01 = List.of("z01");
   private static final List<String> Z02 = List.of("z02");
   private static final List<String> Z03 = List.of("z03");
