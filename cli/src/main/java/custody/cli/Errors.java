@@ -1,5 +1,6 @@
 package custody.cli;
 
+import com.google.common.base.Throwables;
 import custody.core.Refused;
 import custody.drill.DrillException;
 import custody.keys.ChangeException;
@@ -10,6 +11,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -55,11 +58,21 @@ public final class Errors {
       case NoSuchFileException e -> Failure.badInput("%s does not exist", messageOf(e));
       case FileAlreadyExistsException e -> Failure.badInput("%s already exists", messageOf(e));
       case AccessDeniedException e -> Failure.badInput("no permission for %s", messageOf(e));
+      case IllegalArgumentException _ when dependsOnTheDate(error) ->
+          new Failure(Exit.FAILED, messageOf(error));
       case IllegalArgumentException _, Refused _ -> new Failure(Exit.BAD_INPUT, messageOf(error));
       case IOException _, UncheckedIOException _, DrillException _, ChangeException _ ->
           new Failure(Exit.FAILED, messageOf(error));
       default -> new Failure(Exit.BUG, error.toString());
     };
+  }
+
+  /** A service manager never retries bad input, and a clock that is wrong at boot soon mends. */
+  private static boolean dependsOnTheDate(Throwable error) {
+    return Throwables.getCausalChain(error).stream()
+        .anyMatch(it ->
+            it instanceof CertificateExpiredException
+                || it instanceof CertificateNotYetValidException);
   }
 
   /** Whether it only wraps an IOException, and has no words of its own. */

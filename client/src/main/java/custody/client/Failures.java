@@ -24,7 +24,9 @@ final class Failures {
     Throwable root = Throwables.getRootCause(cause);
     if (root instanceof SSLException && String.valueOf(root.getMessage()).contains("ALERT")) {
       return Status.UNAUTHENTICATED.withDescription(
-          "it does not trust our certificate: renew that, or tell the site of its issuer");
+          String.valueOf(root.getMessage()).contains("CERTIFICATE_EXPIRED")
+              ? "our certificate has expired, by its clock: renew that"
+              : "it does not trust our certificate: renew that, or tell the site of its issuer");
     }
     if (root instanceof ConnectException && String.valueOf(root.getMessage()).contains("refused")) {
       return status.withDescription("connection refused");

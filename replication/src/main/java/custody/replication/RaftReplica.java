@@ -193,14 +193,16 @@ final class RaftReplica<E> implements Replica {
     View now = view;
     if (threads.isStopped()) {
       String reason = failure == null ? "it has stopped" : "it failed: " + failure;
-      return new Status(false, "", now.term, applier.appliedIndex(), "a restart, since " + reason);
+      return new Status(
+          false, "", now.term, applier.appliedIndex(), "a restart, since " + reason, List.of());
     }
     return new Status(
         self.equals(now.leader) && applier.leadingTerm() == now.term,
         now.leader == null ? "" : now.leader.getAddress(),
         now.term,
         applier.appliedIndex(),
-        now.waitingFor);
+        now.waitingFor,
+        now.newest.getSuspendedList().stream().map(Member::getNumber).toList());
   }
 
   @Override

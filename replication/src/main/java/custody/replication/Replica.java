@@ -2,6 +2,7 @@ package custody.replication;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ServerServiceDefinition;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,8 +13,15 @@ public interface Replica extends AutoCloseable {
    *
    * @param leader the leader's address, or empty if none is known
    * @param waitingFor what keeps it from voting, signing and serving, or empty if nothing does
+   * @param suspended the numbers of the members that its newest membership suspends
    */
-  record Status(boolean leading, String leader, long term, long appliedIndex, String waitingFor) {}
+  record Status(
+      boolean leading,
+      String leader,
+      long term,
+      long appliedIndex,
+      String waitingFor,
+      List<Integer> suspended) {}
 
   /** The service that the other replicas call. The host must let in only its own site. */
   ServerServiceDefinition service();

@@ -51,7 +51,8 @@ final class Reign implements Host, Loop.Chores {
     return over;
   }
 
-  void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+  void onRequest(Caller caller, Request request, Consumer<Reply> replies) {
+    Consumer<Reply> reply = AdminLog.watch(caller, request, replies);
     if (request.hasSetSite()) {
       membership.setSite(leader, caller, request, reply);
     } else {

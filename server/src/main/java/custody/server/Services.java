@@ -20,6 +20,7 @@ import custody.api.WorkersGrpc;
 import custody.api.ZoneGrpc;
 import custody.core.Access;
 import custody.core.leader.ZoneLeader;
+import custody.transport.Denials;
 import custody.transport.Listener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -94,18 +95,28 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
     return new ReplicaGrpc.ReplicaImplBase() {
       @Override
       public void getReplica(GetReplicaRequest request, StreamObserver<ReplicaInfo> reply) {
-        Role role = Listener.caller().role();
-        answer(role == Role.OPERATOR || role == Role.AUDITOR, reply, () -> {});
+        Caller caller = Listener.caller();
+        boolean reader = caller.role() == Role.OPERATOR || caller.role() == Role.AUDITOR;
+        answer("get_replica", reader || isOwn(caller, Role.PEER), reply, () -> {});
       }
 
       @Override
       public void vouch(VouchRequest request, StreamObserver<ReplicaInfo> reply) {
-        answer(isOwn(Listener.caller(), Role.OPERATOR), reply, seat.replica()::vouch);
+        Caller caller = Listener.caller();
+        answer(
+            "vouch",
+            isOwn(caller, Role.OPERATOR),
+            reply,
+            () -> {
+              AdminLog.called(caller, "vouch");
+              seat.replica().vouch();
+            });
       }
     }.bindService();
   }
 
-  private void answer(boolean allowed, StreamObserver<ReplicaInfo> reply, Runnable action) {
+  private void answer(
+      String call, boolean allowed, StreamObserver<ReplicaInfo> reply, Runnable action) {
     if (allowed) {
       action.run();
       // Off the network thread, since it reads the signing keys.
@@ -114,7 +125,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
         reply.onCompleted();
       });
     } else {
-      reply.onError(denied());
+      reply.onError(denied(call));
     }
   }
 
@@ -145,7 +156,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
             if (allowed.test(Listener.caller())) {
               return next.startCall(call, headers);
             }
-            Inbound.end(call, denied());
+            Inbound.end(call, denied(call.getMethodDescriptor().getFullMethodName()));
             return new ServerCall.Listener<>() {};
           }
         });
@@ -159,7 +170,8 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
     return caller.role() == Role.PEER && !caller.site().equals(site) && !caller.isOfSink();
   }
 
-  private Throwable denied() {
+  private Throwable denied(String call) {
+    Denials.log(Listener.caller() + " may not call " + call);
     return Status.PERMISSION_DENIED
         .withDescription(
             "%s may not make this call on %s; use a certificate with the role for it"

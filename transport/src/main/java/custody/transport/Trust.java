@@ -13,10 +13,14 @@ import java.security.Provider;
 import java.security.Security;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
@@ -30,7 +34,12 @@ import org.jspecify.annotations.Nullable;
  * no site can mint another's identity.
  */
 public final class Trust {
+  /** When a certificate that is near its end expires. */
+  public record Expiry(Caller holder, Instant time) {}
+
   private record Issued(ByteString certificate, String authorities) {}
+
+  private static final Duration RENEW_WITHIN = Duration.ofDays(30);
 
   /** Null for the JDK's choice. */
   private static volatile @Nullable String signatureProvider;
@@ -39,6 +48,10 @@ public final class Trust {
   // A P-256 check in Java costs more than the rest of a handshake.
   private final Cache<Issued, Boolean> verified =
       CacheBuilder.newBuilder().maximumSize(4096).build();
+
+  // An open connection's certificate is seen again every half minute.
+  private final Cache<Expiry, Boolean> expiring =
+      CacheBuilder.newBuilder().maximumSize(1024).expireAfterWrite(Duration.ofMinutes(1)).build();
 
   Trust(Function<String, @Nullable Site> sites) {
     this.sites = sites;
@@ -67,6 +80,11 @@ public final class Trust {
   /** Throws unless the sites that share this view will believe these credentials. */
   public void check(Credentials credentials) throws CertificateException {
     identify(credentials.certificate());
+  }
+
+  /** The certificates seen in the last minute that are due to be renewed. */
+  public List<Expiry> expiring() {
+    return List.copyOf(expiring.asMap().keySet());
   }
 
   public boolean accepts(Credentials credentials) {
@@ -104,19 +122,36 @@ public final class Trust {
       throw new CertificateException(
           "the certificate of %s is from a zone that is written off".formatted(caller));
     }
-    try {
-      certificate.checkValidity();
-    } catch (CertificateException e) {
-      throw new CertificateException(
-          "the certificate of %s is out of date: renew it, or check the clock".formatted(caller),
-          e);
-    }
+    checkDates(certificate, caller);
     var issued = new Issued(ByteString.copyFrom(certificate.getEncoded()), site.getTlsAuthority());
     if (verified.getIfPresent(issued) == null) {
       checkIssuer(certificate, caller, issued.authorities());
       verified.put(issued, true);
     }
+    if (expiresSoon(certificate)) {
+      expiring.put(new Expiry(caller, certificate.getNotAfter().toInstant()), true);
+    }
     return caller;
+  }
+
+  /** TLS tells the far end which of these two it was. */
+  private static void checkDates(X509Certificate certificate, Caller caller)
+      throws CertificateException {
+    try {
+      certificate.checkValidity();
+    } catch (CertificateExpiredException _) {
+      throw new CertificateExpiredException(
+          "the certificate of %s expired at %s: renew it, or check the clock"
+              .formatted(caller, certificate.getNotAfter().toInstant()));
+    } catch (CertificateNotYetValidException _) {
+      throw new CertificateNotYetValidException(
+          "the certificate of %s is not valid until %s: check the clock"
+              .formatted(caller, certificate.getNotBefore().toInstant()));
+    }
+  }
+
+  static boolean expiresSoon(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant().isBefore(Instant.now().plus(RENEW_WITHIN));
   }
 
   private static void checkIssuer(X509Certificate certificate, Caller caller, String authorities)
@@ -149,7 +184,12 @@ public final class Trust {
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type)
         throws CertificateException {
-      identify(chain[0]);
+      try {
+        identify(chain[0]);
+      } catch (CertificateException e) {
+        Denials.log(String.valueOf(e.getMessage()));
+        throw e;
+      }
     }
 
     @Override

@@ -168,6 +168,7 @@ record Catalogue(
                     .max()
                     .orElse(0))
             .setUnconfirmed(state.jobs().countUnconfirmed())
+            .setUncertifiedMs(term.certifier().uncertifiedMs())
             .setClosed(state.isClosed())
             .setSinkReachable(sink.isReachable())
             .setPolicy(state.policy())

@@ -22,6 +22,7 @@ final class Certifier {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable Certificate newest;
   private Certificate.@Nullable Builder round;
+  private long begunMs;
   private long askedMs;
   private long calledMs;
   private long sizeToCall;
@@ -45,6 +46,11 @@ final class Certifier {
 
   int waiting() {
     return waiters.size();
+  }
+
+  /** How long the present round has lacked a quorum. */
+  long uncertifiedMs() {
+    return round == null ? 0 : host.monotonicMs() - begunMs;
   }
 
   void onCosignature(long size, Cosignature cosignature) {
@@ -93,6 +99,7 @@ final class Certifier {
         return;
       }
     } else if (newest == null || newest.getSize() < size) {
+      begunMs = host.monotonicMs();
       round =
           Certificate.newBuilder()
               .setZone(state.name())

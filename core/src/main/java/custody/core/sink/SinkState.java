@@ -112,7 +112,11 @@ public final class SinkState {
       case LIST_PAYMENTS ->
           reply.setListPayments(Listings.payments(ledger, request.getListPayments()));
       case GET_SINK ->
-          reply.setGetSink(totals.clone().setFederation(Shards.federationOf(trust.sites())));
+          reply.setGetSink(
+              totals
+                  .clone()
+                  .setFederation(Shards.federationOf(trust.sites()))
+                  .setLateness(steps.lateness().describe()));
       default -> throw new IllegalArgumentException(request.getCallCase() + " is not a read");
     };
   }

@@ -11,6 +11,7 @@ import custody.api.WriteReply;
 import custody.api.WriteRequest;
 import custody.api.Written;
 import custody.api.Written.Result;
+import custody.core.Durations;
 import custody.core.Trust;
 import custody.core.log.SinkCall;
 import custody.lineage.Receipts;
@@ -30,12 +31,17 @@ final class Steps {
   private final Ledger ledger;
   private final Trust trust;
   private final SinkInfo.Builder totals;
+  private final Durations lateness = new Durations(50, 250, 1000, 5000, 30_000, 300_000);
   private List<Payment> readAhead = List.of();
 
   Steps(Ledger ledger, Trust trust, SinkInfo.Builder totals) {
     this.ledger = ledger;
     this.trust = trust;
     this.totals = totals;
+  }
+
+  Durations lateness() {
+    return lateness;
   }
 
   static boolean isHashed(Write write) {
@@ -167,6 +173,9 @@ final class Steps {
     if (dueMs > call.getCalendarMs() || unprepared) {
       written.setResult(Result.EARLY).setDueMs(dueMs);
       return;
+    }
+    if (dueMs > 0) {
+      lateness.add(timeMs - dueMs);
     }
     long nextDueMs = 0;
     if (isHashed(write)) {
