@@ -105,7 +105,7 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>netty-transport-native-epoll,netty-tcnative-boringssl-static,AmazonCorrettoCryptoProvider</includeArtifactIds>
+              <includeArtifactIds>netty-transport-native-epoll,netty-codec-native-quic,netty-tcnative-boringssl-static,AmazonCorrettoCryptoProvider</includeArtifactIds>
               <includes>**/*x86_64.so,**/libamazon*.so</includes>
               <fileMappers>
                 <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>

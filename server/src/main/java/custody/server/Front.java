@@ -7,12 +7,14 @@ import custody.api.Request;
 import custody.keys.SigningKeys;
 import custody.replication.Replica;
 import custody.server.http.Backend;
+import custody.transport.Carriers;
 import custody.transport.Protocol;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /** The replica as callers see it: its calls, and its account of itself. Any thread may use it. */
-record Front(String site, int number, Path directory, Seat seat, Notary notary) implements Backend {
+record Front(String site, int number, Path directory, Seat seat, Notary notary, Carriers carriers)
+    implements Backend {
   @Override
   public CompletableFuture<Reply> call(Caller caller, Request request) {
     return seat.call(caller, request);
@@ -22,8 +24,9 @@ record Front(String site, int number, Path directory, Seat seat, Notary notary) 
   public ReplicaInfo replica() {
     Replica.Status status = seat.replica().status();
     ReplicaInfo.Role role = status.leading() ? ReplicaInfo.Role.LEADER : ReplicaInfo.Role.FOLLOWER;
-    return ReplicaInfo.newBuilder()
-        .setSite(site)
+    var info = ReplicaInfo.newBuilder();
+    carriers.describe(info);
+    return info.setSite(site)
         .setNumber(number)
         .setRole(status.waitingFor().isEmpty() ? role : ReplicaInfo.Role.WAITING)
         .setWaitingFor(status.waitingFor())

@@ -130,7 +130,8 @@ public final class Server implements AutoCloseable {
                         dialer,
                         notary,
                         siblings));
-    var front = new Front(site, member.getNumber(), config.directory(), seat, notary);
+    var front =
+        new Front(site, member.getNumber(), config.directory(), seat, notary, dialer.carriers());
     try {
       undo.push(
           Listener.start(

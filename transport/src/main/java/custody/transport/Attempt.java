@@ -6,10 +6,10 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
 import custody.api.Limits;
+import custody.transport.coded.CodedLink;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -33,25 +33,25 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   final String address;
   final long dialledNanos = System.nanoTime();
 
-  private final Function<Runnable, ManagedChannel> dial;
+  private final Function<Runnable, Connection> dial;
   private final MethodDescriptor<O, I> method;
   private final EventLoop thread;
   private final Events<O, I> events;
   private final AtomicLong bufferedBytes = new AtomicLong();
-  private @Nullable ManagedChannel channel;
+  private volatile @Nullable Connection connection;
   private long writtenBytes;
   private @Nullable ClientCall<O, I> call;
   private long askedNanos = dialledNanos;
   private boolean standby;
   private long term;
-  private boolean reached;
+  private volatile boolean reached;
   private boolean answered;
   private long answerNanos;
   private boolean closed;
 
   Attempt(
       String address,
-      Function<Runnable, ManagedChannel> dial,
+      Function<Runnable, Connection> dial,
       MethodDescriptor<O, I> method,
       EventLoop thread,
       Events<O, I> events) {
@@ -75,14 +75,14 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   }
 
   boolean awaitsTurn() {
-    return channel == null && !closed;
+    return connection == null && !closed;
   }
 
   private boolean takeTurn() {
     if (!awaitsTurn()) {
       return false;
     }
-    channel = dial.apply(() -> reached = true);
+    connection = dial.apply(() -> reached = true);
     ask();
     return true;
   }
@@ -95,13 +95,13 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   /** Opens the stream: at first, and again after each "I do not lead". */
   void ask() {
-    if (closed || channel == null) {
+    if (closed || connection == null) {
       return;
     }
     // From the root context, or the call would end with whichever call happened to cause it.
     var previous = Context.ROOT.attach();
     try {
-      call = channel.newCall(method, CallOptions.DEFAULT.withExecutor(thread));
+      call = connection.calls().newCall(method, CallOptions.DEFAULT.withExecutor(thread));
       askedNanos = System.nanoTime();
       var headers = new Metadata();
       if (standby) {
@@ -130,6 +130,11 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     return reached;
   }
 
+  /** Null unless it is over QUIC. Any thread may call this. */
+  CodedLink.@Nullable Health health() {
+    return connection == null ? null : connection.health();
+  }
+
   /** The term in which the replica accepted the stream, or 0. */
   long term() {
     return term;
@@ -137,7 +142,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   /** Whether no cut is in its way: it has got through to the far machine, or awaits its turn. */
   boolean unhindered() {
-    return reached || channel == null;
+    return reached || connection == null;
   }
 
   /** How long the last answer took. Zero for the first, whose time includes the handshake. */
@@ -164,8 +169,8 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   void close() {
     closed = true;
-    if (channel != null) {
-      channel.shutdownNow();
+    if (connection != null) {
+      connection.close();
     }
   }
 

@@ -3,11 +3,14 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.security.cert.CertificateException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Open sockets, each ended once its far end's certificate is revoked or expires. */
@@ -48,21 +51,23 @@ final class Connections implements AutoCloseable {
 
   private void review(Channel socket) {
     var tls = socket.pipeline().get(SslHandler.class);
-    if (tls == null) {
-      return;
+    if (socket instanceof QuicChannel quic) {
+      quic.eventLoop().execute(() -> review(quic, quic.sslEngine()));
+    } else if (tls != null) {
+      tls.handshakeFuture()
+          .addListener(done -> review(socket, done.isSuccess() ? tls.engine() : null));
     }
-    tls.handshakeFuture()
-        .addListener(handshake -> {
-          try {
-            if (handshake.isSuccess() && socket.isActive()) {
-              directory.trust().identify(tls.engine().getSession());
-            }
-          } catch (CertificateException e) {
-            LoggerFactory.getLogger(Connections.class)
-                .warn("Closing a connection: {}", e.getMessage());
-            drop(socket);
-          }
-        });
+  }
+
+  private void review(Channel socket, @Nullable SSLEngine tls) {
+    try {
+      if (tls != null && socket.isActive()) {
+        directory.trust().identify(tls.getSession());
+      }
+    } catch (CertificateException e) {
+      LoggerFactory.getLogger(Connections.class).warn("Closing a connection: {}", e.getMessage());
+      drop(socket);
+    }
   }
 
   // From the head of the pipeline: gRPC's own handler would wait for open streams to finish.

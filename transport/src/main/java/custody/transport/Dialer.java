@@ -34,6 +34,8 @@ public final class Dialer implements AutoCloseable {
   private final Connections connections;
   private final Map<String, SslContext> tlsBySite = new ConcurrentHashMap<>();
   private final Map<String, SslContext> tlsBySibling = new ConcurrentHashMap<>();
+  private final UdpDials udp;
+  private final Carriers carriers;
   private volatile boolean closed;
 
   public Dialer(Credentials credentials, Directory directory, Route route) {
@@ -41,6 +43,8 @@ public final class Dialer implements AutoCloseable {
     this.directory = directory;
     this.route = route;
     this.connections = new Connections(directory);
+    this.udp = new UdpDials(credentials, directory, route, connections);
+    this.carriers = new Carriers(udp);
   }
 
   /**
@@ -96,6 +100,10 @@ public final class Dialer implements AutoCloseable {
     return Network.LOOPS;
   }
 
+  public Carriers carriers() {
+    return carriers;
+  }
+
   public Directory directory() {
     return directory;
   }
@@ -109,6 +117,11 @@ public final class Dialer implements AutoCloseable {
   public void close() {
     closed = true;
     connections.close();
+    udp.close();
+  }
+
+  UdpDials udp() {
+    return udp;
   }
 
   boolean isClosed() {

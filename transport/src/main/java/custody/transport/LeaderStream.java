@@ -1,10 +1,12 @@
 package custody.transport;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
 import custody.api.Limits;
 import custody.api.Member;
+import custody.transport.coded.CodedLink;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A stream to a site's leader that heals itself. It promises no delivery: after each {@code
- * onConnected} the owner sends again whatever is unanswered. Thread-safe.
+ * onConnected} the owner sends again whatever is unanswered. Between sites it runs over QUIC
+ * wherever UDP gets through, and there small messages overtake big ones. Thread-safe.
  */
 public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     implements AutoCloseable {
@@ -45,6 +48,8 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderStream.class);
 
+  private static final long UPGRADE_NANOS = SECONDS.toNanos(5);
+
   private final Dialer dialer;
   private final String site;
   private final MethodDescriptor<O, I> method;
@@ -58,6 +63,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private final LeaderSearch<O, I> search;
   private volatile @Nullable Attempt<O, I> current;
   private volatile boolean closed;
+  private @Nullable Attempt<O, I> upgrade;
   private boolean started;
   private boolean keepsStandbys;
   private @Nullable Future<?> timer;
@@ -120,6 +126,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     }
     loop.execute(() -> {
       attempt.write(message);
+      dialer.carriers().countMessage(attempt);
       if (attempt == current && pulse.sent(bytes, System.nanoTime())) {
         tick();
       }
@@ -148,6 +155,12 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     return attempt == null ? null : attempt.address;
   }
 
+  /** What the link has shown of itself. Null unless the stream is open, and over QUIC. */
+  public CodedLink.@Nullable Health health() {
+    var attempt = current;
+    return attempt == null ? null : attempt.health();
+  }
+
   /** The thread that calls the handler. */
   public Executor executor() {
     return loop;
@@ -168,12 +181,9 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     var attempt = current;
     if (closed || dialer.isClosed()) {
       closed = true;
-      current = null;
       search.end();
       standbys.clear();
-      if (attempt != null) {
-        attempt.close();
-      }
+      disconnect();
       return;
     }
     long now = System.nanoTime();
@@ -188,7 +198,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     if (attempt == null || pulse.nanosUntilSuspect(now) <= 0) {
       search.begin(now);
     } else {
-      sleep = Math.min(sleep, pulse.nanosUntilSuspect(now));
+      sleep = Math.min(sleep, Math.min(pulse.nanosUntilSuspect(now), tryUdp(attempt, now)));
       if (keepsStandbys) {
         sleep = Math.min(sleep, standbys.tick(attempt.address, now));
       }
@@ -209,7 +219,41 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
 
   private Attempt<O, I> dial(String address) {
     return new Attempt<>(
-        address, onReached -> dialer.dial(site, address, loop, onReached), method, loop, events);
+        address,
+        onReached ->
+            dialer.udp().isPromising(site, address)
+                ? dialer.udp().dial(site, address, onReached)
+                : new Connection.Grpc(dialer.dial(site, address, loop, onReached)),
+        method,
+        loop,
+        events);
+  }
+
+  /** While the stream is on gRPC for want of UDP, tries UDP again. Returns when to do so next. */
+  private long tryUdp(Attempt<O, I> present, long now) {
+    if (present.health() != null || !dialer.udp().mayReach(site)) {
+      return Long.MAX_VALUE;
+    }
+    if (upgrade == null || now - upgrade.dialledNanos >= UPGRADE_NANOS) {
+      endUpgrade();
+      String address = present.address;
+      upgrade =
+          new Attempt<>(
+              address,
+              onReached -> dialer.udp().dial(site, address, onReached),
+              method,
+              loop,
+              events);
+      upgrade.start();
+    }
+    return upgrade.dialledNanos + UPGRADE_NANOS - now;
+  }
+
+  private void endUpgrade() {
+    if (upgrade != null) {
+      upgrade.close();
+      upgrade = null;
+    }
   }
 
   private static boolean isAddress(String address) {
@@ -236,6 +280,8 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     if (attempt != null) {
       current = null;
       attempt.close();
+      dialer.carriers().remove(attempt);
+      endUpgrade();
       tell(handler::onDisconnected);
     }
   }
@@ -255,11 +301,13 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
         return;
       }
       if (attempt != current) {
+        upgrade = attempt == upgrade ? null : upgrade;
         disconnect();
         search.found(attempt);
         standbys.found(attempt, now);
         pulse.restart(now);
         current = attempt;
+        dialer.carriers().add(attempt, site);
         tick();
         tell(handler::onConnected);
       } else {
@@ -269,6 +317,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
         }
       }
       if (!message.equals(message.getDefaultInstanceForType())) {
+        dialer.carriers().countMessage(attempt);
         tell(() -> handler.onMessage(message));
       }
     }
@@ -278,6 +327,9 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     public void onEnded(Attempt<O, I> attempt, Status status, @Nullable String leader) {
       if (standbys.contains(attempt)) {
         standbys.discard(attempt.address);
+        return;
+      } else if (attempt == upgrade) {
+        attempt.close();
         return;
       }
       long now = System.nanoTime();

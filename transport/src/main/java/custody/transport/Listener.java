@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.base.Throwables;
 import custody.api.Caller;
 import custody.api.Limits;
+import custody.transport.quic.QuicListener;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
@@ -13,6 +14,7 @@ import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -31,7 +33,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A gRPC server behind mutual TLS. Services run on network threads, and must not block. */
+/**
+ * A gRPC server behind mutual TLS, whose streams are served over QUIC too, on the UDP port of the
+ * same number. Services run on network threads, and must not block.
+ */
 public final class Listener implements AutoCloseable {
   /** The trailer in which a replica that does not lead names the one that does. */
   public static final Metadata.Key<String> LEADER =
@@ -54,8 +59,11 @@ public final class Listener implements AutoCloseable {
   private final Server server;
   private final Connections connections;
 
-  private Listener(Server server, Connections connections) {
+  private final @Nullable QuicListener udp;
+
+  private Listener(Server server, @Nullable QuicListener udp, Connections connections) {
     this.server = server;
+    this.udp = udp;
     this.connections = connections;
   }
 
@@ -69,13 +77,19 @@ public final class Listener implements AutoCloseable {
       Credentials credentials,
       Directory directory,
       List<ServerServiceDefinition> services) {
+    var guarded =
+        services.stream()
+            .map(it ->
+                ServerInterceptors.intercept(it, Protocol::accept, new Identify(directory.trust())))
+            .toList();
     var tls =
         SslContextBuilder.forServer(credentials.keyManager())
             .trustManager(directory.trust().ofClients())
             .clientAuth(ClientAuth.REQUIRE);
+    var local = Addresses.resolve(address);
     var connections = new Connections(directory);
     var server =
-        NettyServerBuilder.forAddress(Addresses.resolve(address))
+        NettyServerBuilder.forAddress(local)
             .bossEventLoopGroup(Network.LOOPS)
             .workerEventLoopGroup(Network.LOOPS)
             .channelFactory(() -> acceptInto(connections))
@@ -90,13 +104,24 @@ public final class Listener implements AutoCloseable {
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .directExecutor()
-            .addServices(services)
-            .intercept(Protocol::accept)
-            .intercept(new Identify(directory.trust()))
+            .addServices(guarded)
             .build();
     try {
-      return new Listener(server.start(), connections);
+      server.start();
+      // Nobody can know a port that the kernel has just picked, and its UDP twin may be taken.
+      QuicListener udp =
+          local.getPort() == 0 || !UdpDials.isAvailable()
+              ? null
+              : new QuicListener(
+                  local,
+                  Network.BUFFERS,
+                  credentials.keyManager(),
+                  directory.trust().ofClients(),
+                  guarded,
+                  connections::add);
+      return new Listener(server, udp, connections);
     } catch (IOException e) {
+      server.shutdownNow();
       connections.close();
       throw cannotListen(address, e);
     }
@@ -142,6 +167,9 @@ public final class Listener implements AutoCloseable {
   public void close() {
     server.shutdownNow();
     connections.close();
+    if (udp != null) {
+      udp.close();
+    }
     try {
       server.awaitTermination(5, SECONDS);
     } catch (InterruptedException e) {

@@ -89,7 +89,7 @@ class DialOrderTest {
         address,
         onReached -> {
           dials.add(name + (zone.addresses.indexOf(address) + 1));
-          return dialer.dial("z01", address, loop, onReached);
+          return new Connection.Grpc(dialer.dial("z01", address, loop, onReached));
         },
         SessionGrpc.getOpenMethod(),
         loop,

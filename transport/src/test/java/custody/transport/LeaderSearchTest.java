@@ -41,7 +41,7 @@ class LeaderSearchTest {
         address,
         _ -> {
           dialled.add(address);
-          return dialer.dial("z01", address);
+          return new Connection.Grpc(dialer.dial("z01", address));
         },
         SessionGrpc.getOpenMethod(),
         loop,

@@ -1,5 +1,6 @@
 package custody.cli.zone;
 
+import custody.api.CarrierInfo;
 import custody.api.LinkInfo;
 import custody.api.ReplicaInfo;
 import custody.api.Shards;
@@ -13,6 +14,7 @@ import custody.core.zone.Drains;
 import custody.lineage.Roster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 
 /** Sites' status as tables. */
@@ -85,6 +87,7 @@ final class StatusView {
     printSection(replicas(site));
     if (zone != null) {
       printSection(links(zone));
+      printSection(carriers(site));
       printSection(workers(zone));
     }
     printProblems(List.of(site));
@@ -121,6 +124,34 @@ final class StatusView {
       }
     }
     return table;
+  }
+
+  private static Table carriers(SiteStatus site) {
+    var table = new Table("LINK TO", "CARRIER", "LEAST TRIP", "LOSS", "PACE", "NOTE");
+    for (SiteStatus.Replica replica : site.replicas()) {
+      ReplicaInfo info = replica.info();
+      if (info != null && info.getRole() == ReplicaInfo.Role.LEADER) {
+        info.getCarriersList().forEach(link -> table.add(cells(link, info.getUdpBufferBytes())));
+      }
+    }
+    return table;
+  }
+
+  private static Object[] cells(CarrierInfo link, int bufferBytes) {
+    if (!link.getWhyGrpc().isEmpty()) {
+      String note = link.getWhyGrpc() + ", so each lost packet delays moves";
+      return new Object[] {link.getSite(), "gRPC", "", "", "", note};
+    }
+    return new Object[] {
+      link.getSite(),
+      "QUIC",
+      Math.round(link.getRoundTripMs()) + " ms",
+      String.format(Locale.ROOT, "%.1f%%", 100 * link.getLoss()),
+      Math.round(link.getMbitPerSecond()) + " Mbit/s",
+      bufferBytes < 1 << 20
+          ? "the kernel grants a UDP buffer of only " + (bufferBytes >> 10) + " KiB"
+          : ""
+    };
   }
 
   private static Table links(ZoneInfo zone) {

@@ -51,7 +51,10 @@ class DistributionIT {
           .allSatisfy(replica ->
               assertThat(Path.of("/proc/" + replica.pid() + "/maps"))
                   .content()
-                  .contains("lib/native/libamazon", "lib/native/libio_grpc"));
+                  .contains(
+                      "lib/native/libamazon",
+                      "lib/native/libnetty_tcnative",
+                      "lib/native/libnetty_quiche"));
       demo.terminate();
       eventually(() -> assertThat(processes()).isEmpty());
     }

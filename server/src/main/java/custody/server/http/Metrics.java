@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import custody.api.Caller;
+import custody.api.CarrierInfo;
 import custody.api.DrainInfo;
 import custody.api.GetSinkRequest;
 import custody.api.GetZoneRequest;
@@ -101,6 +102,22 @@ final class Metrics {
     gauge("replica_term", "The Raft term.", replica.getTerm());
     gauge("replica_applied_index", "The last log entry applied.", replica.getAppliedIndex());
     counter("signatures", "Checkpoints signed by this process.", replica.getSignatures());
+    gauge("udp_buffer_bytes", "What the kernel granted of 4 MiB.", replica.getUdpBufferBytes());
+    replica.getCarriersList().forEach(this::addCarrier);
+  }
+
+  private void addCarrier(CarrierInfo carrier) {
+    String[] peer = {"peer", carrier.getSite()};
+    boolean isQuic = carrier.getWhyGrpc().isEmpty();
+    gauge("link_over_quic", "1 if QUIC carries the link, and 0 if gRPC does.", bit(isQuic), peer);
+    if (isQuic) {
+      gauge("link_loss_ratio", "The share of packets lost.", carrier.getLoss(), peer);
+      gauge(
+          "link_pace_bits_per_second",
+          "How fast it may send.",
+          carrier.getMbitPerSecond() * 1e6,
+          peer);
+    }
   }
 
   private void addZone(ZoneInfo zone) {

@@ -1,0 +1,66 @@
+# Carrying messages between sites
+
+**Problem.** Promise 5 held only behind the drill's proxies, which hid TCP. On separate machines at 30,000 moves a minute,
+0.2.0's p99 was 680 ms on clean links with BBR, and 61 to 110 s at 1% loss with CUBIC. With CUBIC, moves sent after a cut also took
+over 30 s to be answered.
+
+## Which carrier
+
+These came from a prototype of the transport alone, over 340 ms at 500 messages a second, with the brief's mix and 1% loss.
+
+| Option | p99, ms | Wire bytes a byte |
+| --- | --- | --- |
+| TLS over TCP with BBR, and only 1.7 KB messages | 1,991 | |
+| A QUIC stream for each message | Collapsed; 687 with a fixed window | 1.22 |
+| QUIC datagrams, resent when lost | 721 | 1.09 |
+| Two copies of each | 427 | 2.17 |
+| **Reed-Solomon parity** | **360** | **1.28** |
+| The same over our own AES-GCM | 360 | 1.26 |
+
+Our own packet protection costs half the CPU, but we would then own replay protection and rekeying. QUIC stays.
+
+## Where it joins
+
+The carrier implements gRPC's own `ClientCall` and `ServerCall`. So the search for a leader, standbys, roles, protocol versions and
+flow control are the same code on both carriers, and no class above `transport` knows which one it has. The one difference is order.
+In order, a piece that needs a second trip stalls all behind it: at 170 messages a second, one failure in 1,000 would make 6% late.
+
+Each stream has a connection of its own, as it has over TCP. There is no flag for bulk: size and age choose the line.
+
+Choosing a carrier first raced the two. One dead replica, or a cut, then sends a live site's streams to TCP by chance, so an upgrade
+is needed anyway. With that, the rule is one line: gRPC to an address whose handshake has gone unanswered for a second.
+
+The prototype's packets had 1,400 bytes. A path that passes a 1,200-byte handshake and drops those would answer every ping and carry no
+state, for ever. 1,200 costs 2% more bytes and removes the case.
+
+## Parity
+
+Loss is modelled as a chain of two states, and a small dynamic program finds the least parity for a risk of 1 in 2,000. That covers single
+losses and bursts with one rule. Simulated, one way over 170 ms, at 250 messages a second of the mix:
+
+| Loss | p99 over the trip, ms | Wire bytes a byte |
+| --- | --- | --- |
+| None | 10 | 1.08 |
+| 1%; 3%; 8% | 11; 12; 17 | 1.22; 1.30; 1.48 |
+| 1%; 3%, in bursts of 6 | 18; 18 | 1.69; 1.94 |
+
+On a quiet link, bursts that are counted in packets make each small message cost 17 to 24 packets. Nothing else fills the burst.
+
+## The rate rule, and what broke it
+
+Each row is a case in `CodedLinkTest`, on a simulated link with a seeded clock.
+
+| First version | What happened | Now |
+| --- | --- | --- |
+| The receiver reported its highest sequence | 20 ms of jitter read as overflow: p99 3.9 s | It counts in order, and gives a datagram up after 30 ms: 200 ms |
+| Any long run of losses lowered the rate and held it | A receiver that stalled for 100 ms each second: 11 s | One run only halves it, with no hold: under 1 s |
+| Every link that saw an overflow slowed down | In a fan-out, links with only small messages fell to nothing: 68% late | Small messages never wait for the pace, nor lower it: 7 to 9% |
+| Those links then took the overflow for their usual loss | Parity fed the overflow, up to 60% loss and 4 wire bytes a byte | Only samples near the usual loss teach it, and it stops at 10%: 5 to 6%, and 1.46 |
+| 39 backlogs began at 200 Mbit/s and doubled together | Twice the link's rate for over a second | Eight or more begin at 70 and grow by half, and a queue that is growing stops them: under 1%, in a run twice as long |
+| A queue that was already draining counted again | 66 to 72% of a link with a 300 ms queue | 77 to 81% |
+
+A lone backlog uses 74 to 81% of 2, 10 and 100 Mbit/s, headers and parity not counted as use.
+
+**Missed.** When 39 peers begin to send to one behind 100 Mbit/s in the same instant, 1.2 to 1.8% of small messages are late, all in the
+first 2.5 s: each sender's first flight is blind. One link over 340 ms carries at most about 380 Mbit/s, since the flight must stay under
+QUIC's fixed window.

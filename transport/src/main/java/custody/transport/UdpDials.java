@@ -1,0 +1,117 @@
+package custody.transport;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.net.InetAddresses;
+import custody.api.Caller;
+import custody.transport.quic.QuicConnection;
+import custody.transport.quic.QuicDialer;
+import io.grpc.ClientInterceptors;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.epoll.Epoll;
+import io.netty.handler.codec.quic.Quic;
+import io.netty.handler.codec.quic.QuicSslContext;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/** A dialer's QUIC side, which remembers where UDP seems not to get through. Thread-safe. */
+final class UdpDials implements AutoCloseable {
+  private static final long DOUBT_NANOS = SECONDS.toNanos(1);
+
+  private record Far(QuicSslContext tls, Map<String, Long> unansweredSince) {}
+
+  private final Credentials credentials;
+  private final Directory directory;
+  private final Route route;
+  private final Connections connections;
+  private final Map<String, Far> sites = new HashMap<>();
+  private @Nullable QuicDialer socket;
+
+  UdpDials(Credentials credentials, Directory directory, Route route, Connections connections) {
+    this.credentials = credentials;
+    this.directory = directory;
+    this.route = route;
+    this.connections = connections;
+  }
+
+  /** Whether this machine has the native libraries. */
+  static boolean isAvailable() {
+    return Epoll.isAvailable() && Quic.isAvailable();
+  }
+
+  /** Replicas and workers use UDP between sites, unless a proxy is in its way. */
+  boolean mayReach(String site) {
+    Caller self = credentials.caller();
+    return (self.role() == Caller.Role.PEER || self.role() == Caller.Role.WORKER)
+        && !self.site().equals(site)
+        && (route.proxy() == null || route.proxyUdp())
+        && isAvailable();
+  }
+
+  String whyNot(String site) {
+    if (mayReach(site)) {
+      return "UDP does not get through";
+    }
+    return isAvailable() ? "--proxy is set" : "this machine lacks the QUIC library";
+  }
+
+  /** Whether UDP is the better carrier to try: it has not gone unanswered there. */
+  synchronized boolean isPromising(String site, String address) {
+    Far far = sites.get(site);
+    Long since = far == null ? null : far.unansweredSince.get(address);
+    return mayReach(site) && (since == null || System.nanoTime() - since < DOUBT_NANOS);
+  }
+
+  synchronized Connection dial(String site, String address, Runnable onReached) {
+    Far far = sites.computeIfAbsent(site, this::newFar);
+    far.unansweredSince.putIfAbsent(address, System.nanoTime());
+    if (socket == null) {
+      InetSocketAddress relay = route.proxy();
+      List<ChannelHandler> outer = relay == null ? List.of() : List.of(new RelayedDatagrams(relay));
+      socket = new QuicDialer(Network.BUFFERS, outer, connections::add);
+    }
+    QuicConnection dialled =
+        socket.dial(
+            resolve(address),
+            far.tls,
+            () -> {
+              onAnswer(far);
+              onReached.run();
+            });
+    return new Connection.Quic(
+        credentials.caller().role() == Caller.Role.PEER
+            ? ClientInterceptors.intercept(dialled, new Protocol.Towards(site))
+            : dialled,
+        dialled);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (socket != null) {
+      socket.close();
+    }
+  }
+
+  private synchronized void onAnswer(Far far) {
+    far.unansweredSince.clear();
+  }
+
+  private Far newFar(String site) {
+    return new Far(
+        QuicDialer.tls(credentials.keyManager(), directory.trust().ofReplicas(site)),
+        new HashMap<>());
+  }
+
+  /** Looking a name up may block. */
+  private static CompletionStage<InetSocketAddress> resolve(String address) {
+    return InetAddresses.isInetAddress(Addresses.parse(address).getHost())
+        ? completedFuture(Addresses.resolve(address))
+        : supplyAsync(() -> Addresses.resolve(address), Thread::startVirtualThread);
+  }
+}

@@ -1,0 +1,94 @@
+package custody.transport.coded;
+
+import custody.api.Limits;
+import custody.api.carrier.Datagram;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a link. Each message arrives once, for as long as both ends live, but small ones
+ * overtake big ones. The datagrams beneath must be authenticated, and never repeated.
+ */
+public final class CodedLink {
+  public static final int MESSAGE_BYTES = Limits.MESSAGE_BYTES + (64 << 10);
+
+  /** Of IP, UDP and QUIC. */
+  private static final int HEADER_BYTES = 60;
+
+  /** What the link has shown of itself, from this end. */
+  public record Health(long roundTripUs, double loss, double mbitPerSecond) {}
+
+  private final Crowd crowd;
+  private final Consumer<Datagram> out;
+  private final Sender sender;
+  private final Receiver receiver;
+
+  public CodedLink(Crowd crowd, Consumer<Datagram> out) {
+    this.crowd = crowd;
+    this.out = out;
+    sender = new Sender(crowd, out);
+    receiver = new Receiver(crowd);
+  }
+
+  /** Queues a message that is not empty. The caller bounds {@link #unsentBytes}. */
+  public void send(byte[] message, long now) {
+    sender.add(message, now);
+  }
+
+  /** Throws IllegalArgumentException if the peer breaks the protocol. The link is then useless. */
+  public void receive(Datagram datagram, long now) {
+    if (datagram.hasReport()) {
+      sender.onReport(datagram.getReport(), now);
+    } else {
+      receiver.accept(datagram, now);
+    }
+  }
+
+  /** The next whole message. While it is not taken, the sender has that much less room. */
+  public byte @Nullable [] take() {
+    return receiver.take();
+  }
+
+  /** Sends what is due, and returns when more will be. To be called after each of the others. */
+  public long flush(long now) {
+    if (now >= receiver.reportAt()) {
+      out.accept(Datagram.newBuilder().setReport(receiver.report(now)).build());
+    }
+    return Math.min(sender.send(now), receiver.reportAt());
+  }
+
+  /** Asks for a sign of life, unless something was sent in this time. */
+  public void probeIfIdle(long idleUs, long now) {
+    if (now - sender.path.lastSentAt() >= idleUs) {
+      sender.probe(now);
+    }
+  }
+
+  /** Whether the peer has owed a report for a second. */
+  public boolean isSilent(long now) {
+    return sender.isSilent(now);
+  }
+
+  public long unsentBytes() {
+    return sender.unsentBytes();
+  }
+
+  public Health health(long now) {
+    Path path = sender.path;
+    return new Health(path.leastTripUs(), path.losses.share(), path.rate(now) / Pace.MBIT);
+  }
+
+  public void close() {
+    crowd.setLeaving(sender, false);
+  }
+
+  static int wireBytes(Datagram datagram) {
+    return datagram.getSerializedSize() + HEADER_BYTES;
+  }
+
+  static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

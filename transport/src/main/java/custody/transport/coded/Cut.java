@@ -1,0 +1,74 @@
+package custody.transport.coded;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** Where one piece lies in its message, and the size of its shards. Both ends work it out. */
+record Cut(int messageBytes, int part) {
+  /**
+   * With its headers it fits QUIC's least packet, so a handshake proves that shards get through.
+   */
+  static final int SHARD_BYTES = 1128;
+
+  private static final int PIECE_BYTES = 128 * SHARD_BYTES;
+
+  static int parts(int messageBytes) {
+    return Math.ceilDiv(messageBytes, PIECE_BYTES);
+  }
+
+  /** What a message counts for in a receiver's memory. */
+  static int weight(int messageBytes) {
+    return messageBytes + 256;
+  }
+
+  /** How many shards make the piece whole. */
+  int dataShards() {
+    return Math.ceilDiv(pieceBytes(), SHARD_BYTES);
+  }
+
+  int bytes() {
+    return start(dataShards()) - start(0);
+  }
+
+  int words() {
+    return Math.ceilDiv(pieceBytes(), Long.BYTES * dataShards());
+  }
+
+  /** A data shard. The last ones may be short, or empty. */
+  ByteString slice(byte[] message, int index) {
+    return UnsafeByteOperations.unsafeWrap(message, start(index), sizeOf(index));
+  }
+
+  void copyInto(byte[] message, int index, ByteString shard) {
+    shard.substring(0, sizeOf(index)).copyTo(message, start(index));
+  }
+
+  int sizeOf(int index) {
+    return index < dataShards() ? start(index + 1) - start(index) : words() * Long.BYTES;
+  }
+
+  long[] toWords(ByteString shard) {
+    var padded = new byte[words() * Long.BYTES];
+    shard.copyTo(padded, 0);
+    var words = new long[words()];
+    ByteBuffer.wrap(padded).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(words);
+    return words;
+  }
+
+  static ByteString toBytes(long[] words) {
+    var bytes = new byte[words.length * Long.BYTES];
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(words);
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  private int start(int index) {
+    int offset = Math.min(pieceBytes(), index * words() * Long.BYTES);
+    return Math.min(messageBytes, part * pieceBytes() + offset);
+  }
+
+  private int pieceBytes() {
+    return Math.ceilDiv(messageBytes, parts(messageBytes));
+  }
+}

@@ -1,0 +1,140 @@
+package custody.transport.coded;
+
+import static custody.transport.coded.CodedLink.require;
+
+import custody.api.carrier.Datagram;
+import custody.api.carrier.Report;
+import custody.api.carrier.Shard;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts messages together, and reports what it lacks. No peer can make it hold more than its room.
+ */
+final class Receiver {
+  /** For the weight of messages that are begun, and that the reader has not taken. */
+  static final int ROOM = 32 << 20;
+
+  private static final int MOST_SHORT_PIECES = ROOM / Cut.weight(0);
+  private static final int PIECES_REPORTED = 160;
+  private static final long REPORT_US = 20_000;
+
+  /** A message that is arriving, and which of its parts are begun and whole. */
+  private static final class Message {
+    final byte[] bytes;
+    final BitSet begun = new BitSet();
+    final BitSet whole = new BitSet();
+
+    Message(int size) {
+      bytes = new byte[size];
+    }
+  }
+
+  private final Crowd crowd;
+  private final Arrivals arrivals = new Arrivals();
+  private final TreeSet<Long> shortPieces = new TreeSet<>();
+  private final Map<Long, Assembly> assemblies = new HashMap<>();
+  private final Map<Long, Message> messages = new HashMap<>();
+  private final ArrayDeque<byte[]> unread = new ArrayDeque<>();
+  private long pieces;
+  private long heldWeight;
+  private long takenWeight;
+  private long reportedAt = -REPORT_US;
+  private boolean hasNews;
+
+  Receiver(Crowd crowd) {
+    this.crowd = crowd;
+  }
+
+  void accept(Datagram datagram, long now) {
+    arrivals.add(datagram.getSequence(), CodedLink.wireBytes(datagram), now);
+    if (datagram.getBacklog()) {
+      crowd.onEntering(this, now);
+    }
+    if (!datagram.hasShard()) {
+      expect(datagram.getPieces());
+      hasNews = true;
+      return;
+    }
+    Shard shard = datagram.getShard();
+    expect(shard.getPiece() + 1);
+    // Spare parity draws no report.
+    if (shortPieces.contains(shard.getPiece())) {
+      hasNews = true;
+      add(shard);
+    }
+  }
+
+  private void expect(long count) {
+    require(count <= pieces + MOST_SHORT_PIECES - shortPieces.size(), "too many pieces are begun");
+    while (pieces < count) {
+      shortPieces.add(pieces++);
+    }
+  }
+
+  private void add(Shard shard) {
+    long firstPiece = shard.getPiece() - shard.getSinceFirst();
+    var cut = new Cut(shard.getMessageBytes(), shard.getPart());
+    Message message = messages.computeIfAbsent(firstPiece, _ -> newMessage(cut.messageBytes()));
+    Assembly piece =
+        assemblies.computeIfAbsent(shard.getPiece(), _ -> newPiece(cut, firstPiece, message));
+    require(piece.cut.equals(cut) && piece.firstPiece == firstPiece, "a piece has changed");
+    if (piece.add(shard.getIndex(), shard.getData())) {
+      assemblies.remove(shard.getPiece());
+      shortPieces.remove(shard.getPiece());
+      message.whole.set(cut.part());
+      if (message.whole.cardinality() == Cut.parts(cut.messageBytes())) {
+        messages.remove(firstPiece);
+        unread.add(message.bytes);
+      }
+    }
+  }
+
+  private Message newMessage(int bytes) {
+    require(bytes > 0 && bytes <= CodedLink.MESSAGE_BYTES, "a message is empty or too big");
+    heldWeight += Cut.weight(bytes);
+    require(heldWeight <= ROOM, "there is no room for a message");
+    return new Message(bytes);
+  }
+
+  private static Assembly newPiece(Cut cut, long firstPiece, Message message) {
+    require(
+        cut.messageBytes() == message.bytes.length
+            && cut.part() >= 0
+            && cut.part() < Cut.parts(cut.messageBytes())
+            && !message.begun.get(cut.part()),
+        "a piece does not fit its message");
+    message.begun.set(cut.part());
+    return new Assembly(cut, firstPiece, message.bytes);
+  }
+
+  byte @Nullable [] take() {
+    byte[] message = unread.poll();
+    if (message != null) {
+      heldWeight -= Cut.weight(message.length);
+      takenWeight += Cut.weight(message.length);
+    }
+    return message;
+  }
+
+  long reportAt() {
+    return Math.max(reportedAt + REPORT_US, hasNews ? 0 : arrivals.nextLossAt());
+  }
+
+  Report report(long now) {
+    reportedAt = now;
+    Long firstLeftOut = shortPieces.stream().skip(PIECES_REPORTED).findFirst().orElse(pieces);
+    Report.Builder report = arrivals.report(now).setPieces(firstLeftOut);
+    for (long piece : shortPieces.headSet(firstLeftOut)) {
+      Assembly assembly = assemblies.get(piece);
+      report.addShortPiecesAgo((int) (firstLeftOut - piece));
+      report.addShardsHeld(assembly == null ? 0 : assembly.held());
+    }
+    hasNews = arrivals.nextLossAt() != Long.MAX_VALUE && !shortPieces.isEmpty();
+    return report.setTaken(takenWeight).setBacklogs(crowd.entering(now)).build();
+  }
+}

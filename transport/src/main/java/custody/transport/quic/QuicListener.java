@@ -1,0 +1,106 @@
+package custody.transport.quic;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.quic.QuicChannel;
+import io.netty.handler.codec.quic.QuicServerCodecBuilder;
+import io.netty.handler.codec.quic.QuicSslContextBuilder;
+import io.netty.handler.ssl.ClientAuth;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.TrustManager;
+
+/** Serves the services' two-way streams on a UDP port. Their handlers run on the UDP thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for a connection to close.
+public final class QuicListener implements AutoCloseable {
+  /** Anybody can begin one. Past this many the oldest makes way. */
+  private static final int MOST_HANDSHAKES = 1024;
+
+  private static final int HANDSHAKE_SECONDS = 20;
+
+  private final Map<String, ServerMethodDefinition<?, ?>> methods;
+  private final Consumer<Channel> onConnection;
+  private final SequencedSet<Channel> handshakes = new LinkedHashSet<>();
+  private final Channel socket;
+
+  public QuicListener(
+      InetSocketAddress address,
+      ByteBufAllocator buffers,
+      KeyManager keys,
+      TrustManager trust,
+      List<ServerServiceDefinition> services,
+      Consumer<Channel> onConnection)
+      throws IOException {
+    this.onConnection = onConnection;
+    methods =
+        services.stream()
+            .flatMap(service -> service.getMethods().stream())
+            .filter(it ->
+                it.getMethodDescriptor().getType() == MethodDescriptor.MethodType.BIDI_STREAMING)
+            .collect(toMap(it -> it.getMethodDescriptor().getFullMethodName(), it -> it));
+    var codec =
+        Udp.configure(new QuicServerCodecBuilder())
+            .sslContext(
+                QuicSslContextBuilder.forServer(keys, null)
+                    .trustManager(trust)
+                    .clientAuth(ClientAuth.REQUIRE)
+                    .applicationProtocols(Udp.PROTOCOL)
+                    .build())
+            .option(ChannelOption.ALLOCATOR, buffers)
+            .handler(new Accept());
+    ChannelFuture bound = Udp.bind(address, buffers, codec.build()).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(bound.cause());
+    }
+    socket = bound.channel();
+  }
+
+  @Override
+  public void close() {
+    socket.close().awaitUninterruptibly(5, SECONDS);
+  }
+
+  private final class Accept extends ChannelInitializer<QuicChannel> {
+    @Override
+    protected void initChannel(QuicChannel connection) {
+      handshakes.add(connection);
+      if (handshakes.size() > MOST_HANDSHAKES) {
+        handshakes.removeFirst().close();
+      }
+      var deadline = Udp.LOOP.schedule(() -> connection.close(), HANDSHAKE_SECONDS, SECONDS);
+      Runnable over =
+          () -> {
+            handshakes.remove(connection);
+            deadline.cancel(false);
+          };
+      connection.closeFuture().addListener(_ -> over.run());
+      var onHandshake =
+          new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelActive(ChannelHandlerContext context) {
+              over.run();
+              onConnection.accept(connection);
+              context.fireChannelActive();
+            }
+          };
+      connection.pipeline().addLast(onHandshake, new ServedCalls(connection, methods).wire);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package custody.transport.quic;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import custody.transport.coded.Crowd;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.handler.codec.quic.QuicCodecBuilder;
+import io.netty.handler.codec.quic.QuicCongestionControlAlgorithm;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+
+/** The thread and settings that all of a process's QUIC connections share. */
+public final class Udp {
+  /** What each socket asks of the kernel. A default one grants a twentieth. */
+  public static final int BUFFER_BYTES = 4 << 20;
+
+  static final String PROTOCOL = "custody/1";
+
+  /** Its own, since a default socket buffer overflows if the reader is away for 10 ms. */
+  static final EventLoop LOOP =
+      new MultiThreadIoEventLoopGroup(
+              1, new DefaultThreadFactory("udp", true), EpollIoHandler.newFactory())
+          .next();
+
+  static final Crowd CROWD = new Crowd();
+
+  /** The least that QUIC allows, so that every path which completes a handshake carries it. */
+  private static final int PACKET_BYTES = 1200;
+
+  private static final int RECEIVE_BYTES = 1500;
+  private static final int PACKETS_PER_READ = 32;
+
+  /** Outlasts the longest cut. */
+  private static final int IDLE_SECONDS = 100;
+
+  private static final long START_NANOS = System.nanoTime();
+
+  private static volatile int grantedBytes;
+
+  private Udp() {}
+
+  /** What the kernel granted the newest socket. */
+  public static int grantedBytes() {
+    return grantedBytes;
+  }
+
+  static long nowUs() {
+    return (System.nanoTime() - START_NANOS) / 1000;
+  }
+
+  /**
+   * QUIC's congestion control would stall at each loss, and Netty does not pace. So the window is
+   * fixed open and {@code Pace} takes its place: quiche's BBR never goes below its first window.
+   */
+  static <B extends QuicCodecBuilder<B>> B configure(B codec) {
+    return codec
+        .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
+        .initialCongestionWindowPackets(20_000)
+        .maxIdleTimeout(IDLE_SECONDS, SECONDS)
+        .maxSendUdpPayloadSize(PACKET_BYTES)
+        .localConnectionIdLength(8)
+        .activeMigration(false)
+        .datagram(4096, 4096);
+  }
+
+  static ChannelFuture bind(
+      InetSocketAddress address, ByteBufAllocator buffers, ChannelHandler... handlers) {
+    return new Bootstrap()
+        .group(LOOP)
+        .channel(EpollDatagramChannel.class)
+        .option(ChannelOption.ALLOCATOR, buffers)
+        .option(ChannelOption.SO_RCVBUF, BUFFER_BYTES)
+        .option(ChannelOption.SO_SNDBUF, BUFFER_BYTES)
+        .option(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 20, 2 << 20))
+        .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, RECEIVE_BYTES)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new FixedRecvByteBufAllocator(PACKETS_PER_READ * RECEIVE_BYTES).maxMessagesPerRead(16))
+        .handler(
+            new ChannelInitializer<EpollDatagramChannel>() {
+              @Override
+              protected void initChannel(EpollDatagramChannel socket) {
+                // Linux reports twice what it grants.
+                grantedBytes = socket.config().getReceiveBufferSize() / 2;
+                socket.pipeline().addLast(handlers);
+              }
+            })
+        .bind(address);
+  }
+}

@@ -1,0 +1,203 @@
+package custody.transport.quic;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import custody.api.carrier.Datagram;
+import custody.api.carrier.Frame;
+import custody.transport.coded.CodedLink;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link CodedLink} on a QUIC connection, on the UDP thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // A datagram that fails is one more that is lost.
+final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
+  /** Called on the UDP thread. */
+  interface Owner {
+    /** Whether it has room for another frame. If not, it calls {@link #resume} once it has. */
+    boolean wantsFrame();
+
+    void onFrame(Frame frame);
+
+    /** A caller that found it not ready may go on. */
+    void onReady();
+
+    /** The far end owes an answer, and has for a second. */
+    default void onSilence() {}
+
+    void onClosed();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Wire.class);
+  private static final int READY_BYTES = 256 << 10;
+  private static final long LEAST_SLEEP_US = 500;
+
+  /** QUIC would put two such datagrams in one packet, and lose data and parity together. */
+  private static final int HALF_PACKET_BYTES = 600;
+
+  private final Owner owner;
+  private final CodedLink link = new CodedLink(Udp.CROWD, this::write);
+  private final AtomicLong postedBytes = new AtomicLong();
+  private final AtomicBoolean owesReady = new AtomicBoolean();
+  private volatile long unsentBytes;
+  private volatile CodedLink.@Nullable Health health;
+  private @Nullable Channel connection;
+  private @Nullable Future<?> timer;
+  private long wakeAt = Long.MAX_VALUE;
+  private boolean isWorking;
+
+  Wire(Owner owner) {
+    this.owner = owner;
+  }
+
+  /** Any thread may call this. */
+  void send(Frame.Builder frame) {
+    byte[] bytes = frame.build().toByteArray();
+    postedBytes.addAndGet(bytes.length);
+    Udp.LOOP.execute(() -> {
+      link.send(bytes, Udp.nowUs());
+      unsentBytes = link.unsentBytes();
+      postedBytes.addAndGet(-bytes.length);
+      work();
+    });
+  }
+
+  /** Whether little waits to be sent. Any thread may call this. */
+  boolean isReady() {
+    if (hasRoom()) {
+      return true;
+    }
+    owesReady.set(true);
+    return hasRoom();
+  }
+
+  /** Any thread may call this. */
+  void resume() {
+    if (!Udp.LOOP.inEventLoop() || !isWorking) {
+      Udp.LOOP.execute(this::work);
+    }
+  }
+
+  /** Null until the handshake is done. Any thread may call this. */
+  CodedLink.@Nullable Health health() {
+    return health;
+  }
+
+  void keepAlive(long idleUs) {
+    if (connection != null) {
+      link.probeIfIdle(idleUs, Udp.nowUs());
+      work();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    connection = context.channel();
+    resume();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    connection = null;
+    sleepUntil(Long.MAX_VALUE, 0);
+    link.close();
+    owner.onClosed();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf datagram) throws IOException {
+    link.receive(Datagram.parseFrom(ByteBufUtil.getBytes(datagram)), Udp.nowUs());
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    work();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    // Before the handshake is done anybody can cause one, and it must not fill the log.
+    if (connection != null) {
+      LOG.warn("Closing a QUIC connection: {}", failure.toString());
+    }
+    context.close();
+  }
+
+  private void work() {
+    Channel open = connection;
+    if (open == null || isWorking) {
+      return;
+    }
+    isWorking = true;
+    try {
+      for (byte[] frame; owner.wantsFrame() && (frame = link.take()) != null; ) {
+        owner.onFrame(Frames.parse(frame));
+      }
+      long now = Udp.nowUs();
+      sleepUntil(link.flush(now), now);
+      open.flush();
+      tellOwner(now);
+    } catch (IOException | RuntimeException e) {
+      open.pipeline().fireExceptionCaught(e);
+    } finally {
+      isWorking = false;
+    }
+  }
+
+  private void tellOwner(long now) {
+    unsentBytes = link.unsentBytes();
+    health = link.health(now);
+    if (hasRoom() && owesReady.getAndSet(false)) {
+      owner.onReady();
+    }
+    if (link.isSilent(now)) {
+      owner.onSilence();
+    }
+  }
+
+  private void write(Datagram datagram) {
+    Channel open = connection;
+    if (open == null) {
+      return;
+    }
+    int size = datagram.getSerializedSize();
+    open.write(open.alloc().directBuffer(size).writeBytes(datagram.toByteArray()));
+    if (size <= HALF_PACKET_BYTES && datagram.hasShard()) {
+      open.flush();
+    }
+  }
+
+  private void sleepUntil(long dueAt, long now) {
+    // A timer that is a little early is left alone, or each datagram would set a new one.
+    if (wakeAt <= dueAt && dueAt != Long.MAX_VALUE) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    wakeAt = dueAt;
+    timer =
+        dueAt == Long.MAX_VALUE
+            ? null
+            : Udp.LOOP.schedule(this::wake, Math.max(LEAST_SLEEP_US, dueAt - now), MICROSECONDS);
+  }
+
+  private void wake() {
+    wakeAt = Long.MAX_VALUE;
+    timer = null;
+    work();
+  }
+
+  private boolean hasRoom() {
+    return postedBytes.get() + unsentBytes < READY_BYTES;
+  }
+}

@@ -1,0 +1,170 @@
+package custody.transport;
+
+import static custody.transport.Fixture.next;
+import static java.time.Duration.ofMillis;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.CreateJobRequest;
+import custody.api.Replies;
+import custody.api.Request;
+import custody.api.Requests;
+import custody.api.SessionGrpc;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real QUIC and gRPC, through a relay that tampers with UDP. */
+class CarriersTest {
+  private static final Duration NEVER = Duration.ofMinutes(5);
+
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private final Random random = new Random(1);
+  private Fixture zone;
+  private UdpRelay relay;
+  private Route route;
+
+  @BeforeEach
+  void start(@TempDir Path home) throws Exception {
+    zone = new Fixture(home);
+    zone.startReplica(3);
+    InetSocketAddress proxy = requireNonNull(zone.keep(new BlackHole()).route().proxy());
+    relay = zone.keep(new UdpRelay(proxy));
+    route = new Route(proxy, false, true);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    zone.close();
+  }
+
+  /** If loss shrank QUIC's window, as a new version's might, this would take minutes. */
+  @Test
+  void everyMessageArrivesOnceThroughLoss() throws Exception {
+    var stream = overQuic(open(route, NEVER));
+    relay.tamper = packet -> random.nextInt(20) == 0 ? List.of() : List.of(packet);
+
+    echo(stream, 300, 100_000);
+    assertThat(requireNonNull(stream.health()).loss()).isGreaterThan(0.02);
+  }
+
+  @Test
+  void damagedReplayedAndInventedPacketsChangeNothing() throws Exception {
+    var stream = overQuic(open(route, NEVER));
+    var seen = new ArrayList<byte[]>();
+    relay.tamper =
+        packet -> {
+          synchronized (seen) {
+            seen.add(packet);
+            byte[] damaged = packet.clone();
+            damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(8));
+            var invented = new byte[1 + random.nextInt(1400)];
+            random.nextBytes(invented);
+            byte[] cut = Arrays.copyOf(packet, 1 + random.nextInt(packet.length));
+            return List.of(damaged, cut, invented, packet, seen.get(random.nextInt(seen.size())));
+          }
+        };
+
+    echo(stream, 1000, 3000);
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void theCarrierFollowsWhetherUdpGetsThrough() throws Exception {
+    relay.tamper = _ -> List.of();
+    var stream = open(route, ofMillis(500));
+    assertThat(stream.health()).isNull();
+
+    relay.tamper = List::of;
+    overQuic(stream);
+
+    relay.tamper = _ -> List.of();
+    while (stream.health() != null || stream.address() == null) {
+      next(events);
+    }
+    events.clear();
+    assertThat(stream.send(request(1, 10))).isTrue();
+    while (!next(events).equals("1")) {
+      stream.send(request(1, 10));
+    }
+  }
+
+  @Test
+  void aProxyThatRelaysNoUdpMeansGrpc() throws Exception {
+    var stream = open(new Route(route.proxy(), false), NEVER);
+    echo(stream, 10, 100);
+    assertThat(stream.health()).isNull();
+  }
+
+  private void echo(LeaderStream<Requests, Replies> stream, int count, int mostBytes)
+      throws InterruptedException {
+    for (int id = 1; id <= count; id++) {
+      assertThat(stream.send(request(id, id * 7919 % mostBytes))).isTrue();
+    }
+    var replies = new ArrayList<String>();
+    while (replies.size() < count) {
+      replies.add(next(events));
+    }
+    assertThat(replies)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(1, count).mapToObj(String::valueOf).toList());
+  }
+
+  private LeaderStream<Requests, Replies> overQuic(LeaderStream<Requests, Replies> stream)
+      throws InterruptedException {
+    while (stream.health() == null) {
+      next(events);
+    }
+    stream.send(request(0, 1));
+    String event;
+    do {
+      event = next(events);
+    } while (!event.equals("0"));
+    return stream;
+  }
+
+  private LeaderStream<Requests, Replies> open(Route route, Duration suspectAfter)
+      throws InterruptedException {
+    var handler =
+        new LeaderStream.Handler<Replies>() {
+          @Override
+          public void onConnected() {
+            events.add("connected");
+          }
+
+          @Override
+          public void onMessage(Replies message) {
+            events.add(String.valueOf(message.getReplies(0).getId()));
+          }
+
+          @Override
+          public void onDisconnected() {}
+        };
+    var timing = new LeaderStream.Timing(ofMillis(50), suspectAfter);
+    var stream =
+        new LeaderStream<>(
+            zone.dialer("z02/worker", route), "z01", SessionGrpc.getOpenMethod(), timing, handler);
+    zone.keep(stream).start();
+    assertThat(next(events)).isEqualTo("connected");
+    return stream;
+  }
+
+  private static Requests request(long id, int bytes) {
+    var create = CreateJobRequest.newBuilder().setState(ByteString.copyFrom(new byte[bytes]));
+    return Requests.newBuilder()
+        .addRequests(Request.newBuilder().setId(id).setCreateJob(create))
+        .build();
+  }
+}

@@ -1,0 +1,76 @@
+package custody.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Relays one client's datagrams, and lets a test change, repeat or drop each. */
+final class UdpRelay implements AutoCloseable {
+  volatile Function<byte[], List<byte[]>> tamper = List::of;
+
+  private final DatagramSocket near;
+  private final DatagramSocket far = new DatagramSocket();
+  private volatile SocketAddress client;
+
+  UdpRelay(InetSocketAddress address) throws IOException {
+    near = new DatagramSocket(address);
+    client = address;
+    forEachFrom(near, this::fromClient);
+    forEachFrom(far, this::fromServer);
+  }
+
+  private interface Handler {
+    void accept(SocketAddress from, byte[] datagram) throws IOException;
+  }
+
+  private void fromClient(SocketAddress from, byte[] datagram) throws IOException {
+    client = from;
+    SocketAddress to = requireNonNull(RelayedDatagrams.farEnd(Unpooled.wrappedBuffer(datagram)));
+    for (byte[] bytes :
+        tamper.apply(
+            Arrays.copyOfRange(datagram, RelayedDatagrams.HEADER_BYTES, datagram.length))) {
+      far.send(new DatagramPacket(bytes, bytes.length, to));
+    }
+  }
+
+  private void fromServer(SocketAddress from, byte[] datagram) throws IOException {
+    for (byte[] bytes : tamper.apply(datagram)) {
+      ByteBuf headed = Unpooled.buffer().writeZero(RelayedDatagrams.HEADER_BYTES).writeBytes(bytes);
+      RelayedDatagrams.setFarEnd(headed, (InetSocketAddress) from);
+      near.send(new DatagramPacket(headed.array(), headed.readableBytes(), client));
+    }
+  }
+
+  private static void forEachFrom(DatagramSocket socket, Handler handler) throws IOException {
+    socket.setReceiveBufferSize(4 << 20);
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> {
+          var packet = new DatagramPacket(new byte[2000], 2000);
+          try {
+            while (true) {
+              socket.receive(packet);
+              handler.accept(
+                  packet.getSocketAddress(), Arrays.copyOf(packet.getData(), packet.getLength()));
+            }
+          } catch (IOException e) {
+            socket.close();
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    near.close();
+    far.close();
+  }
+}

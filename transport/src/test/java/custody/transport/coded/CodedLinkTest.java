@@ -1,0 +1,180 @@
+package custody.transport.coded;
+
+import static custody.transport.coded.Wan.MS;
+import static custody.transport.coded.Wan.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.transport.coded.Wan.End;
+import custody.transport.coded.Wan.Flow;
+import custody.transport.coded.Wan.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Times are simulated, and one way: 170 ms is the least. Each case has broken some rate rule. */
+class CodedLinkTest {
+  private static final long TRIP = 340 * MS;
+
+  private final Wan wan = new Wan(Long.getLong("seed", 1));
+  private final Wire out = wan.new Wire();
+  private final Wire back = wan.new Wire();
+  private final End near = wan.connect(new Crowd(), out, new Crowd(), back, TRIP);
+
+  @ParameterizedTest
+  @CsvSource({
+    "0,1,0,1.2",
+    "0.01,1,0,1.4",
+    "0.03,1,0,1.5",
+    "0.01,6,0,1.8",
+    "0.03,6,0,2.2",
+    "0.08,1,0,1.8",
+    "0.01,1,20,1.6"
+  })
+  void lossCostsTheMixNoRoundTrip(double loss, int burst, int jitterMs, double wireBytesEach) {
+    lose(loss, burst);
+    out.jitterUs = jitterMs * MS;
+    Flow mix = near.sendFor(20 * SECOND, 250, wan::mix);
+    wan.run(25 * SECOND);
+
+    assertThat(mix.percentileMs(99.5)).isLessThan(170 + 50 + jitterMs);
+    assertThat(out.bytes / (double) mix.bytes).isLessThan(wireBytesEach);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.01,1", "0.03,1", "0.01,6", "0.03,6"})
+  void norOnAQuietLink(double loss, int burst) {
+    lose(loss, burst);
+    Flow small = near.sendFor(5000 * SECOND, 1, () -> 900);
+    wan.run(5010 * SECOND);
+
+    assertThat(small.percentileMs(99.75)).isLessThan(170 + 25);
+  }
+
+  @Test
+  void aLoneMebibyteCrossesInOneFlight() {
+    lose(0.01, 1);
+    Flow big = near.sendFor(2000 * SECOND, 0.02, () -> 1 << 20);
+    wan.run(2010 * SECOND);
+
+    assertThat(big.percentileMs(90)).isLessThan(170 + 60);
+  }
+
+  @Test
+  void aStalledReceiverIsNotTakenForANarrowLink() {
+    out.mbit = 1000;
+    out.queueUs = 2 * MS;
+    Flow mix = near.sendFor(20 * SECOND, 250, wan::mix);
+    for (int second = 0; second < 10; second++) {
+      out.stalledUntil = wan.now + 100 * MS;
+      wan.run(SECOND);
+    }
+    wan.run(4 * SECOND);
+    Flow after = near.sendFor(5 * SECOND, 50, wan::mix);
+    wan.run(10 * SECOND);
+
+    assertThat(mix.percentileMs(100)).isLessThan(1500);
+    assertThat(after.percentileMs(99)).isLessThan(170 + 50);
+  }
+
+  @Test
+  void afterACutNewMessagesPassTheBacklog() {
+    lose(0.01, 1);
+    out.cutUntil = wan.now + 60 * SECOND;
+    Flow backlog = near.sendBacklog(new Flow(), 30 << 20);
+    wan.run(60 * SECOND);
+    assertThat(near.link.isSilent(wan.now)).isTrue();
+    wan.run(500 * MS);
+    Flow fresh = near.sendFor(5 * SECOND, 200, wan::mix);
+    wan.run(10 * SECOND);
+
+    assertThat(backlog.percentileMs(100)).isLessThan(63_500);
+    assertThat(fresh.percentileMs(95)).isLessThan(170 + 80);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,20", "2,300", "10,20", "10,300", "100,20", "100,300"})
+  void aNarrowLinkIsFilledAndNotDrowned(int mbit, int queueMs) {
+    lose(0.01, 1);
+    out.mbit = mbit;
+    out.queueUs = queueMs * MS;
+    long idealUs = Math.min(60, 1600 / mbit + 1) * SECOND;
+    long startedAt = wan.now;
+    Flow backlog = near.sendBacklog(new Flow(), idealUs * mbit / 8);
+    Flow small = near.sendFor(idealUs, 5, () -> 900);
+    wan.run(20 * idealUs);
+    double used = idealUs / (double) (backlog.lastArrivedAt - startedAt);
+
+    assertThat(backlog.tookUs).hasSize(backlog.sent);
+    assertThat(used).isGreaterThan(0.7);
+    assertThat(small.percentileMs(90)).isLessThan(170 + 160);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true,100,20",
+    "true,100,340",
+    "true,1000,20",
+    "true,1000,340",
+    "false,100,20",
+    "false,100,340",
+    "false,1000,20",
+    "false,1000,340"
+  })
+  void manyBacklogsShareOneLink(boolean fanOut, int mbit, int leastTripMs) {
+    lose(0.01, 1);
+    out.mbit = mbit;
+    var hub = new Crowd();
+    var backlog = new Flow();
+    long idealUs = 156L * 8 * SECOND / mbit;
+    List<Flow> smalls = new ArrayList<>();
+    for (int peer = 0; peer < 39; peer++) {
+      long trip = wan.random.nextLong(leastTripMs, 341) * MS;
+      Crowd from = fanOut ? hub : new Crowd();
+      Crowd to = fanOut ? new Crowd() : hub;
+      wan.connect(from, out, to, back, trip).sendBacklog(backlog, 15 * (256 << 10));
+      smalls.add(
+          wan.connect(from, out, to, back, trip).sendFor(idealUs + 2 * SECOND, 13, () -> 1700));
+    }
+    wan.run(120 * SECOND);
+    long late =
+        smalls.stream().flatMap(flow -> flow.tookUs.stream()).filter(us -> us > 330 * MS).count();
+    int all = smalls.stream().mapToInt(flow -> flow.sent).sum();
+
+    assertThat(backlog.percentileMs(100) * MS).isLessThan(2 * idealUs + 4 * SECOND);
+    assertThat(late).isLessThan((fanOut ? 1 : 2) * all / 100);
+  }
+
+  @Test
+  void aReaderThatStopsHoldsTheSenderBack() {
+    near.peer().reads = false;
+    Flow backlog = near.sendBacklog(new Flow(), 48 << 20);
+    wan.run(20 * SECOND);
+    assertThat(near.link.unsentBytes()).isBetween(16L << 20, 17L << 20);
+
+    near.peer().reads = true;
+    near.peer().flush();
+    wan.run(20 * SECOND);
+    assertThat(backlog.tookUs).hasSize(backlog.sent);
+  }
+
+  @Test
+  void everySizeArrivesWholeThoughAThirdIsLost() {
+    lose(0.33, 1);
+    var flow = new Flow();
+    for (int size = 8; size < 1 << 20; size += 1 + size / 7) {
+      near.send(flow, size);
+    }
+    wan.run(600 * SECOND);
+
+    assertThat(flow.tookUs).hasSize(flow.sent);
+  }
+
+  private void lose(double share, int burst) {
+    for (Wire wire : List.of(out, back)) {
+      wire.loss = share;
+      wire.burst = burst;
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package custody.transport.coded;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.carrier.Datagram;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.function.IntSupplier;
+
+/** Links over simulated wires, with a seeded clock. Every message is checked as it arrives. */
+final class Wan {
+  static final long MS = 1000;
+  static final long SECOND = 1000 * MS;
+
+  private record Event(long at, long order, Runnable action) {}
+
+  private record Posted(ByteBuffer bytes, long at, Flow flow) {}
+
+  final Random random;
+  long now = SECOND;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
+  private final Map<Long, Posted> underWay = new HashMap<>();
+  private long order;
+
+  Wan(long seed) {
+    random = new Random(seed);
+  }
+
+  void after(long us, Runnable action) {
+    events.add(new Event(now + us, order++, action));
+  }
+
+  void run(long us) {
+    long end = now + us;
+    while (!events.isEmpty() && events.peek().at <= end) {
+      Event next = events.remove();
+      now = next.at;
+      next.action.run();
+    }
+    now = end;
+  }
+
+  /** The sizes of states in the brief, as messages. */
+  int mix() {
+    int draw = random.nextInt(100);
+    return 600
+        + (draw < 70
+            ? random.nextInt(256, 2048)
+            : draw < 90 ? 16 << 10 : draw < 98 ? 64 << 10 : 256 << 10);
+  }
+
+  /** One direction of a wire, which links may share. */
+  final class Wire {
+    double mbit = 10_000;
+    long queueUs = 50 * MS;
+    double loss;
+    int burst = 1;
+    long jitterUs;
+    long cutUntil;
+    long stalledUntil;
+    long bytes;
+    private double freeAt;
+    private int losing;
+
+    void carry(int size, long delayUs, Runnable arrive) {
+      bytes += size;
+      if (losing == 0 && random.nextDouble() < loss / burst) {
+        losing = burst == 1 ? 1 : random.nextInt(burst / 2, 3 * burst / 2 + 1);
+      }
+      if (losing > 0) {
+        losing--;
+      } else if (now >= cutUntil && freeAt - now <= queueUs) {
+        freeAt = Math.max(freeAt, (double) Math.max(now, stalledUntil)) + size * 8 / mbit;
+        after((long) freeAt - now + delayUs + random.nextLong(jitterUs + 1), arrive);
+      }
+    }
+  }
+
+  /** Messages of one kind, and how long each took. */
+  static final class Flow {
+    final List<Long> tookUs = new ArrayList<>();
+    int sent;
+    long bytes;
+    long lastArrivedAt;
+
+    long percentileMs(double percent) {
+      assertThat(tookUs).as("every message arrives").hasSize(sent);
+      return tookUs.stream().sorted().toList().get((int) (percent / 100 * (sent - 1))) / MS;
+    }
+  }
+
+  /** One end of a link. */
+  final class End {
+    final CodedLink link;
+    boolean reads = true;
+    private End peer = this;
+    private long wakeAt = Long.MAX_VALUE;
+
+    End(Crowd crowd, Wire out, long delayUs) {
+      link =
+          new CodedLink(
+              crowd,
+              datagram -> {
+                assertThat(datagram.getSerializedSize() <= 1169).as("it fits a packet").isTrue();
+                out.carry(CodedLink.wireBytes(datagram), delayUs, () -> peer.receive(datagram));
+              });
+    }
+
+    void send(Flow flow, int size) {
+      var bytes = new byte[size];
+      random.nextBytes(bytes);
+      ByteBuffer.wrap(bytes).putLong(++order);
+      underWay.put(order, new Posted(ByteBuffer.wrap(bytes.clone()), now, flow));
+      flow.sent++;
+      link.send(bytes, now);
+      flush();
+    }
+
+    /** Sends at random moments, so many a second. */
+    Flow sendFor(long us, double perSecond, IntSupplier size) {
+      var flow = new Flow();
+      for (double at = 0; at < us; at += random.nextExponential() * SECOND / perSecond) {
+        after((long) at, () -> send(flow, size.getAsInt()));
+      }
+      return flow;
+    }
+
+    Flow sendBacklog(Flow flow, long bytes) {
+      for (long sent = 0; sent < bytes; sent += 256 << 10) {
+        send(flow, 256 << 10);
+      }
+      return flow;
+    }
+
+    private void receive(Datagram datagram) {
+      link.receive(datagram, now);
+      flush();
+    }
+
+    void flush() {
+      for (byte[] bytes; reads && (bytes = link.take()) != null; ) {
+        Posted posted = underWay.remove(ByteBuffer.wrap(bytes).getLong());
+        assertThat(posted).as("it arrives once").isNotNull();
+        assertThat(posted.bytes.equals(ByteBuffer.wrap(bytes)))
+            .as("it arrives as it was sent")
+            .isTrue();
+        posted.flow.tookUs.add(now - posted.at);
+        posted.flow.bytes += bytes.length;
+        posted.flow.lastArrivedAt = now;
+      }
+      long dueAt = link.flush(now);
+      if (dueAt < wakeAt) {
+        wakeAt = Math.max(dueAt, now + MS);
+        long mine = wakeAt;
+        after(
+            wakeAt - now,
+            () -> {
+              if (wakeAt == mine) {
+                wakeAt = Long.MAX_VALUE;
+                flush();
+              }
+            });
+      }
+    }
+
+    End peer() {
+      return peer;
+    }
+  }
+
+  /** Returns the near end. */
+  End connect(Crowd near, Wire out, Crowd far, Wire back, long roundTripUs) {
+    var one = new End(near, out, roundTripUs / 2);
+    one.peer = new End(far, back, roundTripUs / 2);
+    one.peer.peer = one;
+    return one;
+  }
+}
