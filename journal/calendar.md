@@ -94,3 +94,7 @@ first steps it does not measure rounds on demand.
 The simulator judges by the true time and by the job's own delays, never by the sink's. Honest workers seldom write early
 and never replay wrongly, so seeds also jump their clocks and change their code. The changed code keeps the effects and alters only the
 state. `lab/planted` has a sink that ignores delays, one that trusts its fastest clock, and one that ignores hashes.
+
+One seed in 3,000 then found a wrong guess: that a calendar which is behind harms nothing until it is mended. With one replica down and
+one clock slow, the sink told a zone a time that was hours old. The zone's own clock was behind too, so its arrivals slept on
+after both were right. The sink now tells zones no time while its clocks disagree, and they count on from the last.

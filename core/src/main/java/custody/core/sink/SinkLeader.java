@@ -73,8 +73,11 @@ public final class SinkLeader implements Leader {
     });
   }
 
+  /**
+   * A calendar in doubt may be hours behind, and the zone would let jobs sleep that much longer.
+   */
   private Reply.Builder dated(Reply.Builder reply) {
-    if (reply.hasAdvance()) {
+    if (reply.hasAdvance() && calendar.isAgreed()) {
       reply.getAdvanceBuilder().setTimeMs(calendar.reachedMs());
     }
     return reply;

@@ -40,7 +40,16 @@ final class SinkTerm extends Term implements Clocks {
   }
 
   void stopFollower() {
-    downReplica = world.dice.pick(FOLLOWERS);
+    stop(world.dice.pick(FOLLOWERS));
+  }
+
+  /** Leaves no majority that agrees, if the wrong clock is far enough out. */
+  void stopRightFollower() {
+    stop(wrongReplica == 1 ? 2 : 1);
+  }
+
+  private void stop(int follower) {
+    downReplica = follower;
     world.trace.note("replica %d of %s is down", downReplica, site.name);
   }
 

@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -116,6 +117,19 @@ final class WorkersTest extends Script {
     moveSlowJob(z1, z2);
     moveSlowJob(z2, z3);
     replaceWorker(z3);
+    assertSlowJobPaysAfter(paidMs);
+  }
+
+  @Test
+  void aJobThatArrivesWhileBothCalendarsAreBehindIsOnTimeOnceTheSinksIsMended() {
+    long paidMs = createSlowJob();
+    SinkTerm sink = requireNonNull(world.sinks.getFirst().leader());
+    sink.stopRightFollower();
+    sink.setWrongClock(-3_600_000);
+    requireNonNull(z2.leader()).jumpClocks(0, -3_600_000);
+    seconds(5);
+    moveSlowJob(z1, z2);
+    sink.setWrongClock(0);
     assertSlowJobPaysAfter(paidMs);
   }
 
