@@ -28,6 +28,7 @@ public final class Access {
               START_DRAIN,
               UPDATE_DRAIN,
               REOPEN,
+              CLOSE,
               SET_ROSTER ->
               servedIf(!sink, site) && operator;
           case GET_JOB,

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a quorum's signatures, only ever on the newest root, so one covers all that waited. */
-final class Certifier {
+public final class Certifier {
   private static final int ASK_AGAIN_MS = 100;
 
   private static final int ROLL_CALL_EVERY_MS = 2000;
@@ -35,25 +35,25 @@ final class Certifier {
   }
 
   /** The newest certificate, unless the roster that signed it has been replaced. */
-  @Nullable Certificate newest() {
+  public @Nullable Certificate newest() {
     return newest != null && newest.getRosterVersion() == state.roster().version() ? newest : null;
   }
 
   /** Runs the action once every record written so far is certified. */
-  void whenCertified(Consumer<Certificate> action) {
+  public void whenCertified(Consumer<Certificate> action) {
     waiters.add(new Waiter(state.archive().tree().size(), action));
   }
 
-  int waiting() {
+  public int waiting() {
     return waiters.size();
   }
 
   /** How long the present round has lacked a quorum. */
-  long uncertifiedMs() {
+  public long uncertifiedMs() {
     return round == null ? 0 : host.monotonicMs() - begunMs;
   }
 
-  void onCosignature(long size, Cosignature cosignature) {
+  public void onCosignature(long size, Cosignature cosignature) {
     Roster roster = state.roster();
     if (round == null
         || round.getSize() != size
@@ -73,7 +73,7 @@ final class Certifier {
    * A replica that signs another root is found out here. It is asked about a size that it has had
    * time to reach.
    */
-  void tick() {
+  public void tick() {
     if (host.monotonicMs() - calledMs >= ROLL_CALL_EVERY_MS) {
       calledMs = host.monotonicMs();
       host.callRoll(sizeToCall);
@@ -81,7 +81,7 @@ final class Certifier {
     }
   }
 
-  void flush() {
+  public void flush() {
     ask();
     Certificate certificate = newest();
     while (certificate != null

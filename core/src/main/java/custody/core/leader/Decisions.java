@@ -34,18 +34,18 @@ import org.jspecify.annotations.Nullable;
  * Makes the commands that hold a decision: a rule's verdict, a worker or a reason (R15). Replicas
  * only copy these from the log, so a release may change anything here.
  */
-record Decisions(ZoneState zone) {
+public record Decisions(ZoneState zone) {
   private static final int DEFAULT_EVICTIONS_PER_MINUTE = 6000;
 
   /** The versions of the two policies that let a job go to some zone. */
-  record Basis(long policyVersion, long peerPolicyVersion) {}
+  public record Basis(long policyVersion, long peerPolicyVersion) {}
 
-  Basis basis(String to) {
+  public Basis basis(String to) {
     return new Basis(
         zone.policy().getVersion(), zone.peers().get(to).getAdvert().getPolicy().getVersion());
   }
 
-  Command.Builder create(CreateJob job, long allowedByVersion) {
+  public Command.Builder create(CreateJob job, long allowedByVersion) {
     Head head = Head.newBuilder().setJob(job.getJob()).setKind(job.getKind()).build();
     return Command.newBuilder()
         .setCreate(
@@ -55,7 +55,7 @@ record Decisions(ZoneState zone) {
   }
 
   /** A run of one. */
-  Command.Builder seal(SealJob.Builder move, Basis allowedBy) {
+  public Command.Builder seal(SealJob.Builder move, Basis allowedBy) {
     return Command.newBuilder()
         .setSeal(
             SealJobs.newBuilder()
@@ -77,7 +77,7 @@ record Decisions(ZoneState zone) {
   }
 
   /** Null if the envelopes are malformed. Each replica checks that they are certified. */
-  Command.@Nullable Builder receive(Envelopes envelopes) {
+  public Command.@Nullable Builder receive(Envelopes envelopes) {
     if (envelopes.getParcelsCount() != envelopes.getSeals().getRecordsCount()) {
       return null;
     }
@@ -107,7 +107,7 @@ record Decisions(ZoneState zone) {
     }
   }
 
-  Command.Builder settle(OpenBundle verdicts) {
+  public Command.Builder settle(OpenBundle verdicts) {
     var run = SettleJobs.newBuilder().setVerdicts(verdicts.bundle());
     for (int offset = 0; offset < verdicts.records().size(); offset++) {
       CustodyRecord verdict = verdicts.records().get(offset).record();
@@ -119,7 +119,7 @@ record Decisions(ZoneState zone) {
     return Command.newBuilder().setSettle(run);
   }
 
-  Command.Builder assign(String job, long epoch, boolean fenced) {
+  public Command.Builder assign(String job, long epoch, boolean fenced) {
     JobRow row = zone.jobs().getActive(job);
     return Command.newBuilder()
         .setAssign(
@@ -132,7 +132,7 @@ record Decisions(ZoneState zone) {
                     "worker " + row.getWorker() + (fenced ? " was fenced" : " went silent")));
   }
 
-  Command.Builder policy(SetPolicyRequest request, long outOfPlace) {
+  public Command.Builder policy(SetPolicyRequest request, long outOfPlace) {
     Policy old = zone.policy();
     Policy policy = request.getPolicy().toBuilder().setVersion(old.getVersion() + 1).build();
     var adopt = AdoptPolicy.newBuilder().setPolicy(policy);

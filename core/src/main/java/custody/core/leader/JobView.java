@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Jobs as the log has them, plus what the sink has confirmed since, and a way to wait on them. */
-final class JobView {
+public final class JobView {
   private static final int MAX_WATCHED = 250_000;
 
   private final Jobs jobs;
@@ -23,44 +23,44 @@ final class JobView {
     this.jobs = jobs;
   }
 
-  JobRow get(String job) {
+  public JobRow get(String job) {
     return confirmed(job, jobs.get(job));
   }
 
   /** The job's logged row, with what the sink has confirmed since. */
-  JobRow confirmed(String job, JobRow logged) {
+  public JobRow confirmed(String job, JobRow logged) {
     Advanced answer = unlogged.get(job);
     return answer == null ? logged : Confirmations.after(logged, answer);
   }
 
   /** The highest epoch that the sink is known to have ended, given the job's logged row. */
-  long endedEpoch(String job, JobRow logged) {
+  public long endedEpoch(String job, JobRow logged) {
     return Math.max(
         logged.getEndedEpoch(),
         unlogged.getOrDefault(job, Advanced.getDefaultInstance()).getEndedEpoch());
   }
 
   /** The sink never takes back a confirmation, so nothing need wait for the log to have it. */
-  void onTaken(Advanced answer) {
+  public void onTaken(Advanced answer) {
     unlogged.merge(
         answer.getJob(),
         answer,
         (old, next) -> next.getPosition() >= old.getPosition() ? next : old);
   }
 
-  void onLogged(Advanced answer) {
+  public void onLogged(Advanced answer) {
     unlogged.remove(answer.getJob(), answer);
   }
 
   /** Runs the check now, and after each change to the job, until it returns true. */
-  void watch(String job, BooleanSupplier check) {
+  public void watch(String job, BooleanSupplier check) {
     if (!check.getAsBoolean()) {
       watches.computeIfAbsent(job, _ -> new ArrayList<>(1)).add(check);
     }
   }
 
   /** R6: runs the action once the sink has ended the retired job's last epoch, or refused to. */
-  void awaitEnd(String job, Consumer<JobRow> action) {
+  public void awaitEnd(String job, Consumer<JobRow> action) {
     watch(
         job,
         () -> {
@@ -73,23 +73,23 @@ final class JobView {
         });
   }
 
-  boolean isCrowded() {
+  public boolean isCrowded() {
     return watches.size() > MAX_WATCHED;
   }
 
-  void onChanged(String job) {
+  public void onChanged(String job) {
     List<BooleanSupplier> checks = watches.remove(job);
     if (checks != null) {
       checks.forEach(check -> watch(job, check));
     }
   }
 
-  static boolean holds(JobRow row, long epoch) {
+  public static boolean holds(JobRow row, long epoch) {
     return row.getStanding() == JobRow.Standing.HELD && row.getHead().getEpoch() == epoch;
   }
 
   /** R6: whether the sink has ended the epoch of the job's last record here. */
-  static boolean hasEnded(JobRow row) {
+  public static boolean hasEnded(JobRow row) {
     return row.getEndedEpoch() >= row.getHead().getEpoch();
   }
 }

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** What all the parts of one term's leader share. */
-record Term(
+public record Term(
     long number,
     ZoneState state,
     ZoneHost host,
@@ -35,20 +35,20 @@ record Term(
         new JobView(state.jobs()));
   }
 
-  Decisions decide() {
+  public Decisions decide() {
     return new Decisions(state);
   }
 
-  long nowMs() {
+  public long nowMs() {
     return host.monotonicMs();
   }
 
-  int setting(Setting setting) {
+  public int setting(Setting setting) {
     return setting.in(settings);
   }
 
   /** Logs a command, and answers with its refusal or with the result. */
-  void commit(Command.Builder command, Answer answer, Supplier<Reply.Builder> result) {
+  public void commit(Command.Builder command, Answer answer, Supplier<Reply.Builder> result) {
     if (proposals.isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }

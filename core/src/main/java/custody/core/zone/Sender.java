@@ -40,13 +40,14 @@ record Sender(ZoneState zone, Scribe scribe) {
       if (ZoneState.holds(row, run.getEpochs(i))
           && Confirmations.hasRoom(row)
           && zone.transfers().get(run.getJobs(i), run.getEpochs(i)) == null) {
-        leaves.add(seal(run, row, run.getCheckpoints(i)));
+        String requestId = run.getRequestIdsCount() > 0 ? run.getRequestIds(i) : run.getRequestId();
+        leaves.add(seal(run, row, run.getCheckpoints(i), requestId));
       }
     }
     return leaves;
   }
 
-  private long seal(SealJobs run, JobRow row, Checkpoint checkpoint) {
+  private long seal(SealJobs run, JobRow row, Checkpoint checkpoint, String requestId) {
     Head head = row.getHead();
     String job = head.getJob();
     Stay stay =
@@ -67,7 +68,7 @@ record Sender(ZoneState zone, Scribe scribe) {
                 .setStep(stay.getStep())
                 .setRequestedBy(run.getRequestedBy())
                 .setReason(run.getReason())
-                .setRequestId(run.getRequestId())
+                .setRequestId(requestId)
                 .setPolicyVersion(run.getPolicyVersion()));
     Transfer transfer =
         Transfer.newBuilder()

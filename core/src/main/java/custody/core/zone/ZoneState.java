@@ -151,6 +151,7 @@ public final class ZoneState {
       case UPDATE_DRAIN -> drains.update(command.getUpdateDrain(), entry.timeMs());
       case LEAVE_BEHIND -> drains.leaveBehind(command.getLeaveBehind(), entry.timeMs());
       case REOPEN -> governance.reopen();
+      case CLOSE -> readvertise().setClosed(true);
       case LEARN_SITE -> governance.learnSite(command.getLearnSite());
       case SET_ROSTER -> governance.setRoster(command.getSetRoster());
       case LEARN_ADVERT -> governance.learnAdvert(command.getLearnAdvert());
