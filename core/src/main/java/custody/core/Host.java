@@ -17,4 +17,7 @@ public interface Host {
    * Runs the action once a majority has confirmed, after this call, that the leader still leads.
    */
   void afterBarrier(Runnable action);
+
+  /** Has the leader flushed again soon, after any input that waits, and before the next tick. */
+  default void askForTurn() {}
 }

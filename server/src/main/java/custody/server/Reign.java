@@ -18,6 +18,7 @@ final class Reign implements Host, Loop.Chores {
   private final long term;
   private final Replica replica;
   private final Membership membership;
+  private final Loop loop;
   private final Leader leader;
   private final Set<Consumer<Throwable>> calls = new HashSet<>();
   private final List<Runnable> afterFlush = new ArrayList<>();
@@ -27,6 +28,7 @@ final class Reign implements Host, Loop.Chores {
     this.term = term;
     this.replica = replica;
     this.membership = membership;
+    this.loop = loop;
     this.leader =
         machine.lead(
             term,
@@ -116,5 +118,10 @@ final class Reign implements Host, Loop.Chores {
   @Override
   public void afterBarrier(Runnable action) {
     replica.afterBarrier(term, action);
+  }
+
+  @Override
+  public void askForTurn() {
+    loop.execute(() -> {});
   }
 }

@@ -120,4 +120,9 @@ final class ZoneWiring implements ZoneHost {
   public void afterBarrier(Runnable action) {
     host.afterBarrier(action);
   }
+
+  @Override
+  public void askForTurn() {
+    host.askForTurn();
+  }
 }

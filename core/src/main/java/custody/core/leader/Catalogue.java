@@ -7,31 +7,27 @@ import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.JobInfo.Status;
 import custody.api.LinkInfo;
-import custody.api.ListJobsReply;
-import custody.api.ListJobsRequest;
-import custody.api.ListTransfersReply;
-import custody.api.ListTransfersRequest;
+import custody.api.Policy;
 import custody.api.TransferInfo;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
-import custody.core.Inputs;
+import custody.core.queries.LeaderView;
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
 import custody.core.rows.Transfer;
 import custody.core.zone.Confirmations;
-import custody.core.zone.Routing;
 import custody.core.zone.ZoneState;
 import custody.lineage.Labels;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the zone, its jobs and its transfers. */
 record Catalogue(
-    Term term, Links links, SinkLinks sink, Crew crew, Evictor evictor, Latencies latencies) {
-  private static final int SCANNED_PER_PAGE = 5000;
-
-  /** R16: why a job failed may quote its state, so other sites are told less. */
-  JobInfo describe(String job, boolean ownSite) {
+    Term term, Links links, SinkLinks sink, Crew crew, Evictor evictor, Latencies latencies)
+    implements LeaderView {
+  @Override
+  public JobInfo describe(String job, boolean ownSite) {
     JobRow row = term.jobs().get(job);
     Head head = row.getHead();
     var info =
@@ -80,55 +76,27 @@ record Catalogue(
     return info.setStatus(Status.WAITING).setProblem(awaited);
   }
 
-  ListJobsReply.Builder list(ListJobsRequest request, boolean ownSite) {
-    Predicate<Head> labelled = Routing.labelled(request.getLabelsMap());
-    int limit = Inputs.pageSize(request.getLimit());
-    var reply = ListJobsReply.newBuilder();
-    String next =
-        term.state()
-            .jobs()
-            .page(
-                request.getAfter(),
-                request.getLabelsCount() == 0 ? limit : SCANNED_PER_PAGE,
-                job -> {
-                  if (reply.getJobsCount() < limit
-                      && labelled.test(term.state().jobs().get(job).getHead())) {
-                    JobInfo info = describe(job, ownSite);
-                    if (info.getStatus() != Status.DEPARTED && info.getStatus() != Status.RETIRED) {
-                      reply.addJobs(info);
-                    }
-                  }
-                });
-    boolean cutShort = request.getLabelsCount() > 0 && reply.getJobsCount() == limit;
-    return reply.setNext(cutShort ? reply.getJobs(limit - 1).getJob() : next);
+  @Override
+  public TransferInfo describe(Transfer transfer) {
+    Head seal = transfer.getSeal();
+    return TransferInfo.newBuilder()
+        .setJob(seal.getJob())
+        .setEpoch(seal.getEpoch())
+        .setTo(seal.getPeer())
+        .setAgeMs(ageMs(transfer))
+        .setReason(term.state().archive().record(transfer.getLeaf()).getReason())
+        .setWaitingFor(awaited(transfer))
+        .build();
   }
 
-  ListTransfersReply.Builder list(ListTransfersRequest request) {
-    if (!request.getTo().isEmpty()) {
-      term.state().routing().checkZone(request.getTo());
-    }
-    var reply = ListTransfersReply.newBuilder();
-    String next =
-        term.state()
-            .transfers()
-            .page(
-                request.getAfter(),
-                Inputs.pageSize(request.getLimit()),
-                transfer -> {
-                  Head seal = transfer.getSeal();
-                  if (request.getTo().isEmpty() || request.getTo().equals(seal.getPeer())) {
-                    reply.addTransfers(
-                        TransferInfo.newBuilder()
-                            .setJob(seal.getJob())
-                            .setEpoch(seal.getEpoch())
-                            .setTo(seal.getPeer())
-                            .setAgeMs(ageMs(transfer))
-                            .setReason(
-                                term.state().archive().record(transfer.getLeaf()).getReason())
-                            .setWaitingFor(awaited(transfer)));
-                  }
-                });
-    return reply.setNext(next);
+  @Override
+  public @Nullable String objection(Head job, String to, Policy own) {
+    return new Destinations(term, links, sink).objection(job, to, own);
+  }
+
+  @Override
+  public void whenCertified(Consumer<Certificate> action) {
+    term.certifier().whenCertified(action);
   }
 
   private String awaited(Transfer transfer) {
@@ -146,7 +114,8 @@ record Catalogue(
         + (link.neighbour().isSilent() ? ", which is silent" : "");
   }
 
-  ZoneInfo.Builder zone() {
+  @Override
+  public ZoneInfo.Builder zone() {
     ZoneState state = term.state();
     List<Hand> hands =
         crew.roll().hands().stream().filter(hand -> state.workers().isLive(hand.id)).toList();

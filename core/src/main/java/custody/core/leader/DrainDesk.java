@@ -10,10 +10,11 @@ import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
+import custody.core.queries.Previews;
+import custody.core.queries.Queries;
 import custody.core.rows.DrainRow;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
-import custody.core.zone.Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,42 +24,35 @@ import java.util.stream.Stream;
 /** Answers requests about drains, and runs each one that is unfinished. */
 final class DrainDesk {
   private static final int FEED_KEPT_MS = 30_000;
-  private static final int REASONS_SHOWN = 3;
-  private static final int MAX_DESTINATIONS = 1000;
 
   private final Term term;
   private final Links links;
   private final Sealer sealer;
   private final SinkLinks sink;
-  private final Previews previews;
+  private final Queries queries;
   private final Map<String, DrainRun> runs = new TreeMap<>();
   private final Map<String, DrainFeed> feeds = new TreeMap<>();
 
   /** The plans that have been proposed and not yet applied. */
   private final List<DrainPlan> starting = new ArrayList<>();
 
-  DrainDesk(Term term, Links links, Sealer sealer, SinkLinks sink) {
+  DrainDesk(Term term, Links links, Sealer sealer, SinkLinks sink, Queries queries) {
     this.term = term;
     this.links = links;
     this.sealer = sealer;
     this.sink = sink;
-    this.previews = new Previews(term, new Destinations(term, links, sink));
+    this.queries = queries;
   }
 
   void start(Caller caller, DrainPlan plan, Answer answer) {
-    check(plan);
+    Previews.check(plan);
     if (Governance.isEviction(Inputs.name("the drain's id", plan.getId()))) {
       throw Refused.invalid(
           "ids that begin with policy- are kept for a policy's evictions; choose another");
     }
     var drain = DrainInfo.newBuilder().setPlan(plan).setRequestedBy(caller.toString());
     // Judged here, since a log of 0.2.0 may hold rival drains that were both started.
-    term.barriers()
-        .after(
-            answer,
-            () ->
-                previews.count(
-                    plan, answer, total -> startUnlessKnown(drain.setTotal(total), answer)));
+    queries.count(caller, plan, answer, (total, to) -> startUnlessKnown(drain.setTotal(total), to));
   }
 
   private void startUnlessKnown(DrainInfo.Builder drain, Answer answer) {
@@ -142,43 +136,7 @@ final class DrainDesk {
         .after(answer, () -> feed(info(id).getPlan().getId()).watch(request.getCursor(), answer));
   }
 
-  void preview(DrainPlan plan, Answer answer) {
-    check(plan);
-    term.barriers()
-        .after(
-            answer,
-            () ->
-                previews.dryRun(
-                    plan,
-                    term.state().policy(),
-                    preview -> answer.send(Reply.newBuilder().setPreviewDrain(preview))));
-  }
-
-  Previews previews() {
-    return previews;
-  }
-
-  /** One line for why no destination will take a job. */
-  static String summarize(Stream<String> objections) {
-    List<String> reasons = objections.distinct().toList();
-    if (reasons.isEmpty()) {
-      return "there is no other zone";
-    }
-    String shown = String.join("; ", reasons.subList(0, Math.min(REASONS_SHOWN, reasons.size())));
-    return reasons.size() > REASONS_SHOWN
-        ? shown + "; and " + (reasons.size() - REASONS_SHOWN) + " more"
-        : shown;
-  }
-
-  private static void check(DrainPlan plan) {
-    Inputs.labels(plan.getLabelsMap());
-    Inputs.reason(plan.getReason());
-    Inputs.atMost("the drain", plan.getToCount(), MAX_DESTINATIONS, "destinations");
-    Rules.check("unless", plan.getUnless());
-  }
-
   void tick() {
-    previews.tick();
     startRuns();
   }
 

@@ -14,6 +14,7 @@ import custody.core.Setting;
 import custody.core.log.Command;
 import custody.core.log.LeaveBehind;
 import custody.core.log.SealJob;
+import custody.core.queries.Previews;
 import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.zone.Confirmations;
@@ -230,7 +231,7 @@ final class DrainRun {
     } else {
       blocked.put(
           job,
-          DrainDesk.summarize(
+          Previews.summarize(
               outlets.stream().map(outlet -> requireNonNull(objection(job, row, outlet)))));
     }
     return true;

@@ -20,6 +20,7 @@ import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
+import custody.core.queries.Queries;
 import custody.core.rows.Transfer;
 import custody.core.zone.Governance;
 import custody.core.zone.Rules;
@@ -28,7 +29,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers operators' requests to change the zone itself, and to abort a transfer. */
-record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrivals) {
+record GovernanceDesk(Term term, Links links, Queries queries, Arrivals arrivals) {
   private static final int MAX_SITE_BYTES = 64 << 10;
 
   /** Logs what the replica's configuration says and the log does not, and then opens the zone. */
@@ -68,19 +69,18 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrival
     Rules.check("leave", asked.getLeave());
     Rules.check("stay", asked.getStay());
     if (request.getDryRun()) {
-      term.barriers().after(answer, () -> preview(asked, answer));
+      term.barriers().after(answer, () -> preview(caller, asked, answer));
       return;
     }
     SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
     if (asked.getStay().isEmpty() || asked.getStay().equals(term.state().policy().getStay())) {
       adoptInTurn(change, 0, answer);
     } else {
-      drains
-          .previews()
-          .count(
-              Governance.eviction(asked).build(),
-              answer,
-              outOfPlace -> adoptInTurn(change, outOfPlace, answer));
+      queries.count(
+          caller,
+          Governance.eviction(asked).build(),
+          answer,
+          (outOfPlace, to) -> adoptInTurn(change, outOfPlace, to));
     }
   }
 
@@ -140,19 +140,19 @@ record GovernanceDesk(Term term, Links links, DrainDesk drains, Arrivals arrival
     return Command.newBuilder().setUpdateDrain(pace.setPerMinute(request.getEvictPerMinute()));
   }
 
-  private void preview(Policy asked, Answer answer) {
+  private void preview(Caller caller, Policy asked, Answer answer) {
     Policy policy = asked.toBuilder().setVersion(term.state().policy().getVersion() + 1).build();
     var reply = SetPolicyReply.newBuilder().setPolicy(policy);
     if (policy.getStay().isEmpty()) {
       answer.send(Reply.newBuilder().setSetPolicy(reply));
       return;
     }
-    drains
-        .previews()
-        .dryRun(
-            Governance.eviction(policy).build(),
-            policy,
-            preview -> answer.send(Reply.newBuilder().setSetPolicy(reply.setPreview(preview))));
+    queries.tryPolicy(
+        caller,
+        Governance.eviction(policy).build(),
+        policy,
+        answer,
+        preview -> Reply.newBuilder().setSetPolicy(reply.setPreview(preview)));
   }
 
   void reopen(Answer answer) {

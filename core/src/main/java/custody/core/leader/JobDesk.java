@@ -11,12 +11,14 @@ import custody.api.Reply;
 import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
 import custody.api.Shards;
+import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.RetireJob;
+import custody.core.queries.LeaderView;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.zone.Applied;
@@ -26,20 +28,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers requests to create and retire jobs. */
 final class JobDesk {
-  private static final int MAX_CREATING_BYTES = 48 << 20;
-  private static final int BYTES_BESIDE_STATE = 1000;
+  private static final int CREATING_BYTES = 96 << 20;
 
   private final Term term;
   private final Shards shards;
   private final List<Reservations> reservations;
-  private final Catalogue catalogue;
-  private long creatingBytes;
+  private final LeaderView leader;
 
-  JobDesk(Term term, SinkLinks sink, Catalogue catalogue) {
+  /** By shard, so that a dead one holds up only its own jobs. */
+  private final Allowance<Integer> creating =
+      new Allowance<>(CREATING_BYTES, "jobs are being created");
+
+  JobDesk(Term term, SinkLinks sink, LeaderView leader) {
     this.term = term;
     this.shards = sink.shards();
     this.reservations = sink.all().stream().map(link -> new Reservations(term, link)).toList();
-    this.catalogue = catalogue;
+    this.leader = leader;
   }
 
   void create(Caller caller, CreateJobRequest request, Answer answer) {
@@ -57,18 +61,8 @@ final class JobDesk {
                     ? ""
                     : Inputs.name("the request id", request.getRequestId()))
             .build();
-    if (creatingBytes > MAX_CREATING_BYTES) {
-      throw Refused.overloaded("jobs are being created");
-    }
-    int bytes = BYTES_BESIDE_STATE + request.getState().size();
-    creatingBytes += bytes;
-    var counted =
-        new Answer(
-            answer.id(),
-            reply -> {
-              creatingBytes -= bytes;
-              answer.caller().accept(reply);
-            });
+    Answer counted =
+        creating.take(shards.indexOf(command.getJob()), command.getSerializedSize(), answer);
     if (refusal(command) == null) {
       reserve(command, counted);
     } else {
@@ -225,7 +219,7 @@ final class JobDesk {
   }
 
   private Reply.Builder retired(String job, boolean already) {
-    JobInfo info = catalogue.describe(job, true);
+    JobInfo info = leader.describe(job, true);
     return Reply.newBuilder()
         .setRetireJob(
             RetireJobReply.newBuilder()

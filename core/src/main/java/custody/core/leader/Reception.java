@@ -1,6 +1,8 @@
 package custody.core.leader;
 
 import custody.api.Bundle;
+import custody.api.Caller;
+import custody.api.GetConsistencyRequest;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Ping;
@@ -8,6 +10,7 @@ import custody.api.Pong;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
+import custody.core.queries.Queries;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -20,15 +23,15 @@ final class Reception {
 
   private final Term term;
   private final SinkLinks sink;
-  private final Evidence evidence;
+  private final Queries queries;
   private final Arrivals arrivals;
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
 
-  Reception(Term term, SinkLinks sink, Evidence evidence) {
+  Reception(Term term, SinkLinks sink, Queries queries) {
     this.term = term;
     this.sink = sink;
-    this.evidence = evidence;
+    this.queries = queries;
     this.arrivals = new Arrivals(term);
   }
 
@@ -53,19 +56,24 @@ final class Reception {
           relay(call.getRelay(), sink.get(call.getShard()), reply);
         }
       }
-      case WITNESS ->
-          evidence.consistency(
-              call.getWitness(),
-              new Answer(
-                  0,
-                  answer -> {
-                    if (answer.hasGetConsistency()) {
-                      reply.accept(
-                          PeerAnswer.newBuilder().setWitness(answer.getGetConsistency()).build());
-                    }
-                  }));
+      case WITNESS -> witness(zone, call.getWitness(), reply);
       case CALL_NOT_SET -> {}
     }
+  }
+
+  private void witness(String zone, GetConsistencyRequest asked, Consumer<PeerAnswer> reply) {
+    var answer =
+        new Answer(
+            0,
+            result -> {
+              if (result.hasGetConsistency()) {
+                reply.accept(
+                    PeerAnswer.newBuilder().setWitness(result.getGetConsistency()).build());
+              }
+            });
+    Request request = Request.newBuilder().setGetConsistency(asked).build();
+    answer.attempt(
+        () -> queries.onRequest(new Caller(zone, Caller.Role.PEER, ""), request, answer));
   }
 
   /** Tells peers of a new policy or roster without waiting for them to ask. */

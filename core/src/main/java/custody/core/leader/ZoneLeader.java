@@ -18,6 +18,7 @@ import custody.core.Inputs;
 import custody.core.Leader;
 import custody.core.Setting;
 import custody.core.log.Command;
+import custody.core.queries.Queries;
 import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
 import custody.core.zone.Applied;
@@ -39,9 +40,8 @@ public final class ZoneLeader implements Leader {
   private final List<Advancer> advancers;
   private final Crew crew;
   private final Sealer sealer;
-  private final Evidence evidence;
+  private final Queries queries;
   private final Reception reception;
-  private final Catalogue catalogue;
   private final MoveDesk moves;
   private final JobDesk jobs;
   private final DrainDesk drains;
@@ -74,13 +74,13 @@ public final class ZoneLeader implements Leader {
     var destinations = new Destinations(term, links, sink);
     sealer = new Sealer(term, links, destinations, crew);
     evictor = new Evictor(term, destinations);
-    evidence = new Evidence(term);
-    reception = new Reception(term, sink, evidence);
-    catalogue = new Catalogue(term, links, sink, crew, evictor, latencies);
+    var catalogue = new Catalogue(term, links, sink, crew, evictor, latencies);
+    queries = new Queries(state, host, term.barriers(), catalogue);
+    reception = new Reception(term, sink, queries);
     moves = new MoveDesk(term, links, sink, sealer, latencies);
     jobs = new JobDesk(term, sink, catalogue);
-    drains = new DrainDesk(term, links, sealer, sink);
-    governance = new GovernanceDesk(term, links, drains, reception.arrivals());
+    drains = new DrainDesk(term, links, sealer, sink, queries);
+    governance = new GovernanceDesk(term, links, queries, reception.arrivals());
     governance.found(
         federation,
         foundingRoster,
@@ -110,7 +110,6 @@ public final class ZoneLeader implements Leader {
       case CREATE_JOB -> jobs.create(caller, request.getCreateJob(), answer);
       case RETIRE_JOB -> jobs.retire(caller, request.getRetireJob(), answer);
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
-      case PREVIEW_DRAIN -> drains.preview(request.getPreviewDrain().getPlan(), answer);
       case UPDATE_DRAIN -> drains.update(request.getUpdateDrain(), answer);
       case WATCH_DRAIN -> drains.watch(request.getWatchDrain(), answer);
       case ABORT -> governance.abort(request.getAbort(), answer);
@@ -118,35 +117,8 @@ public final class ZoneLeader implements Leader {
       case REOPEN -> governance.reopen(answer);
       case SET_ROSTER -> governance.setRoster(request.getSetRoster(), answer);
       case SET_SITE -> governance.setSite(request.getSetSite(), answer);
-      case GET_RECORDS -> evidence.records(request.getGetRecords(), answer);
-      case LIST_RECORDS -> evidence.list(request.getListRecords(), answer);
-      case GET_CONSISTENCY -> evidence.consistency(request.getGetConsistency(), answer);
-      default -> term.barriers().read(answer, () -> read(caller, request));
+      default -> queries.onRequest(caller, request, answer);
     }
-  }
-
-  private Reply.Builder read(Caller caller, Request request) {
-    boolean ownSite = caller.site().equals(term.state().name());
-    var reply = Reply.newBuilder();
-    return switch (request.getCallCase()) {
-      case GET_JOB ->
-          reply.setGetJob(
-              catalogue.describe(
-                  Inputs.name("the job's id", request.getGetJob().getJob()), ownSite));
-      case LIST_JOBS -> reply.setListJobs(catalogue.list(request.getListJobs(), ownSite));
-      case LIST_TRANSFERS -> reply.setListTransfers(catalogue.list(request.getListTransfers()));
-      case GET_ZONE -> reply.setGetZone(catalogue.zone());
-      case GET_POLICY -> reply.setGetPolicy(term.state().policy());
-      case GET_DRAIN ->
-          reply.setGetDrain(
-              term.state()
-                  .drains()
-                  .describe(
-                      Inputs.name("the drain's id", request.getGetDrain().getId()),
-                      request.getGetDrain().getAfter()));
-      default ->
-          throw new IllegalArgumentException(request.getCallCase() + " is not a zone's call");
-    };
   }
 
   /** Takes a call from another zone's leader, whose name its certificate gave. */
@@ -250,6 +222,7 @@ public final class ZoneLeader implements Leader {
     settled.forEach(term.jobs()::onChanged);
     changed.forEach(evictor::onChanged);
     settled.forEach(evictor::onChanged);
+    changed.forEach(queries::onChanged);
     term.proposals().onApplied(results);
   }
 
@@ -292,6 +265,7 @@ public final class ZoneLeader implements Leader {
     }
     term.proposals().flush();
     term.barriers().flush();
+    queries.flush();
   }
 
   @Override

@@ -88,6 +88,11 @@ abstract class Term implements Host {
         });
   }
 
+  @Override
+  public void askForTurn() {
+    world.time.after(0, () -> loop.run(() -> {}));
+  }
+
   private void whileLeading(Runnable action) {
     loop.run(() -> {
       if (!deposed) {

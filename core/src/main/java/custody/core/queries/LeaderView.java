@@ -1,0 +1,27 @@
+package custody.core.queries;
+
+import custody.api.Certificate;
+import custody.api.Head;
+import custody.api.JobInfo;
+import custody.api.Policy;
+import custody.api.TransferInfo;
+import custody.api.ZoneInfo;
+import custody.core.rows.Transfer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows beyond the replicated state. No call's cost grows with the zone's jobs. */
+public interface LeaderView {
+  /** R16: why a job failed may quote its state, so other sites are told less. */
+  JobInfo describe(String job, boolean ownSite);
+
+  TransferInfo describe(Transfer transfer);
+
+  ZoneInfo.Builder zone();
+
+  /** Why the job could not be sealed there now, if this zone had that policy. */
+  @Nullable String objection(Head job, String to, Policy own);
+
+  /** Runs the action once every record written so far is certified. */
+  void whenCertified(Consumer<Certificate> action);
+}

@@ -1,0 +1,137 @@
+package custody.core.queries;
+
+import custody.api.DrainPlan;
+import custody.api.DrainPreview;
+import custody.api.Head;
+import custody.api.LeftJob;
+import custody.api.Limits;
+import custody.api.Policy;
+import custody.core.Inputs;
+import custody.core.rows.JobRow;
+import custody.core.zone.Routing;
+import custody.core.zone.Rules;
+import custody.core.zone.ZoneState;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Says what a drain would do, before it starts. */
+public final class Previews {
+  private static final int REASONS_SHOWN = 3;
+  private static final int MAX_DESTINATIONS = 1000;
+
+  private final ZoneState state;
+  private final LeaderView leader;
+
+  Previews(ZoneState state, LeaderView leader) {
+    this.state = state;
+    this.leader = leader;
+  }
+
+  /** Throws {@link custody.core.Refused} if no drain could have this plan. */
+  public static void check(DrainPlan plan) {
+    Inputs.labels(plan.getLabelsMap());
+    Inputs.reason(plan.getReason());
+    Inputs.atMost("the drain", plan.getToCount(), MAX_DESTINATIONS, "destinations");
+    Rules.check("unless", plan.getUnless());
+  }
+
+  /** One line for why no destination will take a job. */
+  public static String summarize(Stream<String> objections) {
+    List<String> reasons = objections.distinct().toList();
+    if (reasons.isEmpty()) {
+      return "there is no other zone";
+    }
+    String shown = String.join("; ", reasons.subList(0, Math.min(REASONS_SHOWN, reasons.size())));
+    return reasons.size() > REASONS_SHOWN
+        ? shown + "; and " + (reasons.size() - REASONS_SHOWN) + " more"
+        : shown;
+  }
+
+  /** How many jobs it selects. */
+  Work count(DrainPlan plan, LongConsumer next) {
+    Predicate<Head> selector = state.routing().selector(plan);
+    long[] total = {0};
+    return scan(job -> total[0] += selector.test(job) ? 1 : 0, () -> next.accept(total[0]));
+  }
+
+  /** Where its jobs would go if the zone had that policy, and what blocks the rest. */
+  Work dryRun(DrainPlan plan, Policy policy, Consumer<DrainPreview.Builder> next) {
+    Routing routing = state.routing();
+    List<String> destinations = routing.destinations(plan);
+    Predicate<Head> selector = routing.selector(plan);
+    Function<Head, @Nullable LeftJob> failures = routing.failures(plan);
+    var preview = DrainPreview.newBuilder();
+    return scan(
+        job -> {
+          LeftJob failed = failures.apply(job);
+          if (failed != null) {
+            preview.setRuleFailed(preview.getRuleFailed() + 1);
+            if (preview.getRuleFailedJobsCount() < Limits.PAGE_ITEMS) {
+              preview.addRuleFailedJobs(failed);
+            }
+          } else if (selector.test(job)) {
+            place(job, destinations, policy, preview.setMatching(preview.getMatching() + 1));
+          }
+        },
+        () -> next.accept(preview));
+  }
+
+  private void place(
+      Head job, List<String> destinations, Policy policy, DrainPreview.Builder preview) {
+    var objections = new ArrayList<String>();
+    String emptiest = null;
+    long fewest = Long.MAX_VALUE;
+    for (String zone : destinations) {
+      long count = preview.getDestinationsOrDefault(zone, 0);
+      String objection = count < fewest ? leader.objection(job, zone, policy) : null;
+      if (objection != null) {
+        objections.add(objection);
+      } else if (count < fewest) {
+        emptiest = zone;
+        fewest = count;
+      }
+    }
+    if (emptiest != null) {
+      preview.putDestinations(emptiest, fewest + 1);
+      if (preview.getMovableJobsCount() < Limits.PAGE_ITEMS) {
+        preview.addMovableJobs(job.getJob());
+      }
+      return;
+    }
+    String reason = summarize(objections.stream());
+    preview.putBlocked(reason, preview.getBlockedOrDefault(reason, 0) + 1);
+    if (preview.getBlockedJobsCount() < Limits.PAGE_ITEMS) {
+      preview.addBlockedJobs(LeftJob.newBuilder().setJob(job.getJob()).setReason(reason));
+    }
+  }
+
+  /** Visits the jobs that are held both at its first step and when their turn comes. */
+  private Work scan(Consumer<Head> visitor, Runnable onDone) {
+    return new Work() {
+      private @Nullable Iterator<String> jobs;
+
+      @Override
+      public boolean step() {
+        if (jobs == null) {
+          jobs = state.jobs().activeIds().toList().iterator();
+        }
+        if (!jobs.hasNext()) {
+          onDone.run();
+          return false;
+        }
+        JobRow row = state.jobs().getActive(jobs.next());
+        if (row.getStanding() == JobRow.Standing.HELD) {
+          visitor.accept(row.getHead());
+        }
+        return true;
+      }
+    };
+  }
+}

@@ -1,0 +1,171 @@
+package custody.core.queries;
+
+import custody.api.Caller;
+import custody.api.Certificate;
+import custody.api.DrainPlan;
+import custody.api.DrainPreview;
+import custody.api.GetDrainRequest;
+import custody.api.Policy;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Request.CallCase;
+import custody.core.Allowance;
+import custody.core.Answer;
+import custody.core.Barriers;
+import custody.core.Host;
+import custody.core.Inputs;
+import custody.core.queries.Turns.Line;
+import custody.core.zone.Drains;
+import custody.core.zone.ZoneState;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Answers every call that only reads. A query is counted against its caller, waits until the leader
+ * is known to be current, and then takes {@link Turns}.
+ */
+public final class Queries {
+  private static final int REQUEST_BYTES = 1 << 20;
+  private static final int WAITING_BYTES = 8 << 20;
+
+  /** A scan of the whole zone counts as this much, so that a line takes only a few. */
+  private static final int SCAN_BYTES = WAITING_BYTES / 32;
+
+  private final ZoneState state;
+  private final Barriers barriers;
+  private final LeaderView leader;
+  private final Turns turns;
+  private final LabelIndex labels;
+  private final Previews previews;
+  private final Evidence evidence;
+  private final Allowance<Line> allowance = new Allowance<>(WAITING_BYTES, "reads are waiting");
+
+  public Queries(ZoneState state, Host host, Barriers barriers, LeaderView leader) {
+    this.state = state;
+    this.barriers = barriers;
+    this.leader = leader;
+    this.turns = new Turns(host);
+    this.labels = new LabelIndex(state.jobs());
+    this.previews = new Previews(state, leader);
+    this.evidence = new Evidence(state);
+  }
+
+  /** Throws {@link custody.core.Refused} if the request is bad, or its caller has too many. */
+  public void onRequest(Caller caller, Request request, Answer answer) {
+    int bytes = request.getSerializedSize();
+    Inputs.atMost("the request", bytes, REQUEST_BYTES, "bytes");
+    boolean ownSite = caller.site().equals(state.name());
+    var line = new Line(caller, request.getCallCase());
+    var call = new Call(line, bytes, answer);
+    var reply = Reply.newBuilder();
+    switch (request.getCallCase()) {
+      case GET_JOB -> {
+        // A move begins with this call, so it waits for no turn.
+        String job = Inputs.name("the job's id", request.getGetJob().getJob());
+        barriers.read(answer, () -> reply.setGetJob(leader.describe(job, ownSite)));
+      }
+      case GET_ZONE -> call.read(() -> reply.setGetZone(leader.zone()));
+      case GET_POLICY -> call.read(() -> reply.setGetPolicy(state.policy()));
+      case GET_DRAIN -> {
+        GetDrainRequest asked = request.getGetDrain();
+        String id = Inputs.name("the drain's id", asked.getId());
+        call.read(() -> reply.setGetDrain(state.drains().describe(id, asked.getAfter())));
+      }
+      case LIST_JOBS ->
+          call.work(to ->
+              new JobPage(
+                  state.jobs(),
+                  labels,
+                  request.getListJobs(),
+                  job -> leader.describe(job, ownSite),
+                  to));
+      case LIST_TRANSFERS ->
+          call.work(to -> new TransferPage(state, leader, request.getListTransfers(), to));
+      case GET_RECORDS ->
+          call.certified((by, to) -> new LineagePage(state, request.getGetRecords(), by, to));
+      case LIST_RECORDS ->
+          call.certified((by, to) -> evidence.list(request.getListRecords(), by, to));
+      case GET_CONSISTENCY ->
+          call.certified((by, to) ->
+              Work.answering(to, () -> evidence.consistency(request.getGetConsistency(), by)));
+      case PREVIEW_DRAIN -> {
+        DrainPlan plan = request.getPreviewDrain().getPlan();
+        Previews.check(plan);
+        new Call(line, SCAN_BYTES + bytes, answer)
+            .work(to ->
+                previews.dryRun(
+                    plan, state.policy(), preview -> to.send(reply.setPreviewDrain(preview))));
+      }
+      default ->
+          throw new IllegalArgumentException(request.getCallCase() + " is not a zone's call");
+    }
+  }
+
+  /** Answers with where the plan's jobs would go if the zone had that policy. */
+  public void tryPolicy(
+      Caller caller,
+      DrainPlan plan,
+      Policy policy,
+      Answer answer,
+      Function<DrainPreview.Builder, Reply.Builder> reply) {
+    new Call(new Line(caller, CallCase.SET_POLICY), SCAN_BYTES, answer)
+        .work(to -> previews.dryRun(plan, policy, preview -> to.send(reply.apply(preview))));
+  }
+
+  /**
+   * Counts the jobs that a plan selects, and then goes on with the request, which owes the answer
+   * that it is given. A drain of the whole zone gets 0 at once: it is counted as it is applied.
+   */
+  public void count(Caller caller, DrainPlan plan, Answer answer, BiConsumer<Long, Answer> next) {
+    if (Drains.takesEverything(plan)) {
+      barriers.after(answer, () -> next.accept(0L, answer));
+    } else {
+      new Call(new Line(caller, CallCase.START_DRAIN), SCAN_BYTES, answer)
+          .work(to -> previews.count(plan, total -> next.accept(total, to)));
+    }
+  }
+
+  /** Call for each job that an entry changed. */
+  public void onChanged(String job) {
+    labels.onChanged(job);
+  }
+
+  /** Call last in each flush. */
+  public void flush() {
+    turns.runSlice();
+  }
+
+  /** A query on its way to its line. */
+  private final class Call {
+    private final Line line;
+    private final int bytes;
+    private final Answer answer;
+
+    Call(Line line, int bytes, Answer answer) {
+      this.line = line;
+      this.bytes = bytes;
+      this.answer = answer;
+    }
+
+    void read(Supplier<Reply.Builder> result) {
+      work(to -> Work.answering(to, result));
+    }
+
+    void work(Function<Answer, Work> work) {
+      Answer counted = allowance.take(line, bytes, answer);
+      barriers.after(counted, () -> turns.add(line, counted, work.apply(counted)));
+    }
+
+    /** The certificate covers everything that was committed before the call. */
+    void certified(BiFunction<Certificate, Answer, Work> work) {
+      Answer counted = allowance.take(line, bytes, answer);
+      barriers.after(
+          counted,
+          () ->
+              leader.whenCertified(
+                  by -> counted.attempt(() -> turns.add(line, counted, work.apply(by, counted)))));
+    }
+  }
+}
