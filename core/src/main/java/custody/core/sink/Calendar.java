@@ -10,8 +10,8 @@ import java.util.Set;
  * Any majority has a right clock in it, so its lowest reading is not ahead of the true time, and
  * its highest is not behind.
  *
- * <p>Nothing is extrapolated, since that would trust the pace of one clock. Nothing outlives a term
- * either, so a wrong clock that has been mended leaves no trace.
+ * <p>No decision extrapolates, since that would trust the pace of one clock. Nothing outlives a
+ * term either, so a wrong clock that has been mended leaves no trace.
  */
 final class Calendar {
   /** How long a round may go unanswered before the next begins. */
@@ -80,9 +80,13 @@ final class Calendar {
     return 0;
   }
 
-  /** How long is left until a time. It is only advice, so the leader's own pace will do. */
+  /** The time now. It is only for advice, so the leader's own pace will do. */
+  long estimateMs() {
+    return reachedMs + host.monotonicMs() - reachedAtMs;
+  }
+
   long waitMs(long dueMs) {
-    return Math.max(0, dueMs - reachedMs - (host.monotonicMs() - reachedAtMs));
+    return Math.max(0, dueMs - estimateMs());
   }
 
   /** If no majority agrees, the calendar may be far behind, and leap when a clock is mended. */

@@ -78,7 +78,7 @@ public final class SinkLeader implements Leader {
    */
   private Reply.Builder dated(Reply.Builder reply) {
     if (reply.hasAdvance() && calendar.isAgreed()) {
-      reply.getAdvanceBuilder().setTimeMs(calendar.reachedMs());
+      reply.getAdvanceBuilder().setTimeMs(calendar.estimateMs());
     }
     return reply;
   }
