@@ -3,6 +3,8 @@ package custody.core;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,10 +15,22 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryStore implements Store {
   private final NavigableMap<ByteString, ByteString> rows =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  private final List<Runnable> writers = new ArrayList<>();
 
-  /** A live view of every row. */
+  /** Every row, with those that were held back. Changing the map changes the store. */
   public NavigableMap<ByteString, ByteString> rows() {
+    writeHeldBack();
     return rows;
+  }
+
+  @Override
+  public void holdBack(Runnable writer) {
+    writers.add(writer);
+  }
+
+  @Override
+  public void writeHeldBack() {
+    writers.forEach(Runnable::run);
   }
 
   @Override

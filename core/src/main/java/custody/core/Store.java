@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Sorted rows. Only applying an entry writes them, and applying an entry never scans them. */
+/** Sorted rows. Only applying an entry changes them, and applying an entry never scans them. */
 public interface Store {
   /** Decodes a row that this program encoded. The result shares no bytes with it. */
   static <V extends MessageLite> V parse(ByteString row, Parser<V> parser) {
@@ -29,6 +29,16 @@ public interface Store {
   }
 
   void delete(ByteString key);
+
+  /**
+   * Lets the state machine keep changed rows in memory, so that a row which changes often is
+   * written once. The writer puts them all. It is run between entries, before rows are stored, and
+   * must lead to the same rows however often that is.
+   */
+  void holdBack(Runnable writer);
+
+  /** Runs those writers now, so that a scan sees their rows. */
+  void writeHeldBack();
 
   /** Visits the rows with the prefix, from a key on, until the visitor returns false. */
   <V extends MessageLite> void scan(

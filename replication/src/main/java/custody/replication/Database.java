@@ -20,6 +20,14 @@ public interface Database {
   void delete(ByteString key);
 
   /**
+   * Adds a writer of rows that the machine keeps in memory. It runs before each batch is stored.
+   */
+  void holdBack(Runnable writer);
+
+  /** Runs those writers now. */
+  void writeHeldBack();
+
+  /**
    * Visits in order the rows whose key has the prefix and is not below {@code from}, until the
    * visitor returns false. Never while applying an entry.
    */

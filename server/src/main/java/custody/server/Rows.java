@@ -26,6 +26,16 @@ record Rows(Database database) implements Store {
   }
 
   @Override
+  public void holdBack(Runnable writer) {
+    database.holdBack(writer);
+  }
+
+  @Override
+  public void writeHeldBack() {
+    database.writeHeldBack();
+  }
+
+  @Override
   public <V extends MessageLite> void scan(
       ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
     database.scan(prefix, from, parser, visitor);

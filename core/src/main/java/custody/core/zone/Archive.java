@@ -11,6 +11,7 @@ import custody.api.CustodyRecord;
 import custody.api.RosterLeaf;
 import custody.core.Key;
 import custody.core.Lru;
+import custody.core.Pages;
 import custody.core.Store;
 import custody.core.rows.Episode;
 import custody.core.rows.Place;
@@ -32,10 +33,11 @@ import org.jspecify.annotations.Nullable;
 /** The zone's history: its own records in a Merkle tree, and copies of its peers' with proofs. */
 public final class Archive {
   private static final int CACHED_COPIED_RECORDS = 4096;
+  private static final int LEAVES_IN_PAGE = 16;
 
   private final Store store;
   private final MerkleTree tree;
-  private final Leaves leaves;
+  private final Pages leaves;
   private final Lru<Long, OpenBundle> recentCopies =
       new Lru<>(CACHED_COPIED_RECORDS, bundle -> bundle.records().size() + 8);
   private long copies;
@@ -43,7 +45,7 @@ public final class Archive {
   Archive(Store store, ZoneRow row) {
     this.store = store;
     this.tree = new MerkleTree(new Tiles(store), row.getTreeSize());
-    this.leaves = new Leaves(store, row.getTreeSize());
+    this.leaves = new Pages(store, Keys.LEAVES, LEAVES_IN_PAGE, row.getTreeSize());
     this.copies = row.getCopies();
   }
 
@@ -70,7 +72,6 @@ public final class Archive {
   /** Stores what has been appended. */
   void flush() {
     tree.flush();
-    leaves.flush();
   }
 
   /** Keeps a peer's bundle, the first time that a place in it is asked for. */

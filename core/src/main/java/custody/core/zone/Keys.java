@@ -26,7 +26,10 @@ final class Keys {
   /** By job and epoch: Transfer, while unsettled. */
   static final char TRANSFERS = 't';
 
-  /** By number: LeafPage. By level and index: a tile. By number: a peer's Bundle. */
+  /**
+   * By number: a Page of records, where a roster is empty. By level and index: a tile. By number: a
+   * peer's Bundle.
+   */
   static final char LEAVES = 'l';
 
   static final char TILES = 'm';

@@ -12,6 +12,7 @@ import com.google.protobuf.Parser;
 import custody.replication.Database;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Snapshot;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class WriteBehind implements Database {
   private Overlay writing = new Overlay();
   private CompletableFuture<?> written = CompletableFuture.completedFuture(true);
   private final Snapshot.Builder applied;
+  private final List<Runnable> heldBack = new ArrayList<>();
   private boolean applying;
 
   WriteBehind(Rocks rocks, Executor writer) {
@@ -102,6 +104,19 @@ public final class WriteBehind implements Database {
   }
 
   @Override
+  public void holdBack(Runnable writer) {
+    heldBack.add(writer);
+  }
+
+  @Override
+  public void writeHeldBack() {
+    boolean wasApplying = applying;
+    applying = true;
+    heldBack.forEach(Runnable::run);
+    applying = wasApplying;
+  }
+
+  @Override
   public <V extends MessageLite> void scan(
       ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
     byte[] common = prefix.toByteArray();
@@ -161,6 +176,7 @@ public final class WriteBehind implements Database {
   }
 
   private void handOver() {
+    writeHeldBack();
     written.join();
     Overlay batch = fresh;
     byte[] snapshot = applied.build().toByteArray();

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +45,28 @@ class WriteBehindTest {
           compare(rows, model);
         }
       }
+    }
+  }
+
+  @Test
+  void aRowThatWasHeldBackIsStoredWithItsEntry(@TempDir Path directory) throws IOException {
+    ByteString key = key(1);
+    var count = new AtomicInteger();
+    try (var store = new RowStore(directory, 1 << 20)) {
+      WriteBehind rows = store.view(Runnable::run);
+      rows.holdBack(() -> rows.put(key, Int32Value.of(count.get()).toByteArray()));
+      for (int index = 1; index <= 5; index++) {
+        rows.apply(LogRecord.newBuilder().setIndex(index).build(), count::incrementAndGet);
+        if (index == 3) {
+          rows.flush().run();
+        }
+      }
+    }
+
+    try (var store = new RowStore(directory, 1 << 20)) {
+      WriteBehind rows = store.view(Runnable::run);
+      assertThat(rows.appliedIndex()).isEqualTo(3);
+      assertThat(rows.get(key, Int32Value.parser())).isEqualTo(Int32Value.of(3));
     }
   }
 
