@@ -86,9 +86,9 @@ final class Run {
   }
 
   /** With no receipt there is no state to offer: the zone keeps to the one that it stored. */
-  JobReport reportWithState(JobReport.Event event) {
+  JobReport.Builder reportWithState(JobReport.Event event) {
     return receipt.isEmpty()
-        ? report(event).build()
-        : report(event).setState(state).setStep(step).setDueMs(dueMs).setReceipt(receipt).build();
+        ? report(event)
+        : report(event).setState(state).setStep(step).setDueMs(dueMs).setReceipt(receipt);
   }
 }

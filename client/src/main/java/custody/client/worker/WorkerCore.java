@@ -201,12 +201,11 @@ public final class WorkerCore {
   /** Waits for nothing: a payment in flight either lands before the epoch ends, or never (R5). */
   private void stop(Stop stop) {
     Run run = runs.get(stop.getJob());
-    if (run != null && run.epoch == stop.getEpoch()) {
-      zone.add(run.reportWithState(STOPPED));
-    } else {
-      var answer = JobReport.newBuilder().setJob(stop.getJob()).setEpoch(stop.getEpoch());
-      zone.add(answer.setEvent(STOPPED).build());
-    }
+    JobReport.Builder answer =
+        run != null && run.epoch == stop.getEpoch()
+            ? run.reportWithState(STOPPED)
+            : JobReport.newBuilder().setJob(stop.getJob()).setEpoch(stop.getEpoch());
+    zone.add(answer.setEvent(STOPPED).setToken(stop.getToken()).build());
     if (run != null && run.epoch <= stop.getEpoch()) {
       drop(run);
     }
@@ -292,7 +291,7 @@ public final class WorkerCore {
   private void offerCheckpoint(Run run) {
     if (run.step - run.checkpointedStep >= CHECKPOINT_EVERY_STEPS
         && !run.receipt.isEmpty()
-        && zone.add(run.reportWithState(CHECKPOINT))) {
+        && zone.add(run.reportWithState(CHECKPOINT).build())) {
       run.checkpointedStep = run.step;
     }
   }

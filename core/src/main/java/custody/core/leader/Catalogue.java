@@ -9,22 +9,20 @@ import custody.api.JobInfo.Status;
 import custody.api.LinkInfo;
 import custody.api.Policy;
 import custody.api.TransferInfo;
-import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import custody.core.queries.LeaderView;
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
 import custody.core.rows.Transfer;
-import custody.core.zone.Confirmations;
+import custody.core.workers.Workers;
 import custody.core.zone.ZoneState;
 import custody.lineage.Labels;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the zone, its jobs and its transfers. */
 record Catalogue(
-    Term term, Links links, SinkLinks sink, Crew crew, Evictor evictor, Latencies latencies)
+    Term term, Links links, SinkLinks sink, Workers workers, Evictor evictor, Latencies latencies)
     implements LeaderView {
   @Override
   public JobInfo describe(String job, boolean ownSite) {
@@ -41,7 +39,7 @@ record Catalogue(
     // R6: a job has neither left nor retired until the sink has ended its epoch.
     boolean ended = JobView.hasEnded(row);
     return (switch (row.getStanding()) {
-          case HELD -> describeHeld(row, info, ownSite);
+          case HELD -> workers.describe(row, info, ownSite);
           case SEALED -> {
             boolean admitted = links.isAdmitted(head);
             yield info.setStatus(admitted && ended ? Status.DEPARTED : Status.SEALED)
@@ -61,19 +59,6 @@ record Catalogue(
           case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED);
         })
         .build();
-  }
-
-  private JobInfo.Builder describeHeld(JobRow row, JobInfo.Builder info, boolean ownSite) {
-    Crew.Placement placement = crew.placement(info.getJob());
-    if (placement != null && term.state().workers().isLive(row.getWorker())) {
-      return info.setStatus(placement.problem().isEmpty() ? Status.RUNNING : Status.FAILED)
-          .setProblem(placement.problemFor(ownSite));
-    }
-    String awaited =
-        term.state().workers().choose(row.getHead()).isEmpty()
-            ? "no worker has the kind " + info.getKind()
-            : Confirmations.mayRun(row) ? "waiting for its worker" : "waiting for the sink";
-    return info.setStatus(Status.WAITING).setProblem(awaited);
   }
 
   @Override
@@ -117,15 +102,10 @@ record Catalogue(
   @Override
   public ZoneInfo.Builder zone() {
     ZoneState state = term.state();
-    List<Hand> hands =
-        crew.roll().hands().stream().filter(hand -> state.workers().isLive(hand.id)).toList();
     var info =
         ZoneInfo.newBuilder()
             .setSite(requireNonNull(state.trust().site(state.name())))
             .setHeld(state.jobs().countHeld())
-            .setRunning(hands.stream().mapToLong(hand -> hand.jobs - hand.failed).sum())
-            .setWithoutWorker(crew.countWithoutWorker())
-            .setFailed(hands.stream().mapToLong(hand -> hand.failed).sum())
             .setDisputed(state.jobs().countDisputed())
             .setStranded(state.jobs().countStranded())
             .setOutOfPlace(evictor.countOutOfPlace())
@@ -145,10 +125,7 @@ record Catalogue(
             .setTreeSize(state.archive().tree().size())
             .setHandoffP50Ms(latencies.percentile(50))
             .setHandoffP99Ms(latencies.percentile(99));
-    for (WorkerInfo worker : state.workers().all()) {
-      Hand hand = crew.roll().get(worker.getId());
-      info.addWorkers(worker.toBuilder().setRunning(hand == null ? 0 : hand.jobs - hand.failed));
-    }
+    workers.describe(info);
     state.otherZones().forEach(zone -> describeLink(zone, info));
     state.drains().recent().forEach(drain -> info.addDrains(drain.getInfo()));
     sink.all().forEach(link -> info.addSinkMarks(state.sinkMarks().of(link.shard())));

@@ -11,7 +11,6 @@ import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.SetPolicyRequest;
 import custody.core.log.AdoptPolicy;
-import custody.core.log.AssignJob;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.CreateJob;
@@ -19,8 +18,8 @@ import custody.core.log.ReceiveJobs;
 import custody.core.log.SealJob;
 import custody.core.log.SealJobs;
 import custody.core.log.SettleJobs;
-import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
+import custody.core.workers.WorkerPool;
 import custody.core.zone.Governance;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Makes the commands that hold a decision: a rule's verdict, a worker or a reason (R15). Replicas
  * only copy these from the log, so a release may change anything here.
  */
-public record Decisions(ZoneState zone) {
+public record Decisions(ZoneState zone, WorkerPool workers) {
   private static final int DEFAULT_EVICTIONS_PER_MINUTE = 6000;
 
   /** The versions of the two policies that let a job go to some zone. */
@@ -51,11 +50,11 @@ public record Decisions(ZoneState zone) {
         .setCreate(
             job.toBuilder()
                 .setPolicyVersion(allowedByVersion)
-                .setWorker(zone.workers().choose(head)));
+                .setWorker(workers.choose(head, job.getState().size())));
   }
 
   /** A run of one. */
-  public Command.Builder seal(SealJob.Builder move, Basis allowedBy) {
+  public Command.Builder seal(SealJob.Builder move, Checkpoint checkpoint, Basis allowedBy) {
     return Command.newBuilder()
         .setSeal(
             SealJobs.newBuilder()
@@ -69,11 +68,7 @@ public record Decisions(ZoneState zone) {
                 .setPeerPolicyVersion(allowedBy.peerPolicyVersion())
                 .addJobs(move.getJob())
                 .addEpochs(move.getEpoch())
-                .addCheckpoints(
-                    Checkpoint.newBuilder()
-                        .setState(move.getState())
-                        .setStep(move.getStep())
-                        .setDueMs(move.getDueMs())));
+                .addCheckpoints(checkpoint));
   }
 
   /** Null if the envelopes are malformed. Each replica checks that they are certified. */
@@ -98,10 +93,10 @@ public record Decisions(ZoneState zone) {
   private void judge(ByteString seal, ReceiveJobs.Builder run) {
     int offset = run.getRefusalsCount();
     Head job = Succession.headAfter(null, HashedRecord.parse(seal));
-    boolean reclaimed = !run.getEnvelopesOrBuilder().getParcels(offset).hasState();
-    String refusal = zone.routing().objectionToArrival(job, job.getZone(), reclaimed);
+    Parcel parcel = run.getEnvelopesOrBuilder().getParcels(offset);
+    String refusal = zone.routing().objectionToArrival(job, job.getZone(), !parcel.hasState());
     run.addRefusals(Objects.requireNonNullElse(refusal, ""))
-        .addWorkers(refusal == null ? zone.workers().choose(job) : "");
+        .addWorkers(refusal == null ? workers.choose(job, parcel.getState().size()) : "");
     if (refusal != null) {
       run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
     }
@@ -113,23 +108,14 @@ public record Decisions(ZoneState zone) {
       CustodyRecord verdict = verdicts.records().get(offset).record();
       if (verdict.getType() == RecordType.ABORT) {
         Transfer transfer = zone.transfers().get(verdict.getJob(), verdict.getEpoch());
-        run.putWorkers(offset, transfer == null ? "" : zone.workers().choose(transfer.getSeal()));
+        run.putWorkers(
+            offset,
+            transfer == null
+                ? ""
+                : workers.choose(transfer.getSeal(), transfer.getStay().getStateBytes()));
       }
     }
     return Command.newBuilder().setSettle(run);
-  }
-
-  public Command.Builder assign(String job, long epoch, boolean fenced) {
-    JobRow row = zone.jobs().getActive(job);
-    return Command.newBuilder()
-        .setAssign(
-            AssignJob.newBuilder()
-                .setJob(job)
-                .setEpoch(epoch)
-                .setFenced(fenced)
-                .setWorker(zone.workers().choose(row.getHead()))
-                .setReason(
-                    "worker " + row.getWorker() + (fenced ? " was fenced" : " went silent")));
   }
 
   public Command.Builder policy(SetPolicyRequest request, long outOfPlace) {

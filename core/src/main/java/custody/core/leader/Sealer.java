@@ -2,11 +2,12 @@ package custody.core.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import custody.api.JobReport;
 import custody.core.Setting;
 import custody.core.log.Command;
 import custody.core.log.SealJob;
 import custody.core.rows.JobRow;
+import custody.core.workers.StoppedRun;
+import custody.core.workers.Workers;
 import custody.core.zone.Applied;
 import custody.core.zone.Confirmations;
 import java.util.ArrayDeque;
@@ -20,11 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes moves as far as their Seal. A move that must wait is left unsealed, and its job runs. */
 final class Sealer {
-  /**
-   * R7: after this the job is sealed with its stored checkpoint, and the sink fences the worker.
-   */
-  private static final int STOP_TIMEOUT_MS = 100;
-
   private static final int MAX_STOPPED = 8192;
   private static final int MAX_STOPPED_BIG_BYTES = 12 << 20;
   private static final int SWEEP_MS = 100;
@@ -42,9 +38,7 @@ final class Sealer {
     final Consumer<Boolean> onEnd;
 
     private Decisions.Basis basis = new Decisions.Basis(0, 0);
-    private long stopByMs;
     private int bigBytes;
-    private boolean proposed;
 
     Move(SealJob.Builder seal, long deadlineMs, Consumer<Boolean> onEnd) {
       this.seal = seal;
@@ -56,23 +50,22 @@ final class Sealer {
   private final Term term;
   private final Links links;
   private final Destinations destinations;
-  private final Crew crew;
+  private final Workers workers;
   private final Map<String, Move> byJob = new HashMap<>();
   private final Map<String, Queue<Move>> awaitingLink = new TreeMap<>();
   private final Queue<Move> awaitingTurn = new ArrayDeque<>();
   private final Queue<Move> awaitingMemory = new ArrayDeque<>();
   private final Queue<Move> awaitingSink = new ArrayDeque<>();
-  private final Queue<Move> awaitingWorker = new ArrayDeque<>();
   private final Map<String, Integer> stoppedFor = new HashMap<>();
   private int stopped;
   private long stoppedBigBytes;
   private long sweptMs;
 
-  Sealer(Term term, Links links, Destinations destinations, Crew crew) {
+  Sealer(Term term, Links links, Destinations destinations, Workers workers) {
     this.term = term;
     this.links = links;
     this.destinations = destinations;
-    this.crew = crew;
+    this.workers = workers;
     this.sweptMs = term.nowMs();
   }
 
@@ -141,33 +134,17 @@ final class Sealer {
     count(move, 1);
     term.state().jobs().keepAtHand(move.seal.getJob());
     move.seal.setStoppedMs(term.host().wallMs());
-    if (crew.stop(move.seal.getJob(), report -> onStopped(move, report))) {
-      move.stopByMs = term.nowMs() + STOP_TIMEOUT_MS;
-      awaitingWorker.add(move);
-    } else {
-      propose(move);
-    }
+    workers.stop(List.of(move.seal.getJob()), run -> propose(move, run));
   }
 
-  private void onStopped(Move move, JobReport report) {
-    if (!move.proposed && report.hasState()) {
-      move.seal.setState(report.getState()).setStep(report.getStep()).setDueMs(report.getDueMs());
-    }
-    propose(move);
-  }
-
-  private void propose(Move move) {
-    if (move.proposed) {
-      return;
-    }
-    move.proposed = true;
-    Command.Builder command = term.decide().seal(move.seal, move.basis);
-    move.seal.clearState();
+  private void propose(Move move, StoppedRun run) {
+    Command.Builder command =
+        term.decide().seal(move.seal, run.checkpoints().getFirst(), move.basis);
     Consumer<Applied> onApplied =
         applied -> {
           boolean sealed = !applied.leaves().isEmpty();
           count(move, -1);
-          crew.release(move.seal.getJob(), sealed);
+          workers.release(run);
           end(move, sealed);
         };
     if (move.bigBytes == 0 && move.seal.getDrain().isEmpty()) {
@@ -190,10 +167,6 @@ final class Sealer {
 
   void tick() {
     long nowMs = term.nowMs();
-    while (!awaitingWorker.isEmpty()
-        && (awaitingWorker.element().proposed || awaitingWorker.element().stopByMs <= nowMs)) {
-      propose(awaitingWorker.remove());
-    }
     if (nowMs - sweptMs >= SWEEP_MS) {
       sweptMs = nowMs;
       retryAll(awaitingSink);

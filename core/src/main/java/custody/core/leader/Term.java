@@ -7,6 +7,7 @@ import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.Setting;
 import custody.core.log.Command;
+import custody.core.workers.WorkerPool;
 import custody.core.zone.Applied;
 import custody.core.zone.ZoneState;
 import java.util.Map;
@@ -21,22 +22,33 @@ public record Term(
     Proposals<Applied> proposals,
     Barriers barriers,
     Certifier certifier,
-    JobView jobs) {
+    JobView jobs,
+    WorkerPool pool) {
 
   Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
+    this(number, state, host, settings, new Proposals<>(host));
+  }
+
+  private Term(
+      long number,
+      ZoneState state,
+      ZoneHost host,
+      Map<Setting, Integer> settings,
+      Proposals<Applied> proposals) {
     this(
         number,
         state,
         host,
         settings,
-        new Proposals<>(host),
+        proposals,
         new Barriers(host),
         new Certifier(state, host),
-        new JobView(state.jobs()));
+        new JobView(state.jobs()),
+        new WorkerPool(state, host, proposals, Setting.WORKER_TIMEOUT_MS.in(settings)));
   }
 
   public Decisions decide() {
-    return new Decisions(state);
+    return new Decisions(state, pool);
   }
 
   public long nowMs() {

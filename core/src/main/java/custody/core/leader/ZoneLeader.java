@@ -21,6 +21,7 @@ import custody.core.log.Command;
 import custody.core.queries.Queries;
 import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
+import custody.core.workers.Workers;
 import custody.core.zone.Applied;
 import custody.core.zone.Changes;
 import custody.core.zone.ZoneState;
@@ -38,7 +39,7 @@ public final class ZoneLeader implements Leader {
   private final Links links;
   private final SinkLinks sink;
   private final List<Advancer> advancers;
-  private final Crew crew;
+  private final Workers workers;
   private final Sealer sealer;
   private final Queries queries;
   private final Reception reception;
@@ -66,15 +67,16 @@ public final class ZoneLeader implements Leader {
     term = new Term(number, state, host, settings);
     links = new Links(term);
     sink = new SinkLinks(term, links, Shards.of(federation));
-    crew = new Crew(term, sink);
+    workers =
+        new Workers(number, term.pool(), new WorkersSink(term.jobs(), sink), host::randomBytes);
     advancers =
         sink.all().stream()
             .map(link -> new Advancer(term, sink.shards(), link, this::onSinkAnswer))
             .toList();
     var destinations = new Destinations(term, links, sink);
-    sealer = new Sealer(term, links, destinations, crew);
+    sealer = new Sealer(term, links, destinations, workers);
     evictor = new Evictor(term, destinations);
-    var catalogue = new Catalogue(term, links, sink, crew, evictor, latencies);
+    var catalogue = new Catalogue(term, links, sink, workers, evictor, latencies);
     queries = new Queries(state, host, term.barriers(), catalogue);
     reception = new Reception(term, sink, queries);
     moves = new MoveDesk(term, links, sink, sealer, latencies);
@@ -184,11 +186,11 @@ public final class ZoneLeader implements Leader {
 
   /** Pass the same {@code stream} with every report that came on it. It must be reliable. */
   public void onWorkerReport(Consumer<WorkerOrders> stream, WorkerReport report) {
-    crew.onReport(stream, report);
+    workers.onReport(stream, report);
   }
 
   public void onWorkerDetached(Consumer<WorkerOrders> stream) {
-    crew.onDetached(stream);
+    workers.onDetached(stream);
   }
 
   @Override
@@ -217,7 +219,7 @@ public final class ZoneLeader implements Leader {
                   }
                 });
     changed.forEach(job -> advancers.get(sink.shards().indexOf(job)).add(job));
-    changed.forEach(crew::review);
+    changed.forEach(workers::review);
     changed.forEach(term.jobs()::onChanged);
     settled.forEach(term.jobs()::onChanged);
     changed.forEach(evictor::onChanged);
@@ -230,7 +232,7 @@ public final class ZoneLeader implements Leader {
     JobRow row = term.state().jobs().getActive(job);
     if (row.getStanding() == JobRow.Standing.HELD
         || row.getStanding() == JobRow.Standing.DISPUTED) {
-      crew.review(job);
+      workers.review(job);
     }
     term.jobs().onChanged(job);
   }
@@ -242,7 +244,7 @@ public final class ZoneLeader implements Leader {
       links.tick();
       sink.all().forEach(SinkLink::tick);
       advancers.forEach(Advancer::tick);
-      crew.tick();
+      workers.tick();
       sealer.tick();
       moves.tick();
       drains.tick();
@@ -261,7 +263,7 @@ public final class ZoneLeader implements Leader {
       jobs.flush();
       sealer.flush();
       drains.flush();
-      crew.flush();
+      workers.flush();
     }
     term.proposals().flush();
     term.barriers().flush();

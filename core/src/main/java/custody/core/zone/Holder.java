@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.core.log.AssignJob;
+import custody.core.log.Checkpoint;
 import custody.core.log.CreateJob;
 import custody.core.log.RetireJob;
 import custody.core.log.SaltJob;
@@ -60,7 +61,14 @@ record Holder(ZoneState zone, Scribe scribe) {
   void checkpoint(StoreCheckpoint command) {
     JobRow row = zone.held(command.getJob(), command.getEpoch());
     Stay stay =
-        zone.newerStay(row.getStay(), command.getState(), command.getStep(), command.getDueMs());
+        zone.newerStay(
+            row.getStay(),
+            Checkpoint.newBuilder()
+                .setState(command.getState())
+                .setStateHash(command.getStateHash())
+                .setStep(command.getStep())
+                .setDueMs(command.getDueMs())
+                .build());
     zone.jobs().put(command.getJob(), row.toBuilder().setStay(stay).build());
   }
 

@@ -16,6 +16,7 @@ public final class Parcels {
         .setState(state)
         .setSalt(stay.getSalt())
         .setDueMs(stay.getDueMs())
+        .setStoppedEpoch(stay.getStoppedEpoch())
         .build();
   }
 

@@ -112,7 +112,8 @@ final class Receiver {
               .setStep(sealed.getStep())
               .setStateHash(sealed.getStateHash())
               .setSalt(parcel.getSalt())
-              .setDueMs(parcel.getDueMs());
+              .setDueMs(parcel.getDueMs())
+              .setStoppedEpoch(parcel.getStoppedEpoch());
       Stay stay = zone.jobs().putState(arrived, parcel.getState());
       scribe.open(next, verdict.head(), stay, run.getWorkers(seal.offset()));
     } else if (follows) {

@@ -50,9 +50,10 @@ record Sender(ZoneState zone, Scribe scribe) {
   private long seal(SealJobs run, JobRow row, Checkpoint checkpoint, String requestId) {
     Head head = row.getHead();
     String job = head.getJob();
-    Stay stay =
-        zone.newerStay(
-            row.getStay(), checkpoint.getState(), checkpoint.getStep(), checkpoint.getDueMs());
+    Stay stay = zone.newerStay(row.getStay(), checkpoint);
+    if (checkpoint.getStopped()) {
+      stay = stay.toBuilder().setStoppedEpoch(head.getEpoch()).build();
+    }
     var next = row.toBuilder();
     Inscribed seal =
         scribe.write(

@@ -1,6 +1,5 @@
 package custody.core.zone;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import custody.api.Advanced;
 import custody.api.Advert;
@@ -14,6 +13,7 @@ import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.Trust;
+import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.migration.Format1;
 import custody.core.rows.JobRow;
@@ -310,14 +310,17 @@ public final class ZoneState {
   }
 
   /** Stores a worker's state, unless the stored one is as far along. */
-  Stay newerStay(Stay stay, ByteString state, long step, long dueMs) {
-    return step > stay.getStep()
+  Stay newerStay(Stay stay, Checkpoint next) {
+    return next.getStep() > stay.getStep()
         ? jobs.putState(
             stay.toBuilder()
-                .setStep(step)
-                .setDueMs(dueMs)
-                .setStateHash(Hashes.state(stay.getSalt(), state)),
-            state)
+                .setStep(next.getStep())
+                .setDueMs(next.getDueMs())
+                .setStateHash(
+                    next.getStateHash().isEmpty()
+                        ? Hashes.state(stay.getSalt(), next.getState())
+                        : next.getStateHash()),
+            next.getState())
         : stay;
   }
 }

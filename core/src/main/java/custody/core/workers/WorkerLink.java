@@ -1,4 +1,4 @@
-package custody.core.leader;
+package custody.core.workers;
 
 import custody.api.Inventory;
 import custody.api.Order;
@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One worker process, as this leader knows it: its stream and the orders on their way. */
-final class Hand {
+final class WorkerLink {
   private static final int MESSAGE_BYTES = 256 << 10;
   private static final int UNOBEYED_BYTES = 48 << 20;
 
@@ -26,7 +26,7 @@ final class Hand {
   int jobs;
   int failed;
   long silentMs;
-  boolean changingRoll;
+  boolean changing;
   boolean knowsDueTimes;
 
   private final Queue<Order> orders = new ArrayDeque<>();
@@ -36,7 +36,7 @@ final class Hand {
   private boolean ready;
   private boolean inventoryWanted;
 
-  Hand(String id) {
+  WorkerLink(String id) {
     this.id = id;
   }
 

@@ -1,4 +1,4 @@
-package custody.core.leader;
+package custody.core.workers;
 
 import java.util.Comparator;
 import java.util.NavigableSet;
@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 final class HeldStarts {
   private record Held(long dueMs, String job) {}
 
-  private final SinkLinks sink;
+  private final SinkView sink;
   private final NavigableSet<Held> held =
       new TreeSet<>(Comparator.comparingLong(Held::dueMs).thenComparing(Held::job));
 
-  HeldStarts(SinkLinks sink) {
+  HeldStarts(SinkView sink) {
     this.sink = sink;
   }
 

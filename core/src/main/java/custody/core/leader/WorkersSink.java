@@ -1,0 +1,54 @@
+package custody.core.leader;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import custody.api.GetHeadsRequest;
+import custody.api.Limits;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.core.rows.JobRow;
+import custody.core.workers.SinkView;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Shows the workers' side of the leader what it needs of the sink. */
+record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
+  @Override
+  public JobRow confirmed(String job, JobRow logged) {
+    return jobs.confirmed(job, logged);
+  }
+
+  @Override
+  public long waitMs(String job, long dueMs) {
+    return sink.waitMs(job, dueMs);
+  }
+
+  @Override
+  public void getHeads(Collection<String> all, Consumer<SinkJob> onAnswer) {
+    Multimaps.index(all, sink::of)
+        .asMap()
+        .forEach((link, asked) -> {
+          if (link.isReachable()) {
+            Iterables.partition(asked, Limits.PAGE_ITEMS)
+                .forEach(page -> ask(link, page, onAnswer));
+          }
+        });
+  }
+
+  private static void ask(SinkLink link, List<String> page, Consumer<SinkJob> onAnswer) {
+    link.call(
+        Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addAllJobs(page)),
+        0,
+        new SinkLink.Outcome() {
+          @Override
+          public void onReply(Reply reply, boolean relayed) {
+            reply.getGetHeads().getJobsList().forEach(onAnswer);
+          }
+
+          @Override
+          public void onLost() {}
+        });
+  }
+}

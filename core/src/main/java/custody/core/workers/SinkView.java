@@ -1,0 +1,18 @@
+package custody.core.workers;
+
+import custody.api.SinkJob;
+import custody.core.rows.JobRow;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/** What the leader knows of the sink, as far as workers need it. */
+public interface SinkView {
+  /** The job's logged row, with what the sink has confirmed since. */
+  JobRow confirmed(String job, JobRow logged);
+
+  /** R12: how long until a due time of this job. */
+  long waitMs(String job, long dueMs);
+
+  /** Asks what the ledger has of these jobs. Any answer may be lost. */
+  void getHeads(Collection<String> jobs, Consumer<SinkJob> onAnswer);
+}

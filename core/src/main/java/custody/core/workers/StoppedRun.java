@@ -1,0 +1,44 @@
+package custody.core.workers;
+
+import com.google.protobuf.ByteString;
+import custody.core.log.Checkpoint;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Jobs that are kept from running until {@link Workers#release}, and what they handed back. */
+public final class StoppedRun {
+  /** Tells the answers to these Stops from those to any earlier ones. */
+  final ByteString token;
+
+  final long deadlineMs;
+  final Checkpoint[] checkpoints;
+  final Consumer<StoppedRun> onStopped;
+
+  int unanswered;
+
+  /** Salts on their way to the log, which a Seal must not overtake. */
+  int unsalted;
+
+  boolean told;
+
+  private final List<String> jobs;
+
+  StoppedRun(List<String> jobs, ByteString token, long deadlineMs, Consumer<StoppedRun> onStopped) {
+    this.jobs = List.copyOf(jobs);
+    this.token = token;
+    this.deadlineMs = deadlineMs;
+    this.onStopped = onStopped;
+    this.checkpoints = new Checkpoint[jobs.size()];
+    Arrays.fill(checkpoints, Checkpoint.getDefaultInstance());
+  }
+
+  public List<String> jobs() {
+    return jobs;
+  }
+
+  /** One for each job, to seal it with. It has a state only if the sink confirmed that state. */
+  public List<Checkpoint> checkpoints() {
+    return Arrays.asList(checkpoints);
+  }
+}

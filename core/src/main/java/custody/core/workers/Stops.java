@@ -1,0 +1,129 @@
+package custody.core.workers;
+
+import com.google.protobuf.ByteString;
+import custody.api.JobReport;
+import custody.api.Limits;
+import custody.core.log.Checkpoint;
+import custody.core.rows.JobRow;
+import custody.core.zone.Confirmations;
+import custody.lineage.Hashes;
+import custody.lineage.Receipts;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+
+/** The runs that have been told to stop: it takes their workers' answers, and ends their waits. */
+final class Stops {
+  /** A job's place in its run, and what its answer is judged by. */
+  private static final class Slot {
+    final StoppedRun run;
+    final int index;
+    String worker = "";
+    long epoch;
+    ByteString salt = ByteString.EMPTY;
+    boolean opened;
+
+    Slot(StoppedRun run, int index) {
+      this.run = run;
+      this.index = index;
+    }
+  }
+
+  private final Map<String, Slot> slots = new HashMap<>();
+  private final Queue<StoppedRun> byDeadline = new ArrayDeque<>();
+  private final Queue<StoppedRun> over = new ArrayDeque<>();
+
+  boolean has(String job) {
+    return slots.containsKey(job);
+  }
+
+  /** Adds a job of the run. If its worker was asked to stop it, the run waits for the answer. */
+  void add(StoppedRun run, int index, JobRow row, boolean asked) {
+    var slot = new Slot(run, index);
+    slots.put(run.jobs().get(index), slot);
+    if (asked) {
+      run.unanswered++;
+      slot.worker = row.getWorker();
+      slot.epoch = row.getHead().getEpoch();
+      slot.salt = row.getStay().getSalt();
+      slot.opened = Confirmations.mayRun(row);
+    }
+  }
+
+  void await(StoppedRun run) {
+    (run.unanswered == 0 ? over : byDeadline).add(run);
+  }
+
+  void onAnswer(WorkerLink from, JobReport report) {
+    Slot slot = slots.get(report.getJob());
+    if (slot == null
+        || slot.run.told
+        || !slot.worker.equals(from.id)
+        || slot.epoch != report.getEpoch()) {
+      return;
+    }
+    boolean latest = report.getToken().equals(slot.run.token);
+    if (latest || report.getToken().isEmpty()) {
+      slot.worker = "";
+      slot.run.checkpoints[slot.index] =
+          proved(report, slot.salt).setStopped(latest && slot.opened).build();
+      if (--slot.run.unanswered <= 0) {
+        over.add(slot.run);
+      }
+    }
+  }
+
+  /** R13: the report's state if the sink's receipt covers it, its step and its time, or none. */
+  static Checkpoint.Builder proved(JobReport report, ByteString salt) {
+    var checkpoint = Checkpoint.newBuilder();
+    if (!report.hasState() || report.getState().size() > Limits.STATE_BYTES || salt.isEmpty()) {
+      return checkpoint;
+    }
+    ByteString hash = Hashes.state(salt, report.getState());
+    if (Receipts.of(report.getJob(), report.getStep(), hash, report.getDueMs(), false)
+        .equals(report.getReceipt())) {
+      checkpoint
+          .setState(report.getState())
+          .setStateHash(hash)
+          .setStep(report.getStep())
+          .setDueMs(report.getDueMs());
+    }
+    return checkpoint;
+  }
+
+  void onSalted(StoppedRun run) {
+    if (--run.unsalted == 0 && run.unanswered <= 0) {
+      over.add(run);
+    }
+  }
+
+  /** R7: a worker that is late is not waited for, since the sink fences it. */
+  void expire(long nowMs) {
+    while (!byDeadline.isEmpty() && byDeadline.element().deadlineMs <= nowMs) {
+      StoppedRun run = byDeadline.remove();
+      run.unanswered = 0;
+      over.add(run);
+    }
+  }
+
+  void tellThoseOver() {
+    while (!over.isEmpty()) {
+      StoppedRun run = over.remove();
+      if (!run.told && run.unsalted == 0) {
+        run.told = true;
+        run.onStopped.accept(run);
+      }
+    }
+  }
+
+  void remove(StoppedRun run) {
+    run.told = true;
+    for (String job : run.jobs()) {
+      Slot slot = slots.remove(job);
+      if (slot != null && !slot.run.equals(run)) {
+        slots.put(job, slot);
+      }
+    }
+  }
+}
