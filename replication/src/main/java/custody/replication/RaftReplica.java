@@ -33,6 +33,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,8 @@ final class RaftReplica<E> implements Replica {
   private final Mesh mesh;
   private final Raft raft;
   private final CountDownLatch succeeded = new CountDownLatch(1);
+  private final StallMeter stalls = new StallMeter(Mesh.TICK);
+  private final Set<String> heard = ConcurrentHashMap.newKeySet();
   private volatile View view;
   private volatile @Nullable Throwable failure;
   private boolean retiring;
@@ -189,6 +192,16 @@ final class RaftReplica<E> implements Replica {
   }
 
   @Override
+  public void onHeardFrom(String site) {
+    heard.add(site);
+  }
+
+  @Override
+  public void askForTurn() {
+    step(raft::askForTurn);
+  }
+
+  @Override
   public Status status() {
     View now = view;
     if (threads.isStopped()) {
@@ -252,6 +265,11 @@ final class RaftReplica<E> implements Replica {
   private void tick() {
     mesh.linkTo(raft.contacts());
     mesh.tick(2 * raft.timeoutTicks());
+    raft.onStall(stalls.read());
+    for (String site : List.copyOf(heard)) {
+      heard.remove(site);
+      raft.onHeardFrom(site);
+    }
     raft.tick();
     compactor.tick();
     publish();
@@ -371,6 +389,11 @@ final class RaftReplica<E> implements Replica {
     @Override
     public void onDeposed() {
       applier.depose();
+    }
+
+    @Override
+    public void onHandingOver(Member heir, String reason) {
+      LOG.info("handing over to replica {}, since {}", heir.getNumber(), reason);
     }
 
     @Override

@@ -57,6 +57,14 @@ public interface Replica extends AutoCloseable {
   /** Takes an operator's word that this replica's disk is current. */
   void vouch();
 
+  /**
+   * A replica of another site has got through. A leader gives way to a follower that hears more.
+   */
+  void onHeardFrom(String site);
+
+  /** Has the leader hand over to this replica, once, when both have settled. */
+  void askForTurn();
+
   Status status();
 
   /** Hands over leadership, if this replica has it, and stops. Blocks; not for the loop. */

@@ -218,6 +218,11 @@ final class Seat implements StateMachine<Committed>, Siblings {
   }
 
   @Override
+  public void onHeardFrom(String other) {
+    replica.onHeardFrom(other);
+  }
+
+  @Override
   public void tellAll(MessageLite message) {
     replica.members().keySet().forEach(member -> tell(member, message));
   }

@@ -146,6 +146,11 @@ public final class Server implements AutoCloseable {
       undo.push(seat.replica()::close);
     }
     seat.replica().start();
+    List<Site> shards =
+        directory.shards().sites().stream().map(it -> requireNonNull(directory.site(it))).toList();
+    if (Spread.favours(shards, site, member.getNumber())) {
+      seat.replica().askForTurn();
+    }
     LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, member.getAddress());
     refreshWhileLeaderless(
         seat, new FederationWatch(config.federationFile(), directory, site::equals));

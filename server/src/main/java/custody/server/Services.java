@@ -131,19 +131,20 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
 
   private <I extends MessageLite, O extends MessageLite> ServerServiceDefinition stream(
       MethodDescriptor<I, O> method, O heartbeat, Opener<I, O> opener) {
-    return ServerServiceDefinition.builder(requireNonNull(method.getServiceName()))
-        .addMethod(
-            method,
-            (call, headers) -> {
-              Caller caller = Listener.caller();
-              return new Inbound<>(
-                  seat,
-                  call,
-                  headers.containsKey(Listener.STANDBY),
-                  heartbeat,
-                  (reign, stream) -> opener.open(caller, reign, stream));
-            })
-        .build();
+    var service =
+        ServerServiceDefinition.builder(requireNonNull(method.getServiceName()))
+            .addMethod(
+                method,
+                (call, headers) -> {
+                  Caller caller = Listener.caller();
+                  return new Inbound<>(
+                      seat,
+                      call,
+                      headers.containsKey(Listener.STANDBY),
+                      heartbeat,
+                      (reign, stream) -> opener.open(caller, reign, stream));
+                });
+    return ServerInterceptors.intercept(service.build(), new Hearing(site, seat::onHeardFrom));
   }
 
   private ServerServiceDefinition only(Predicate<Caller> allowed, ServerServiceDefinition service) {

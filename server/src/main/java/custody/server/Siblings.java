@@ -11,4 +11,7 @@ public interface Siblings {
   void tell(int member, MessageLite message);
 
   void tellAll(MessageLite message);
+
+  /** Lets the others know that this replica hears that site, which bears on who should lead. */
+  default void onHeardFrom(String site) {}
 }

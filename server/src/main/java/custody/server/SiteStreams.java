@@ -28,23 +28,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A zone's streams to the sink and to other zones' leaders. A follower opens those that it would
- * need first, and sends nothing on them. They serve one term, since replies name no term. Used on
- * the loop.
+ * need first, and sends only heartbeats on them. They serve one term, since replies name no term.
+ * Used on the loop.
  */
 final class SiteStreams implements AutoCloseable {
   /** The leader's own pings do the work of heartbeats. */
   private static final LeaderStream.Timing TIMING =
       new LeaderStream.Timing(Duration.ZERO, Duration.ofMillis(700));
 
+  /** So that a follower knows whether it would hear the sink, should its leader not. */
+  private static final LeaderStream.Timing SINK_TIMING =
+      new LeaderStream.Timing(Duration.ofSeconds(1), TIMING.suspectAfter());
+
   private record Owner(ZoneLeader leader, Executor loop) {}
 
   private final Dialer dialer;
+  private final Consumer<String> onHeard;
   private final List<LeaderStream<Requests, Replies>> shards;
   private final Table<String, Lane, LeaderStream<PeerCall, PeerAnswer>> peers =
       HashBasedTable.create();
   private volatile @Nullable Owner owner;
 
-  SiteStreams(Dialer dialer) {
+  SiteStreams(Dialer dialer, Consumer<String> onHeard) {
+    this.onHeard = onHeard;
     this.dialer = dialer;
     shards =
         IntStream.range(0, dialer.directory().shards().count()).mapToObj(this::openShard).toList();
@@ -55,6 +61,7 @@ final class SiteStreams implements AutoCloseable {
         dial(
             dialer.directory().shards().site(shard),
             SessionGrpc.getOpenMethod(),
+            SINK_TIMING,
             leader -> leader.onSinkConnected(shard),
             (leader, replies) ->
                 () -> replies.getRepliesList().forEach(reply -> leader.onSinkReply(shard, reply)));
@@ -99,6 +106,7 @@ final class SiteStreams implements AutoCloseable {
           dial(
               zone,
               PeersGrpc.getLinkMethod(),
+              TIMING,
               leader -> {
                 if (lane == Lane.EXPRESS) {
                   followExpress(zone);
@@ -135,17 +143,23 @@ final class SiteStreams implements AutoCloseable {
   private <O extends MessageLite, I extends MessageLite> LeaderStream<O, I> dial(
       String site,
       MethodDescriptor<O, I> method,
+      LeaderStream.Timing timing,
       Consumer<ZoneLeader> onConnected,
       BiFunction<ZoneLeader, I, Runnable> prepare) {
     return new LeaderStream<>(
         dialer,
         site,
         method,
-        TIMING,
+        timing,
         new LeaderStream.Handler<I>() {
           @Override
           public void onConnected() {
             tell(leader -> () -> onConnected.accept(leader));
+          }
+
+          @Override
+          public void onHeard() {
+            onHeard.accept(site);
           }
 
           @Override

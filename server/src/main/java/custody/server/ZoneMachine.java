@@ -125,7 +125,7 @@ final class ZoneMachine implements Machine {
 
   private SiteStreams streams() {
     if (streams == null) {
-      streams = new SiteStreams(dialer);
+      streams = new SiteStreams(dialer, siblings::onHeardFrom);
     }
     return streams;
   }

@@ -33,6 +33,9 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
 
     void onMessage(I message);
 
+    /** Anything has arrived, be it only a heartbeat. */
+    default void onHeard() {}
+
     /** The stream has ended or is being replaced. Silence alone does not cause this. */
     void onDisconnected();
 
@@ -194,6 +197,10 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
         pulse.beat(now);
       }
       sleep = pulse.nanosUntilHeartbeat(now);
+      if (keepsStandbys) {
+        long overdue = pulse.nanosUntilOverdue(now);
+        sleep = Math.min(sleep, overdue > 0 ? overdue : standbys.knock(attempt, now));
+      }
     }
     if (attempt == null || pulse.nanosUntilSuspect(now) <= 0) {
       search.begin(now);
@@ -316,6 +323,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
           search.end();
         }
       }
+      tell(handler::onHeard);
       if (!message.equals(message.getDefaultInstanceForType())) {
         dialer.carriers().countMessage(attempt);
         tell(() -> handler.onMessage(message));

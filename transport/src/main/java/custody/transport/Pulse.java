@@ -47,7 +47,7 @@ final class Pulse {
     heardNanos = now;
     allowanceNanos = Math.max(0, allowanceNanos - (now - quietSinceNanos));
     quietSinceNanos = now;
-    expectingAnswer = heartbeatNanos > 0;
+    expectingAnswer = heartbeatNanos > 0 && heartbeatNanos < suspectNanos;
   }
 
   /** Returns true if this starts the clock on a stream that was idle. */
@@ -63,7 +63,7 @@ final class Pulse {
   }
 
   void beat(long now) {
-    sentNanos = now;
+    var _ = sent(0, now);
     beatNanos = now;
   }
 
@@ -76,9 +76,12 @@ final class Pulse {
     return heartbeatNanos - Math.max(now - sentNanos, unasked);
   }
 
+  /** An answer is overdue, though that may not yet be worth the handshakes of a search. */
+  long nanosUntilOverdue(long now) {
+    return expectingAnswer ? suspectNanos - (now - quietSinceNanos) : Long.MAX_VALUE;
+  }
+
   long nanosUntilSuspect(long now) {
-    return expectingAnswer
-        ? suspectNanos + allowanceNanos + slackNanos - (now - quietSinceNanos)
-        : Long.MAX_VALUE;
+    return expectingAnswer ? nanosUntilOverdue(now) + allowanceNanos + slackNanos : Long.MAX_VALUE;
   }
 }

@@ -1,5 +1,6 @@
 package custody.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
@@ -18,11 +19,13 @@ final class Standbys<O extends MessageLite, I extends MessageLite> {
   // Spread out, and late enough that neither a short command nor a new leader pays for them.
   private static final long DIAL_MIN_NANOS = SECONDS.toNanos(1);
   private static final long DIAL_MAX_NANOS = SECONDS.toNanos(3);
+  private static final long KNOCK_NANOS = MILLISECONDS.toNanos(150);
 
   private final Supplier<List<String>> replicas;
   private final Function<String, Attempt<O, I>> dialer;
   private final Map<String, Attempt<O, I>> byAddress = new HashMap<>();
   private long nextDialNanos;
+  private long knockedNanos = System.nanoTime();
 
   Standbys(Supplier<List<String>> replicas, Function<String, Attempt<O, I>> dialer) {
     this.replicas = replicas;
@@ -71,6 +74,19 @@ final class Standbys<O extends MessageLite, I extends MessageLite> {
       }
     }
     return nextDialNanos - now;
+  }
+
+  /**
+   * While the leader is silent, sends it and its followers heartbeats: a leader hands over to a
+   * follower that hears sites which it does not. Returns the nanoseconds until the next.
+   */
+  long knock(Attempt<O, I> leader, long now) {
+    if (now - knockedNanos >= KNOCK_NANOS) {
+      knockedNanos = now;
+      leader.prod();
+      byAddress.values().forEach(Attempt::prod);
+    }
+    return knockedNanos + KNOCK_NANOS - now;
   }
 
   private void postpone(long now) {

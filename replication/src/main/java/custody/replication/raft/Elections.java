@@ -17,16 +17,16 @@ final class Elections {
 
   private final Node node;
   private final RaftNodeImpl library;
-  private final Patience patience;
+  private final ElectionTimeout timeout;
   private int candidateTicks;
   private int holdOffTicks;
   private boolean skipsNextTrial;
   private boolean awaitsGrants;
 
-  Elections(Node node, RaftNodeImpl library, Patience patience) {
+  Elections(Node node, RaftNodeImpl library, ElectionTimeout timeout) {
     this.node = node;
     this.library = library;
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   /** That timer would raise the term again without a trial. {@link #tick} takes its place. */
@@ -44,6 +44,7 @@ final class Elections {
 
   /** The leader has probably died, so the trial does not wait for a tick. */
   void onLeaderHungUp() {
+    timeout.expectTerm();
     if (library.state().role() == RaftRole.FOLLOWER) {
       library.leader(null);
       library.runPreVote();
@@ -57,7 +58,8 @@ final class Elections {
       holdOffTicks = Math.max(holdOffTicks, trial ? TRIAL_TICKS : allowanceTicks());
     }
     if (message.getCanvass().getTrial() && skipsNextTrial) {
-      // It would have to apply its backlog before serving, so another gets the first chance.
+      // It is ill, or would have to apply its backlog before serving, so another gets the first
+      // chance.
       skipsNextTrial = false;
       holdOffTicks = Math.max(holdOffTicks, TRIAL_TICKS);
     }
@@ -70,9 +72,12 @@ final class Elections {
 
   /** Whether the library should have the message. */
   boolean admit(Member from, Message message) {
+    if (message.hasTakeOver() || message.getCanvass().getInvited()) {
+      timeout.expectTerm();
+    }
     if (message.hasAppend() && message.getTerm() >= node.term()) {
       holdOffTicks = 0;
-      skipsNextTrial = node.host.isBehind();
+      skipsNextTrial = node.host.isBehind() || node.health.isIll();
     } else if (message.getCanvass().getTrial() && isStandingIn(message.getTerm())) {
       // The library would encourage the rival, and so split the vote.
       return false;
@@ -108,7 +113,7 @@ final class Elections {
   }
 
   private int allowanceTicks() {
-    return patience.ticks() / 2;
+    return timeout.ticks() / 2;
   }
 
   private void standDown(long term) {

@@ -42,8 +42,8 @@ final class Engine {
 
   private final Node node;
   private final BooleanSupplier mayCampaign;
-  private final Patience patience;
-  private final long firstTerm;
+  private final ElectionTimeout timeout;
+  private final int suspendTicks;
   private final Timers timers;
   private final RaftNodeImpl library;
   private final Elections elections;
@@ -54,12 +54,17 @@ final class Engine {
   /** The request that the library is answering. */
   private Append answering = Append.getDefaultInstance();
 
-  Engine(Node node, BooleanSupplier mayCampaign, Patience patience, Random random) {
+  Engine(
+      Node node,
+      BooleanSupplier mayCampaign,
+      ElectionTimeout timeout,
+      int suspendTicks,
+      Random random) {
     this.node = node;
     this.mayCampaign = mayCampaign;
-    this.patience = patience;
-    firstTerm = node.term();
-    int electionTicks = patience.leastTicks;
+    this.timeout = timeout;
+    this.suspendTicks = suspendTicks;
+    int electionTicks = timeout.leastTicks;
     timers = new Timers(random);
     var persistence = new Persistence(node, this::guard);
     RestoredRaftState restored = persistence.restored();
@@ -87,7 +92,7 @@ final class Engine {
                 .setClock(timers.clock())
                 .setRandom(random)
                 .build();
-    elections = new Elections(node, library, patience);
+    elections = new Elections(node, library, timeout);
     var _ =
         library
             .start()
@@ -121,8 +126,8 @@ final class Engine {
 
   void tick() {
     // The library's timeout is fixed, so it is lengthened by slowing the clock.
-    int timeoutTicks = patience.ticks() * (leadership == null ? 1 : LEADER_PATIENCE);
-    timers.age(Math.ceilDiv(patience.leastTicks * Timers.TICK_MILLIS, timeoutTicks));
+    int timeoutTicks = timeout.ticks() * (leadership == null ? 1 : LEADER_PATIENCE);
+    timers.age(Math.ceilDiv(timeout.leastTicks * Timers.TICK_MILLIS, timeoutTicks));
     elections.tick();
     timers.tick();
     answeredThisTick = false;
@@ -142,18 +147,12 @@ final class Engine {
 
   void onHungUp(Member member) {
     if (leadership == null && member.equals(leader())) {
-      timers.age(patience.leastTicks * Timers.TICK_MILLIS);
-      patience.onHungUp();
+      timers.age(timeout.leastTicks * Timers.TICK_MILLIS);
       timers.execute(elections::onLeaderHungUp);
     }
   }
 
   void receive(Member from, Message message) {
-    if (message.hasAppend() && message.getTerm() == firstTerm) {
-      patience.onHeartbeatOfOlderLeader(firstTerm);
-    } else if (message.hasAppend() || message.hasAppended()) {
-      patience.onHeartbeat(message.getTerm());
-    }
     if (message.hasAppend() && message.getTerm() >= node.term()) {
       answering = message.getAppend().toBuilder().clearRecords().build();
       checkAgreement(message.getTerm(), answering);
@@ -200,6 +199,7 @@ final class Engine {
       return message;
     }
     feed.behind = message.getAppended().getBehind();
+    requireNonNull(leadership).onReport(from, message.getAppended().getCondition());
     if (!message.getAppended().hasGap()) {
       return message;
     }
@@ -277,7 +277,7 @@ final class Engine {
     }
     // The library syncs what it takes as a follower, but not always what it appended as a leader.
     node.log.sync();
-    answer.setBehind(node.host.isBehind());
+    answer.setBehind(node.host.isBehind()).setCondition(node.health.report());
     answeredThisTick = true;
     node.host.reply(leader, message.build());
   }
@@ -318,7 +318,7 @@ final class Engine {
 
     @Override
     public Object getNewTermOperation() {
-      leadership = new Leadership(node, library, timers, patience);
+      leadership = new Leadership(node, library, timers, timeout.leastTicks, suspendTicks);
       return new Payload(null);
     }
 

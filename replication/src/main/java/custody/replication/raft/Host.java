@@ -29,6 +29,9 @@ public interface Host {
   /** This replica does not lead, whether or not it was ever told that it did. */
   void onDeposed();
 
+  /** This replica is about to hand over to a fitter one, for a reason in words for an operator. */
+  void onHandingOver(Member heir, String reason);
+
   /** The membership committed at the index lacks this replica, which was a voter before. */
   void onRemoved(long index);
 

@@ -1,8 +1,9 @@
 package custody.replication.raft;
 
-import static java.util.Comparator.comparingLong;
+import static java.util.Comparator.comparingInt;
 
 import com.google.protobuf.ByteString;
+import custody.replication.proto.Condition;
 import custody.replication.proto.Floor;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One term in which this replica leads. */
@@ -38,6 +40,8 @@ final class Leadership {
   private final Timers timers;
   private final Map<Member, Feed> feeds = new HashMap<>();
   private final Suspensions suspensions;
+  private final Heirs heirs;
+  private @Nullable Member chosen;
   private @Nullable MemberChange change;
   private boolean reconfiguring;
   private boolean established;
@@ -45,13 +49,16 @@ final class Leadership {
   private boolean invited;
   private int leavingTicks;
   private long spareThrough;
+  private long committedLately;
 
-  Leadership(Node node, RaftNodeImpl library, Timers timers, Patience patience) {
+  Leadership(Node node, RaftNodeImpl library, Timers timers, int electionTicks, int suspendTicks) {
     this.node = node;
     this.library = library;
     this.timers = timers;
-    electionTicks = patience.leastTicks;
-    suspensions = new Suspensions(node, patience.suspendTicks);
+    this.electionTicks = electionTicks;
+    suspensions = new Suspensions(node, suspendTicks);
+    heirs = new Heirs(node.health);
+    node.health.onLeading();
     term = node.term();
     termStart = node.log.last().getIndex() + 1;
   }
@@ -155,6 +162,10 @@ final class Leadership {
     }
   }
 
+  void onReport(Member member, Condition condition) {
+    heirs.onReport(member, condition);
+  }
+
   /** Takes no more proposals, and hands over once those taken are committed. */
   void leave() {
     leaving = true;
@@ -167,6 +178,13 @@ final class Leadership {
       library.toFollower(library.state().term());
       return;
     }
+    heirs.tick();
+    if (established && !leaving) {
+      heirs
+          .choose(otherVoters().filter(it -> isInTouch(it) && isReady(it)).toList())
+          .ifPresent(this::handOver);
+    }
+    committedLately = node.committed();
     suspensions.tick();
     if (mayReconfigure()) {
       suspensions.next(node.membership()).ifPresent(this::reconfigure);
@@ -218,18 +236,34 @@ final class Leadership {
     return 2 * voters.stream().filter(this::isInTouch).count() > voters.size();
   }
 
+  private void handOver(Heirs.Choice choice) {
+    node.host.onHandingOver(choice.heir(), choice.reason());
+    node.health.onLeaving(choice.unheard());
+    chosen = choice.heir();
+    leave();
+  }
+
   private void inviteHeir() {
     long last = node.log.last().getIndex();
     if (!invited && node.committed() == last) {
-      node.membership().getVotersList().stream()
-          .filter(voter -> !voter.equals(node.self) && stored(voter) == last)
+      (chosen == null ? otherVoters() : Stream.of(chosen))
+          .filter(voter -> stored(voter) == last)
           .filter(voter -> !isBehind(voter) || leavingTicks >= CHOOSY_TICKS)
-          .min(comparingLong(this::silence))
+          .min(comparingInt(heirs::stalledPercent).thenComparingLong(this::silence))
           .ifPresent(heir -> {
             invited = true;
             var _ = library.transferLeadership(new Peer(heir));
           });
     }
+  }
+
+  private Stream<Member> otherVoters() {
+    return node.membership().getVotersList().stream().filter(voter -> !voter.equals(node.self));
+  }
+
+  /** Whether it could take over without first catching up. */
+  private boolean isReady(Member member) {
+    return !isBehind(member) && stored(member) >= committedLately;
   }
 
   private boolean isBehind(Member member) {

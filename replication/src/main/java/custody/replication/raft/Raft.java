@@ -21,7 +21,8 @@ public final class Raft {
   private final Node node;
   private final Gate gate;
   private final MemberWatch watch;
-  private final Patience patience;
+  private final ElectionTimeout timeout;
+  private final int suspendTicks;
   private final Random random;
   private @Nullable Engine engine;
   private long spareThrough;
@@ -45,7 +46,8 @@ public final class Raft {
     node = new Node(self, configured, store, host);
     gate = new Gate(node, this::restartEngine);
     watch = new MemberWatch(node);
-    patience = new Patience(electionTicks, suspendTicks);
+    timeout = new ElectionTimeout(electionTicks, node.health, node.term());
+    this.suspendTicks = suspendTicks;
     this.random = random;
   }
 
@@ -75,7 +77,7 @@ public final class Raft {
 
   /** The election timeout as it now stands. */
   public int timeoutTicks() {
-    return patience.ticks();
+    return timeout.ticks();
   }
 
   /** All to whom it may send requests. */
@@ -107,10 +109,26 @@ public final class Raft {
   }
 
   public void tick() {
-    patience.tick();
+    node.health.tick();
+    timeout.tick(term());
     gate.tick(leader() == null);
     watch.tick(leader() == null);
     drive(Engine::tick);
+  }
+
+  /** Since the last tick, this replica's thread has been kept from running for that many. */
+  public void onStall(double ticks) {
+    node.health.onStall(ticks);
+  }
+
+  /** A replica of another site has got through to this one. */
+  public void onHeardFrom(String site) {
+    node.health.onHeard(site);
+  }
+
+  /** Has the leader hand over to this replica, once, when both are settled. */
+  public void askForTurn() {
+    node.health.askForTurn();
   }
 
   /** Appends the command, if this replica still leads in that term. */
@@ -241,7 +259,7 @@ public final class Raft {
 
   private void restartEngine() {
     stopEngine();
-    engine = new Engine(node, this::mayCampaign, patience, random);
+    engine = new Engine(node, this::mayCampaign, timeout, suspendTicks, random);
     drive(_ -> {});
   }
 

@@ -39,7 +39,9 @@ class RaftSimulationTest {
         throw new AssertionError("seed " + seed, e);
       }
     }
-    assertThat(seen).contains("copy", "fresh entry", "gap", "handover", "read", "wipe", "rollback");
+    assertThat(seen)
+        .contains(
+            "copy", "fresh entry", "gap", "handover", "ill leader", "read", "wipe", "rollback");
     assertThat(seen.contains("change")).isEqualTo(changesMembers);
     assertThat(seen.contains("loss during a change")).isEqualTo(changesMembers);
     assertThat(seen.containsAll(Set.of("suspension", "return"))).isEqualTo(suspends);
@@ -54,6 +56,7 @@ class RaftSimulationTest {
     private final int replicas;
     private final int minority;
     private final int calmness;
+    private final int ill;
     private final Map<Integer, MemoryStore> backups = new HashMap<>();
 
     /** Those that have lost data, and have not caught up with a floor since. */
@@ -67,6 +70,7 @@ class RaftSimulationTest {
       this.changesMembers = changesMembers;
       replicas = changesMembers ? MAX_REPLICAS : size;
       minority = size / 2;
+      ill = (int) (seed % (2L * size));
       calmness = 15 << random.nextInt(5);
     }
 
@@ -104,6 +108,10 @@ class RaftSimulationTest {
         case 2 -> {
           run.behind = random.nextInt(4) == 0;
           run.swamped = run.behind && run.appliedIndex() % 2 == 0;
+        }
+        case 3 -> {
+          run.raft.onStall(run.number == ill ? 4 : 0);
+          deliver();
         }
         case 4 -> run.propose();
         case 5 -> run.read(() -> world.seen.add("read"));

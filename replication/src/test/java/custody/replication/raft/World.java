@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -192,6 +193,8 @@ final class World {
     for (int i = 0; i < ticks; i++) {
       for (Run run : runs()) {
         runs().forEach(run::link);
+        run.raft.onStall(run.stallsPerTick.getAsDouble());
+        run.hears.forEach(run.raft::onHeardFrom);
         run.raft.tick();
         run.finishCopy();
       }
@@ -264,6 +267,8 @@ final class World {
     boolean knowsItIsRemoved;
     boolean behind;
     boolean swamped;
+    DoubleSupplier stallsPerTick = () -> 0;
+    Set<String> hears = Set.of();
     private final long startId = ++starts;
     private final Map<Member, Run> callees = new HashMap<>();
     private final Map<Member, Run> callers = new HashMap<>();
@@ -400,6 +405,11 @@ final class World {
     @Override
     public void onDeposed() {
       leadingTerm = 0;
+    }
+
+    @Override
+    public void onHandingOver(Member heir, String reason) {
+      seen.add("ill leader");
     }
 
     /** Carries on, so that the simulation can add it again. */

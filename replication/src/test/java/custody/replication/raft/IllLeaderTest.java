@@ -1,0 +1,154 @@
+package custody.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.replication.raft.World.Run;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The healthiest replica leads, and a fault that all share causes no run of elections. */
+class IllLeaderTest {
+  private static final int SECOND = 20;
+  private static final Set<String> SITES = Set.of("z01", "z02", "z03");
+
+  private final World world = new World(1, 3).calm();
+  private final Run first = world.awaitLeader();
+  private final long firstTerm = first.raft.term();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSlowLeaderHandsOverToTheFollowerThatIsWell(int which) {
+    Run well = world.followers().get(which);
+    world.followers().get(1 - which).stallsPerTick = () -> 0.3;
+    world.pass(5 * SECOND);
+    first.stallsPerTick = () -> 4;
+    world.pass(6);
+    assertThat(world.awaitLeader()).isEqualTo(well);
+    world.pass(60 * SECOND);
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
+  void everyLeaderThatFallsIllInTurnIsReplaced() {
+    for (int turn = 1; turn <= 10; turn++) {
+      Run leader = world.awaitLeader();
+      leader.stallsPerTick = () -> 1;
+      world.pass(4 * SECOND);
+      leader.stallsPerTick = () -> 0;
+      world.pass(6 * SECOND);
+      assertThat(elections()).isEqualTo(turn);
+    }
+  }
+
+  @Test
+  void aLeaderThatStallsNowAndThenStays() {
+    for (int i = 0; i < 100; i++) {
+      first.raft.onStall(7);
+      world.pass(2 * SECOND);
+    }
+    assertThat(elections()).isZero();
+  }
+
+  @Test
+  void replicasThatAreAllSlowKeepTheirLeader() {
+    world.runs().forEach(run -> run.stallsPerTick = () -> 4 * world.random.nextDouble());
+    world.pass(600 * SECOND);
+    assertThat(elections()).isZero();
+  }
+
+  @Test
+  void slownessThatComesWithLeadingIsTriedOnEachReplicaOnce() {
+    world.runs().forEach(run -> run.stallsPerTick = () -> run.leads() ? 1 : 0);
+    world.pass(280 * SECOND);
+    assertThat(elections()).isEqualTo(2);
+  }
+
+  @Test
+  void lateHeartbeatsBuyALeaderNoTime() {
+    for (int i = 0; i < 50; i++) {
+      world.isolate(first.number);
+      world.pass(World.ELECTION_TICKS - 4);
+      world.heal();
+      world.pass(4);
+    }
+    assertThat(elections()).isZero();
+    world.isolate(first.number);
+    world.pass(World.ELECTION_TICKS + 3);
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
+  void followersThatAreStalledThemselvesAreSlowToBlameTheLeader() {
+    world.runs().forEach(run -> run.stallsPerTick = () -> 0.25);
+    world.pass(5 * SECOND);
+    world.isolate(first.number);
+    world.pass(3 * World.ELECTION_TICKS);
+    world.heal();
+    world.pass(SECOND);
+    assertThat(elections()).isZero();
+  }
+
+  @Test
+  void everyLeaderThatIsCutOffFromOtherSitesInTurnIsReplacedWithinASecond() {
+    for (int turn = 1; turn <= 10; turn++) {
+      Run leader = world.awaitLeader();
+      world.runs().forEach(run -> run.hears = run.equals(leader) ? SITES : Set.of());
+      world.pass(2 * SECOND);
+      world.runs().forEach(run -> run.hears = run.equals(leader) ? Set.of() : SITES);
+      world.pass(SECOND);
+      assertThat(elections()).isEqualTo(turn);
+    }
+  }
+
+  @Test
+  void aLeaderHandsOverToTheFollowerThatHearsTheSiteWhichItDoesNot() {
+    first.hears = SITES;
+    world.pass(SECOND);
+    Run better = world.followers().getLast();
+    first.hears = Set.of("z01", "z02");
+    better.hears = SITES;
+    world.pass(SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(better);
+  }
+
+  @Test
+  void replicasThatEachMissOneSiteDoNotPassTheLeadAround() {
+    world.run(1).hears = Set.of("z02", "z03");
+    world.run(2).hears = Set.of("z01", "z03");
+    world.run(3).hears = Set.of("z01", "z02");
+    world.pass(280 * SECOND);
+    assertThat(elections()).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void aSiteThatIsCutOffKeepsItsLeaderThoughFollowersHearOfTheHealFirst() {
+    for (int cutSeconds : new int[] {4, 10, 60}) {
+      world.runs().forEach(run -> run.hears = SITES);
+      world.pass(SECOND);
+      world.runs().forEach(run -> run.hears = Set.of());
+      world.pass(cutSeconds * SECOND);
+      world.followers().forEach(run -> run.hears = SITES);
+      world.pass(2 * SECOND);
+    }
+    assertThat(elections()).isZero();
+  }
+
+  @Test
+  void aReplicaThatAsksForATurnGetsOneAndOnlyOne() {
+    Run wanted = world.followers().getFirst();
+    wanted.raft.askForTurn();
+    world.pass(SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(wanted);
+    world.isolate(wanted.number);
+    world.pass(2 * SECOND);
+    world.heal();
+    world.pass(600 * SECOND);
+    assertThat(elections()).isEqualTo(2);
+  }
+
+  private long elections() {
+    return world.runs().stream().mapToLong(run -> run.raft.term()).max().orElseThrow() - firstTerm;
+  }
+}
