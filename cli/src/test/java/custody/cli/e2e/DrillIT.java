@@ -1,5 +1,7 @@
 package custody.cli.e2e;
 
+import java.util.List;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -39,6 +41,14 @@ class DrillIT {
   @Test
   void aJobRefusedOnArrivalReturnsAndPaysAtHome() {
     assertThat(drill("refused-on-arrival").moves().returned()).isEqualTo(1);
+  }
+
+  @Test
+  void aDrainGoesOnAsUdpIsBlockedLetThroughAndBlockedAgain() {
+    Report report = drill("udp-blocked");
+    assertThat(report.drains().getFirst().moved()).isEqualTo(300);
+    Report.Carriers carriers = requireNonNull(report.carriers());
+    assertThat(List.of(carriers.quic(), carriers.grpc())).allMatch(messages -> messages > 100);
   }
 
   @Test

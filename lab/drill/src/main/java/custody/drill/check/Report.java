@@ -31,6 +31,7 @@ public record Report(
     Payments payments,
     Audits audits,
     Cost cost,
+    @Nullable Carriers carriers,
     double donePerSecond,
     List<LeaderPause> leaderPauses,
     Spread refusalMs,
@@ -79,6 +80,9 @@ public record Report(
    * The longest that a site's waiting moves went without one being done, after a leader's fault.
    */
   public record LeaderPause(int line, String op, String zone, double atMs, double pauseMs) {}
+
+  /** Messages between sites, by what carried them. */
+  public record Carriers(long quic, long grpc) {}
 
   /** How much evidence there was. */
   public record Checked(long jobs, long records, long staleProbes) {}

@@ -1,5 +1,7 @@
 package custody.drill.check;
 
+import custody.drill.record.Usage;
+import org.jspecify.annotations.Nullable;
 import custody.drill.record.Audit;
 import custody.drill.record.Begun;
 import custody.drill.record.RecordFiles;
@@ -17,11 +19,14 @@ record Reporter(Timeline timeline, Findings findings) {
     Report.Audits audits = checkAudits();
     Spread afterHeal = findings.settlementsAfterHeal.spread();
     Begun begun = timeline.begun;
+    Usage usage = timeline.usage;
+    Report.Carriers carriers =
+        usage == null ? null : new Report.Carriers(usage.getQuicMessages(), usage.getGrpcMessages());
     return new Report(
         RecordFiles.FORMAT,
         findings.violations(),
         findings.violationCount(),
-        timeline.problems,
+        problems(carriers),
         moves(),
         speeds.handoff(),
         speeds.overhead(),
@@ -42,6 +47,7 @@ record Reporter(Timeline timeline, Findings findings) {
             findings.early.sum()),
         audits,
         speeds.cost(),
+        carriers,
         speeds.donePerSecond(),
         speeds.leaderPauses(),
         findings.refusals.spread(),
@@ -49,6 +55,17 @@ record Reporter(Timeline timeline, Findings findings) {
         new Report.Checked(findings.jobs.sum(), findings.records.sum(), findings.probes.sum()),
         seconds(begun.getSetUpBeganUs(), begun.getTimeUs()),
         speeds.bySecond());
+  }
+
+  /** The proxies hide TCP's windows and losses, so a run that fell back to it would flatter. */
+  private List<String> problems(Report.@Nullable Carriers carriers) {
+    var problems = new ArrayList<>(timeline.problems);
+    if (carriers != null
+        && carriers.grpc() > carriers.quic()
+        && timeline.scenario.ops(Op.Link.class).allMatch(Op.Link::udp)) {
+      problems.add("Most messages between sites went over gRPC, though no link blocks UDP.");
+    }
+    return problems;
   }
 
   private Report.Moves moves() {

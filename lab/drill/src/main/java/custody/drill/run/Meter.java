@@ -1,5 +1,7 @@
 package custody.drill.run;
 
+import custody.api.ReplicaInfo;
+import java.util.function.ToLongFunction;
 import static custody.drill.Footprint.bytesIn;
 import static custody.drill.Footprint.cpuUs;
 import static custody.drill.Footprint.rss;
@@ -20,7 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Meter implements AutoCloseable {
   private final LocalCluster cluster;
   private final Map<Long, Long> cpuUsByPid = new ConcurrentHashMap<>();
-  private final Map<Long, Long> signaturesByPid = new ConcurrentHashMap<>();
+  private final Map<Long, ReplicaInfo> replicasByPid = new ConcurrentHashMap<>();
   private final AtomicLong rssBytesMax = new AtomicLong();
   private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
   private volatile Usage atStart = Usage.getDefaultInstance();
@@ -45,6 +47,8 @@ final class Meter implements AutoCloseable {
         .setCpuUs(now.getCpuUs() - atStart.getCpuUs())
         .setDrillCpuUs(now.getDrillCpuUs() - atStart.getDrillCpuUs())
         .setSignatures(now.getSignatures() - atStart.getSignatures())
+        .setQuicMessages(now.getQuicMessages() - atStart.getQuicMessages())
+        .setGrpcMessages(now.getGrpcMessages() - atStart.getGrpcMessages())
         .setDiskBytes(now.getDiskBytes() - atStart.getDiskBytes())
         .setReplicaRssBytesMax(rssBytesMax.get())
         .build();
@@ -59,7 +63,7 @@ final class Meter implements AutoCloseable {
           if (node.isReplica()) {
             cluster
                 .describe(node)
-                .ifPresent(info -> signaturesByPid.put(process.pid(), info.getSignatures()));
+                .ifPresent(info -> replicasByPid.put(process.pid(), info));
           }
         });
   }
@@ -71,12 +75,18 @@ final class Meter implements AutoCloseable {
         .setEndUs(Clock.nowUs())
         .setCpuUs(cpuUsByPid.values().stream().reduce(drillCpuUs, Long::sum))
         .setDrillCpuUs(drillCpuUs)
-        .setSignatures(signaturesByPid.values().stream().reduce(0L, Long::sum))
+        .setSignatures(sum(ReplicaInfo::getSignatures))
+        .setQuicMessages(sum(ReplicaInfo::getQuicMessages))
+        .setGrpcMessages(sum(ReplicaInfo::getGrpcMessages))
         .setDiskBytes(
             zoneReplicas().stream()
                 .mapToLong(replica -> bytesIn(cluster.layout().data(replica).toFile()))
                 .sum())
         .build();
+  }
+
+  private long sum(ToLongFunction<ReplicaInfo> count) {
+    return replicasByPid.values().stream().mapToLong(count).sum();
   }
 
   private void sampleMemory() {

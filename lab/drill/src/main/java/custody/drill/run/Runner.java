@@ -154,7 +154,6 @@ final class Runner implements AutoCloseable {
   /** Whatever is left unfinished shows in the record, where the checker finds it. */
   private void settle() {
     long left = underway.await(PATIENCE);
-    stage.readMeter().ifPresent(usage -> recorder.add(Event.newBuilder().setUsage(usage)));
     if (left > 0) {
       recorder.problem(left + " lines had not ended when the drill stopped waiting.");
       operator.close();
@@ -162,6 +161,7 @@ final class Runner implements AutoCloseable {
     }
     Await.poll(PATIENCE, POLL_INTERVAL, lookout::unfinishedWork, Optional::isEmpty)
         .ifPresent(work -> recorder.problem("When the drill stopped waiting, " + work + "."));
+    stage.readMeter().ifPresent(usage -> recorder.add(Event.newBuilder().setUsage(usage)));
     lookout.close();
     var _ = lookout.countPayments();
   }
