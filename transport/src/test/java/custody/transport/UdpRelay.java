@@ -1,5 +1,10 @@
 package custody.transport;
 
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -17,6 +22,9 @@ import java.util.function.Function;
 final class UdpRelay implements AutoCloseable {
   volatile Function<byte[], List<byte[]>> tamper = List::of;
 
+  volatile long delayMs;
+
+  private final ScheduledExecutorService delays = Executors.newSingleThreadScheduledExecutor();
   private final DatagramSocket near;
   private final DatagramSocket far = new DatagramSocket();
   private volatile SocketAddress client;
@@ -38,7 +46,7 @@ final class UdpRelay implements AutoCloseable {
     for (byte[] bytes :
         tamper.apply(
             Arrays.copyOfRange(datagram, RelayedDatagrams.HEADER_BYTES, datagram.length))) {
-      far.send(new DatagramPacket(bytes, bytes.length, to));
+      send(far, new DatagramPacket(bytes, bytes.length, to));
     }
   }
 
@@ -46,8 +54,17 @@ final class UdpRelay implements AutoCloseable {
     for (byte[] bytes : tamper.apply(datagram)) {
       ByteBuf headed = Unpooled.buffer().writeZero(RelayedDatagrams.HEADER_BYTES).writeBytes(bytes);
       RelayedDatagrams.setFarEnd(headed, (InetSocketAddress) from);
-      near.send(new DatagramPacket(headed.array(), headed.readableBytes(), client));
+      send(near, new DatagramPacket(headed.array(), headed.readableBytes(), client));
     }
+  }
+
+  private void send(DatagramSocket socket, DatagramPacket packet) {
+    Callable<Boolean> send =
+        () -> {
+          socket.send(packet);
+          return true;
+        };
+    var _ = delays.schedule(send, delayMs, MILLISECONDS);
   }
 
   private static void forEachFrom(DatagramSocket socket, Handler handler) throws IOException {
@@ -62,7 +79,7 @@ final class UdpRelay implements AutoCloseable {
               handler.accept(
                   packet.getSocketAddress(), Arrays.copyOf(packet.getData(), packet.getLength()));
             }
-          } catch (IOException e) {
+          } catch (IOException | RejectedExecutionException e) {
             socket.close();
           }
         });
@@ -72,5 +89,6 @@ final class UdpRelay implements AutoCloseable {
   public void close() {
     near.close();
     far.close();
+    delays.shutdownNow();
   }
 }
