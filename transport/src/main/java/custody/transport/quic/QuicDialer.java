@@ -76,6 +76,7 @@ public final class QuicDialer implements AutoCloseable {
     QuicChannel.newBootstrap(socket.channel())
         .attr(TLS, tls)
         .option(ChannelOption.ALLOCATOR, buffers)
+        .streamHandler(Wire.streamHandler())
         .remoteAddress(far)
         .handler(
             new ChannelInitializer<QuicChannel>() {
