@@ -76,7 +76,6 @@ public final class QuicDialer implements AutoCloseable {
     QuicChannel.newBootstrap(socket.channel())
         .attr(TLS, tls)
         .option(ChannelOption.ALLOCATOR, buffers)
-        .streamHandler(Wire.streamHandler())
         .remoteAddress(far)
         .handler(
             new ChannelInitializer<QuicChannel>() {

@@ -64,7 +64,6 @@ public final class QuicListener implements AutoCloseable {
                     .applicationProtocols(Udp.PROTOCOL)
                     .build())
             .option(ChannelOption.ALLOCATOR, buffers)
-            .streamHandler(Wire.streamHandler())
             .handler(new Accept());
     ChannelFuture bound = Udp.bind(address, buffers, codec.build()).awaitUninterruptibly();
     if (!bound.isSuccess()) {

@@ -67,10 +67,7 @@ public final class Udp {
   static <B extends QuicCodecBuilder<B>> B configure(B codec) {
     return codec
         .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
-        .initialCongestionWindowPackets(Integer.getInteger("window", 10))
-        .initialMaxData(64 << 20)
-        .initialMaxStreamDataUnidirectional(32 << 20)
-        .initialMaxStreamsUnidirectional(1)
+        .initialCongestionWindowPackets(20_000)
         .maxIdleTimeout(IDLE_SECONDS, SECONDS)
         .maxSendUdpPayloadSize(PACKET_BYTES)
         .localConnectionIdLength(8)

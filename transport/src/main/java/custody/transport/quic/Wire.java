@@ -1,14 +1,5 @@
 package custody.transport.quic;
 
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelInitializer;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.codec.quic.QuicChannel;
-import io.netty.handler.codec.quic.QuicStreamChannel;
-import io.netty.handler.codec.quic.QuicStreamType;
-import io.netty.util.concurrent.Promise;
-import java.util.ArrayDeque;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import custody.api.carrier.Datagram;
@@ -63,8 +54,6 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable Future<?> timer;
   private long wakeAt = Long.MAX_VALUE;
   private boolean isWorking;
-  private final Promise<QuicStreamChannel> stream = Udp.LOOP.newPromise();
-  private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
 
   Wire(Owner owner) {
     this.owner = owner;
@@ -75,14 +64,10 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     byte[] bytes = frame.build().toByteArray();
     postedBytes.addAndGet(bytes.length);
     Udp.LOOP.execute(() -> {
-      stream.addListener(_ ->
-          stream
-              .getNow()
-              .writeAndFlush(Unpooled.directBuffer().writeInt(bytes.length).writeBytes(bytes))
-              .addListener(_ -> {
-                postedBytes.addAndGet(-bytes.length);
-                resume();
-              }));
+      link.send(bytes, Udp.nowUs());
+      unsentBytes = link.unsentBytes();
+      postedBytes.addAndGet(-bytes.length);
+      work();
     });
   }
 
@@ -114,28 +99,9 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  static ChannelHandler streamHandler() {
-    return new ChannelInitializer<QuicStreamChannel>() {
-      @Override
-      protected void initChannel(QuicStreamChannel stream) {
-        Wire wire = stream.parent().pipeline().get(Wire.class);
-        var reader =
-            new SimpleChannelInboundHandler<ByteBuf>() {
-              @Override
-              protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-                wire.frames.add(ByteBufUtil.getBytes(frame));
-                wire.resume();
-              }
-            };
-        stream.pipeline().addLast(new LengthFieldBasedFrameDecoder(32 << 20, 0, 4, 0, 4), reader);
-      }
-    };
-  }
-
   @Override
   public void channelActive(ChannelHandlerContext context) {
     connection = context.channel();
-    ((QuicChannel) connection).createStream(QuicStreamType.UNIDIRECTIONAL, null, stream);
     resume();
   }
 
@@ -173,7 +139,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     }
     isWorking = true;
     try {
-      for (byte[] frame; owner.wantsFrame() && (frame = frames.poll()) != null; ) {
+      for (byte[] frame; owner.wantsFrame() && (frame = link.take()) != null; ) {
         owner.onFrame(Frames.parse(frame));
       }
       long now = Udp.nowUs();
