@@ -116,7 +116,7 @@ export const draining: Check[] = [
     },
     doctor(view) {
       const { end, seals } = must(finished(view).find(({ id }) => id === 'held'));
-      end.leftJobs.push({ job: seals[0].job, reason: 'tired' });
+      end.leftJobs.push({ job: seals[0].job, reason: 'tired', ruleFailed: false });
     },
   },
   {

@@ -1,6 +1,5 @@
 package custody.transport;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,19 +43,27 @@ class BacklogBenchmark {
       relay.tamper = cutSeconds > 0 ? _ -> List.of() : List::of;
       Thread feeder = Thread.startVirtualThread(() -> feed(stream));
       Thread.sleep(Duration.ofSeconds(cutSeconds));
-      relay.tamper = it -> ThreadLocalRandom.current().nextDouble() < loss ? List.of() : List.of(it);
+      relay.tamper =
+          it -> ThreadLocalRandom.current().nextDouble() < loss ? List.of() : List.of(it);
       long began = System.nanoTime();
       boolean ended = answered.tryAcquire(MESSAGES, MOST_SECONDS, TimeUnit.SECONDS);
       System.out.printf(
           "Loss %.2f, after a cut of %d s: %d of %d in %.1f s%n",
-          loss, cutSeconds, ended ? MESSAGES : answered.availablePermits(), MESSAGES, (System.nanoTime() - began) / 1e9);
+          loss,
+          cutSeconds,
+          ended ? MESSAGES : answered.availablePermits(),
+          MESSAGES,
+          (System.nanoTime() - began) / 1e9);
       feeder.interrupt();
     }
   }
 
   private static void feed(LeaderStream<Requests, Replies> stream) {
     var create = CreateJobRequest.newBuilder().setState(ByteString.copyFrom(new byte[256 << 10]));
-    var message = Requests.newBuilder().addRequests(Request.newBuilder().setId(1).setCreateJob(create)).build();
+    var message =
+        Requests.newBuilder()
+            .addRequests(Request.newBuilder().setId(1).setCreateJob(create))
+            .build();
     for (int sent = 0; sent < MESSAGES && !Thread.currentThread().isInterrupted(); ) {
       if (stream.send(message)) {
         sent++;

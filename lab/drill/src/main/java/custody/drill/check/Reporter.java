@@ -1,15 +1,15 @@
 package custody.drill.check;
 
-import custody.drill.record.Usage;
-import org.jspecify.annotations.Nullable;
 import custody.drill.record.Audit;
 import custody.drill.record.Begun;
 import custody.drill.record.RecordFiles;
+import custody.drill.record.Usage;
 import custody.drill.scenario.Line;
 import custody.drill.scenario.Op;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the checks that are not about one job's history, and puts the report together. */
 record Reporter(Timeline timeline, Findings findings) {
@@ -21,7 +21,9 @@ record Reporter(Timeline timeline, Findings findings) {
     Begun begun = timeline.begun;
     Usage usage = timeline.usage;
     Report.Carriers carriers =
-        usage == null ? null : new Report.Carriers(usage.getQuicMessages(), usage.getGrpcMessages());
+        usage == null
+            ? null
+            : new Report.Carriers(usage.getQuicMessages(), usage.getGrpcMessages());
     return new Report(
         RecordFiles.FORMAT,
         findings.violations(),

@@ -1,12 +1,11 @@
 package custody.drill.run;
 
-import custody.api.ReplicaInfo;
-import java.util.function.ToLongFunction;
 import static custody.drill.Footprint.bytesIn;
 import static custody.drill.Footprint.cpuUs;
 import static custody.drill.Footprint.rss;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import custody.api.ReplicaInfo;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.drill.Parallel;
@@ -17,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 
 /** Measures what a local cluster uses. Counts are kept by process, so they outlast a restart. */
 final class Meter implements AutoCloseable {
@@ -61,9 +61,7 @@ final class Meter implements AutoCloseable {
         .ifPresent(process -> {
           cpuUsByPid.merge(process.pid(), cpuUs(process), Math::max);
           if (node.isReplica()) {
-            cluster
-                .describe(node)
-                .ifPresent(info -> replicasByPid.put(process.pid(), info));
+            cluster.describe(node).ifPresent(info -> replicasByPid.put(process.pid(), info));
           }
         });
   }
