@@ -171,9 +171,14 @@ public final class SiteKeys {
     Site site = keys.signedSite();
     var others =
         site.getReplicasList().stream().filter(it -> !numbers.contains(it.getNumber())).toList();
-    return others.size() == site.getReplicasCount()
-        ? site
-        : keys.publish(site.toBuilder().clearReplicas().addAllReplicas(others));
+    if (others.size() == site.getReplicasCount()) {
+      return site;
+    }
+    var next = site.toBuilder().clearReplicas().addAllReplicas(others);
+    // Left out where the list tells it, since programs built on 0.2.0 refuse a file that has it.
+    int highest = keys.lastNumber();
+    boolean isListed = others.stream().anyMatch(it -> it.getNumber() == highest);
+    return keys.publish(next.setHighestNumber(isListed ? 0 : highest));
   }
 
   private static void createSigningKeys(

@@ -78,6 +78,7 @@ class ChangesTest {
     Files.move(zone.resolve("replica-4"), home.resolve("machine"));
     Site removed = SiteKeys.removeReplicas(zone, Set.of(4));
     assertThat(SiteKeys.removeReplicas(zone, Set.of(4))).isEqualTo(removed);
+    assertThat(removed.getHighestNumber()).isEqualTo(4);
 
     assertThat(add("d:1")).isEqualTo(5);
     assertRefused(() -> add("a:1"), "collide");

@@ -84,8 +84,8 @@ public final class Server implements AutoCloseable {
     Map<Setting, Integer> settings = Setting.parse(config.settings());
     Federation federation = FederationFile.read(config.federationFile());
     Credentials credentials = Credentials.load(config.directory());
-    var directory = new Directory(federation);
     Caller self = credentials.caller();
+    var directory = new Directory(federation, self.site());
     Member member = find(self, credentials, directory, config.federationFile());
     String site = self.site();
     requireSigned(site, directory, config.federationFile());

@@ -21,8 +21,13 @@ public final class Directory {
   private volatile @Nullable Shards shards;
 
   public Directory(Federation federation) {
+    this(federation, null);
+  }
+
+  /** For a replica of that site, if there is one. It refuses other sites' removed replicas. */
+  public Directory(Federation federation, @Nullable String ownSite) {
     Shards.sitesIn(federation).forEach(this::put);
-    trust = new Trust(sites::get);
+    trust = new Trust(sites::get, ownSite);
   }
 
   public @Nullable Site site(String name) {

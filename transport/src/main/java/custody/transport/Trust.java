@@ -6,6 +6,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
+import custody.api.Member;
 import custody.api.Site;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
@@ -23,6 +24,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -39,12 +42,14 @@ public final class Trust {
 
   private record Issued(ByteString certificate, String authorities) {}
 
+  private static final Pattern REPLICA = Pattern.compile("replica-([0-9]{1,9})");
   private static final Duration RENEW_WITHIN = Duration.ofDays(30);
 
   /** Null for the JDK's choice. */
   private static volatile @Nullable String signatureProvider;
 
   private final Function<String, @Nullable Site> sites;
+  private final @Nullable String ownSite;
   // A P-256 check in Java costs more than the rest of a handshake.
   private final Cache<Issued, Boolean> verified =
       CacheBuilder.newBuilder().maximumSize(4096).build();
@@ -53,13 +58,14 @@ public final class Trust {
   private final Cache<Expiry, Boolean> expiring =
       CacheBuilder.newBuilder().maximumSize(1024).expireAfterWrite(Duration.ofMinutes(1)).build();
 
-  Trust(Function<String, @Nullable Site> sites) {
+  Trust(Function<String, @Nullable Site> sites, @Nullable String ownSite) {
+    this.ownSite = ownSite;
     this.sites = sites;
   }
 
   /** Trusts this description alone. */
   public static Trust of(Site site) {
-    return new Trust(name -> name.equals(site.getName()) ? site : null);
+    return new Trust(name -> name.equals(site.getName()) ? site : null, null);
   }
 
   /** Has the provider check certificates' signatures. It is the last choice for all else. */
@@ -122,6 +128,11 @@ public final class Trust {
       throw new CertificateException(
           "the certificate of %s is from a zone that is written off".formatted(caller));
     }
+    // A replica that is being removed still serves its own site and its clients, until it hands over.
+    if (ownSite != null && !ownSite.equals(caller.site()) && isRemoved(caller, site)) {
+      throw new CertificateException(
+          "the certificate of %s is of a replica that was removed".formatted(caller));
+    }
     checkDates(certificate, caller);
     var issued = new Issued(ByteString.copyFrom(certificate.getEncoded()), site.getTlsAuthority());
     if (verified.getIfPresent(issued) == null) {
@@ -132,6 +143,19 @@ public final class Trust {
       expiring.put(new Expiry(caller, certificate.getNotAfter().toInstant()), true);
     }
     return caller;
+  }
+
+  /** No number is used twice, so a higher one is a newcomer's, whose description is on its way. */
+  private static boolean isRemoved(Caller caller, Site site) {
+    Matcher name = REPLICA.matcher(caller.name());
+    if (caller.role() != Caller.Role.PEER || !name.matches()) {
+      return false;
+    }
+    int number = Integer.parseInt(name.group(1));
+    List<Member> listed = site.getReplicasList();
+    return listed.stream().noneMatch(it -> it.getNumber() == number)
+        && (number <= site.getHighestNumber()
+            || listed.stream().anyMatch(it -> it.getNumber() > number));
   }
 
   /** TLS tells the far end which of these two it was. */
