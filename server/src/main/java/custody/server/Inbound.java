@@ -18,6 +18,8 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     implements Consumer<O> {
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
   private static final int MAX_UNREAD_BYTES = 96 << 20;
+  private static final Status TOO_MUCH =
+      Status.RESOURCE_EXHAUSTED.withDescription("too many large messages at once; try again shortly");
 
   /** What one kind of stream does. Called on the loop. */
   interface Handler<I> {
@@ -104,7 +106,10 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   public void onMessage(I message) {
     boolean isHeartbeat = message.equals(message.getDefaultInstanceForType());
     int bytes = message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
-    ahead.onRead(bytes);
+    if (!ahead.onRead(bytes)) {
+      seat.loop().execute(() -> close(TOO_MUCH.asException()));
+      return;
+    }
     seat.loop()
         .execute(() -> {
           ahead.onTaken(bytes);

@@ -16,6 +16,9 @@ final class ReadAhead {
 
   static final int TOTAL_BYTES = 16 << 20;
 
+  /** Past the total, each stream still adds a message. This is where that ends. */
+  static final int MOST_BYTES = 128 << 20;
+
   private final AtomicLong totalBytes = new AtomicLong();
 
   /** One stream's part. It asks for one message at a time, since it cannot know the next's size. */
@@ -28,9 +31,14 @@ final class ReadAhead {
       this.askForNext = askForNext;
     }
 
-    void onRead(int bytes) {
+    /** Returns false if there is no room for the message, which must then end its stream. */
+    boolean onRead(int bytes) {
+      if (bytes > LEAST_BYTES && totalBytes.get() + bytes > MOST_BYTES) {
+        return false;
+      }
       isOwedNext.set(true);
       add(bytes);
+      return true;
     }
 
     void onTaken(int bytes) {

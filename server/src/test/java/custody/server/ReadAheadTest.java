@@ -39,6 +39,16 @@ class ReadAheadTest {
     assertThat(new Flood(1024).aheadBytes).isEqualTo(ReadAhead.LEAST_BYTES + 1024);
   }
 
+  @Test
+  void manyStreamsCannotEachHoldALargeMessage() {
+    int bytes = 4 << 20;
+
+    assertThat(Stream.generate(() -> readAhead.new Share(() -> {}).onRead(bytes)).limit(1000))
+        .filteredOn(taken -> taken)
+        .hasSize(ReadAhead.MOST_BYTES / bytes);
+    assertThat(readAhead.new Share(() -> {}).onRead(1024)).isTrue();
+  }
+
   private List<Flood> floods(int count) {
     return Stream.generate(() -> new Flood(BATCH_BYTES)).limit(count).toList();
   }

@@ -1,10 +1,12 @@
 package custody.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.net.SocketAddress;
 import java.security.cert.CertificateException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +37,22 @@ final class Connections implements AutoCloseable {
     open.add(socket);
     socket.closeFuture().addListener(_ -> open.remove(socket));
     return socket;
+  }
+
+  /** Drops the socket from that address, and runs the action once its buffers are free. */
+  void drop(SocketAddress remote, Runnable dropped) {
+    open.stream()
+        .filter(socket -> socket.isRegistered() && remote.equals(socket.remoteAddress()))
+        .findAny()
+        .ifPresentOrElse(
+            socket -> {
+              drop(socket);
+              // Its handlers hear of the close in a task that follows this one.
+              socket
+                  .closeFuture()
+                  .addListener(_ -> socket.eventLoop().schedule(dropped, 1, MILLISECONDS));
+            },
+            dropped);
   }
 
   /** Closes every socket too. */

@@ -77,10 +77,20 @@ public final class Listener implements AutoCloseable {
       Credentials credentials,
       Directory directory,
       List<ServerServiceDefinition> services) {
+    // The JVM allows as much memory for buffers as for its heap.
+    return start(address, credentials, directory, services, Runtime.getRuntime().maxMemory() / 3);
+  }
+
+  static Listener start(
+      String address,
+      Credentials credentials,
+      Directory directory,
+      List<ServerServiceDefinition> services,
+      long bufferBytes) {
     var guarded =
         services.stream()
             .map(it ->
-                ServerInterceptors.intercept(it, Protocol::accept, new Identify(directory.trust())))
+                ServerInterceptors.intercept(it, CallMeter::attach, Protocol::accept, new Identify(directory.trust())))
             .toList();
     var tls =
         SslContextBuilder.forServer(credentials.keyManager())
@@ -88,11 +98,12 @@ public final class Listener implements AutoCloseable {
             .clientAuth(ClientAuth.REQUIRE);
     var local = Addresses.resolve(address);
     var connections = new Connections(directory);
+    var buffers = new Buffers(bufferBytes, connections);
     var server =
         NettyServerBuilder.forAddress(local)
             .bossEventLoopGroup(Network.LOOPS)
             .workerEventLoopGroup(Network.LOOPS)
-            .channelFactory(() -> acceptInto(connections))
+            .channelFactory(() -> acceptInto(connections, buffers))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .withChildOption(ChannelOption.ALLOCATOR, Network.BUFFERS)
             .sslContext(Network.tls(tls))
@@ -104,6 +115,7 @@ public final class Listener implements AutoCloseable {
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .directExecutor()
+            .addStreamTracerFactory(buffers.meters())
             .addServices(guarded)
             .build();
     try {
@@ -177,7 +189,7 @@ public final class Listener implements AutoCloseable {
     }
   }
 
-  private static ServerChannel acceptInto(Connections connections) {
+  private static ServerChannel acceptInto(Connections connections, Buffers buffers) {
     var socket = Network.newServerSocket();
     socket
         .pipeline()
@@ -185,7 +197,7 @@ public final class Listener implements AutoCloseable {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
-                context.fireChannelRead(connections.add((Channel) accepted));
+                context.fireChannelRead(connections.add(buffers.watch((Channel) accepted)));
               }
             });
     return socket;

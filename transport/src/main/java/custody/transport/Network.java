@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import custody.api.Limits;
 import io.grpc.netty.GrpcSslContexts;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -41,7 +40,7 @@ public final class Network {
   /** For a replica's dials to its siblings. No other site's handshake can hold these up. */
   static final EventLoopGroup SIBLINGS = loops(1, "siblings");
 
-  static final ByteBufAllocator BUFFERS =
+  static final PooledByteBufAllocator BUFFERS =
       new PooledByteBufAllocator(true, 1, THREADS, PAGE_BYTES, CHUNK_ORDER, 64, 16, false);
 
   private Network() {}
