@@ -19,7 +19,8 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
   private static final int MAX_UNREAD_BYTES = 96 << 20;
   private static final Status TOO_MUCH =
-      Status.RESOURCE_EXHAUSTED.withDescription("too many large messages at once; try again shortly");
+      Status.RESOURCE_EXHAUSTED.withDescription(
+          "too many large messages at once; try again shortly");
 
   /** What one kind of stream does. Called on the loop. */
   interface Handler<I> {

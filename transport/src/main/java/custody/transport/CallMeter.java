@@ -75,7 +75,8 @@ final class CallMeter extends ServerStreamTracer {
   }
 
   SocketAddress connection() {
-    return Objects.requireNonNull(Objects.requireNonNull(call).getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+    return Objects.requireNonNull(
+        Objects.requireNonNull(call).getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
   }
 
   /** An upper bound. A stream that is not being read may fill its window unseen. */

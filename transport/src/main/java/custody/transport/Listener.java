@@ -90,7 +90,8 @@ public final class Listener implements AutoCloseable {
     var guarded =
         services.stream()
             .map(it ->
-                ServerInterceptors.intercept(it, CallMeter::attach, Protocol::accept, new Identify(directory.trust())))
+                ServerInterceptors.intercept(
+                    it, CallMeter::attach, Protocol::accept, new Identify(directory.trust())))
             .toList();
     var tls =
         SslContextBuilder.forServer(credentials.keyManager())

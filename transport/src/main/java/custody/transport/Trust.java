@@ -128,7 +128,8 @@ public final class Trust {
       throw new CertificateException(
           "the certificate of %s is from a zone that is written off".formatted(caller));
     }
-    // A replica that is being removed still serves its own site and its clients, until it hands over.
+    // A replica that is being removed still serves its own site and its clients, until it hands
+    // over.
     if (ownSite != null && !ownSite.equals(caller.site()) && isRemoved(caller, site)) {
       throw new CertificateException(
           "the certificate of %s is of a replica that was removed".formatted(caller));

@@ -41,7 +41,8 @@ class BuffersTest {
   private static final CreateJobRequest BIG = CreateJobRequest.newBuilder().setState(MIB).build();
 
   private final BlockingQueue<StreamObserver<CreateJobReply>> creates = new LinkedBlockingQueue<>();
-  private final BlockingQueue<ServerCallStreamObserver<Replies>> sessions = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ServerCallStreamObserver<Replies>> sessions =
+      new LinkedBlockingQueue<>();
   private Fixture fixture;
 
   @BeforeEach
@@ -146,15 +147,14 @@ class BuffersTest {
 
     Session(ManagedChannel channel) throws InterruptedException {
       client = channel.newCall(SessionGrpc.getOpenMethod(), CallOptions.DEFAULT);
-      client
-          .start(
-              new ClientCall.Listener<>() {
-                @Override
-                public void onClose(Status status, Metadata trailers) {
-                  ended.complete(status.getCode());
-                }
-              },
-              new Metadata());
+      client.start(
+          new ClientCall.Listener<>() {
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              ended.complete(status.getCode());
+            }
+          },
+          new Metadata());
       server = Fixture.next(sessions);
     }
   }

@@ -11,9 +11,11 @@ import custody.api.Federation;
 import custody.api.JobInfo;
 import custody.api.RecordsReply;
 import custody.api.Reply;
+import custody.api.Span;
 import custody.client.CustodyClient;
 import custody.client.audit.AuditReport;
 import custody.client.audit.Auditor;
+import custody.client.audit.Departure;
 import custody.client.audit.Finding;
 import custody.client.audit.Finding.Check;
 import custody.drill.LocalCluster;
@@ -23,6 +25,7 @@ import custody.lineage.LineageException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -105,6 +108,29 @@ class AuditIT {
       assertThatThrownBy(() -> auditor.departures("z02", Instant.MIN, Instant.MAX, _ -> {}))
           .isInstanceOf(LineageException.class);
     }
+  }
+
+  @Test
+  void departuresOfAPeriodAreTheSameWhereverTheZoneSaysThatItIs() {
+    var all = new ArrayList<Departure>();
+    auditor("", _ -> {}).departures("z01", Instant.MIN, Instant.MAX, all::add);
+    Departure last = all.getLast();
+    Instant at = Instant.ofEpochMilli(last.seal().getTimeMs());
+
+    for (long leaf : List.of(0L, 700L, 1_000_000L)) {
+      var lie = Span.newBuilder().setFirst(leaf).setEnd(leaf);
+      var found = new ArrayList<Departure>();
+      auditor(
+              "z01",
+              reply -> {
+                if (reply.hasListRecords()) {
+                  reply.getListRecordsBuilder().setPeriodLeaves(lie);
+                }
+              })
+          .departures("z01", at, at.plusMillis(1), found::add);
+      assertThat(found).contains(last).allMatch(it -> it.seal().getTimeMs() == at.toEpochMilli());
+    }
+    assertThat(last.outcome()).isEqualTo(Departure.Outcome.ADMITTED);
   }
 
   @Test

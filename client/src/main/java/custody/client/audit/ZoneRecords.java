@@ -7,6 +7,7 @@ import custody.api.GetRecordsRequest;
 import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Span;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
@@ -15,6 +16,7 @@ import custody.lineage.Rosters;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 
 /** Fetches records from zones, and lets through only those that are certified. */
 final class ZoneRecords {
@@ -33,8 +35,19 @@ final class ZoneRecords {
    */
   static List<CertifiedRecord> fetch(
       Inquiry inquiry, String zone, Collection<String> jobs, Scope scope) {
-    var request =
-        GetRecordsRequest.newBuilder().addAllJobs(jobs).setWithCopies(scope == Scope.WITH_COPIES);
+    return fetch(inquiry, zone, GetRecordsRequest.newBuilder().addAllJobs(jobs), scope);
+  }
+
+  /** The same, for some epochs of each job. */
+  static List<CertifiedRecord> fetch(
+      Inquiry inquiry, String zone, Map<String, Span> epochs, Scope scope) {
+    var request = GetRecordsRequest.newBuilder().addAllJobs(epochs.keySet()).putAllEpochs(epochs);
+    return fetch(inquiry, zone, request, scope);
+  }
+
+  private static List<CertifiedRecord> fetch(
+      Inquiry inquiry, String zone, GetRecordsRequest.Builder request, Scope scope) {
+    request.setWithCopies(scope == Scope.WITH_COPIES);
     var records = new ArrayList<CertifiedRecord>();
     do {
       Reply reply = inquiry.ask(zone, Request.newBuilder().setGetRecords(request));

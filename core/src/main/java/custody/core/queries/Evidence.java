@@ -6,6 +6,7 @@ import custody.api.Certificate;
 import custody.api.ConsistencyReply;
 import custody.api.GetConsistencyRequest;
 import custody.api.ListRecordsRequest;
+import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.core.Answer;
 import custody.core.Inputs;
@@ -40,7 +41,11 @@ record Evidence(ZoneState state) {
         if (leaf < end && !page.isFull()) {
           return true;
         }
-        answer.send(Reply.newBuilder().setListRecords(page.finish().setNextIndex(leaf)));
+        RecordsReply.Builder reply = page.finish().setNextIndex(leaf);
+        if (request.hasPeriod()) {
+          reply.setPeriodLeaves(state.dates().leavesOf(request.getPeriod(), size));
+        }
+        answer.send(Reply.newBuilder().setListRecords(reply));
         return false;
       }
     };

@@ -1,10 +1,13 @@
 package custody.core.queries;
 
+import static com.google.common.collect.Comparators.max;
+
 import com.google.protobuf.ByteString;
 import custody.api.Certificate;
 import custody.api.GetRecordsRequest;
 import custody.api.Limits;
 import custody.api.Reply;
+import custody.api.Span;
 import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
@@ -13,19 +16,25 @@ import custody.core.rows.Transfer;
 import custody.core.zone.Archive;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One page of what the zone has of some jobs' lineages. */
 final class LineagePage implements Work {
   /** Each may need reads from the disk, for itself and for its proof. */
   private static final int RECORDS_PER_STEP = 16;
 
+  private static final Span EVERY_EPOCH = Span.newBuilder().setEnd(Long.MAX_VALUE).build();
+  private static final Comparator<ByteString> KEY_ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
   private final ZoneState state;
-  private final boolean withCopies;
+  private final GetRecordsRequest request;
   private final Certificate certificate;
   private final Answer answer;
   private final List<String> jobs;
@@ -42,7 +51,7 @@ final class LineagePage implements Work {
     Inputs.atMost("the request", request.getJobsCount(), Limits.PAGE_ITEMS, "jobs");
     request.getJobsList().forEach(id -> Inputs.name("a job's id", id));
     this.state = state;
-    this.withCopies = request.getWithCopies();
+    this.request = request;
     this.certificate = certificate;
     this.answer = answer;
     this.jobs = request.getJobsList().stream().distinct().toList();
@@ -68,31 +77,40 @@ final class LineagePage implements Work {
     return true;
   }
 
-  /** Transfers come first, since one that is settled meanwhile becomes an episode. */
   private void gather() {
     int enough = found.size() + RECORDS_PER_STEP;
     for (int reads = 0;
         reads < RECORDS_PER_STEP && found.size() < enough && job < jobs.size();
         reads++) {
-      for (Transfer transfer : state.transfers().of(jobs.get(job))) {
-        add(Place.newBuilder().setIndex(transfer.getLeaf()).build());
-      }
-      ByteString more =
-          state
-              .archive()
-              .episodes(
-                  jobs.get(job),
-                  after,
-                  RECORDS_PER_STEP,
-                  episode -> episode.getRecordsList().forEach(this::add));
+      ByteString more = readOn(jobs.get(job));
       after = more == null ? ByteString.EMPTY : more;
       job += more == null ? 1 : 0;
     }
   }
 
+  /** Returns where the job's episodes go on, if more are wanted. */
+  private @Nullable ByteString readOn(String id) {
+    // Transfers come first, since one that is settled meanwhile becomes an episode.
+    for (Transfer transfer : state.transfers().of(id)) {
+      add(Place.newBuilder().setIndex(transfer.getLeaf()).build());
+    }
+    Span epochs = request.getEpochsOrDefault(id, EVERY_EPOCH);
+    ByteString more =
+        state
+            .archive()
+            .episodes(
+                id,
+                max(after, Archive.beforeEpoch(id, epochs.getFirst()), KEY_ORDER),
+                Math.clamp(epochs.getEnd() - epochs.getFirst(), 2, RECORDS_PER_STEP),
+                episode -> episode.getRecordsList().forEach(this::add));
+    return more == null || KEY_ORDER.compare(more, Archive.beforeEpoch(id, epochs.getEnd())) > 0
+        ? null
+        : more;
+  }
+
   /** A record that the certificate does not cover was written after the call. */
   private void add(Place place) {
-    if ((withCopies || place.getCopy() == 0)
+    if ((request.getWithCopies() || place.getCopy() == 0)
         && Archive.covers(certificate, place)
         && found.add(place)) {
       unproven.computeIfAbsent(place.getCopy(), _ -> new ArrayList<>()).add(place);

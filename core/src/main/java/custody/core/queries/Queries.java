@@ -9,29 +9,25 @@ import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Request.CallCase;
-import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Host;
 import custody.core.Inputs;
+import custody.core.Refused;
 import custody.core.queries.Turns.Line;
 import custody.core.zone.Drains;
 import custody.core.zone.ZoneState;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Answers every call that only reads. A query is counted against its caller, waits until the leader
  * is known to be current, and then takes {@link Turns}.
  */
 public final class Queries {
-  private static final int REQUEST_BYTES = 1 << 20;
-  private static final int WAITING_BYTES = 8 << 20;
-
   /** A scan of the whole zone counts as this much, so that a line takes only a few. */
-  private static final int SCAN_BYTES = WAITING_BYTES / 32;
+  private static final int SCAN_BYTES = Turns.WAITING_BYTES / 32;
 
   private final ZoneState state;
   private final Barriers barriers;
@@ -40,22 +36,20 @@ public final class Queries {
   private final LabelIndex labels;
   private final Previews previews;
   private final Evidence evidence;
-  private final Allowance<Line> allowance = new Allowance<>(WAITING_BYTES, "reads are waiting");
 
   public Queries(ZoneState state, Host host, Barriers barriers, LeaderView leader) {
     this.state = state;
     this.barriers = barriers;
     this.leader = leader;
-    this.turns = new Turns(host);
+    this.turns = new Turns(host, barriers);
     this.labels = new LabelIndex(state.jobs());
     this.previews = new Previews(state, leader);
     this.evidence = new Evidence(state);
   }
 
-  /** Throws {@link custody.core.Refused} if the request is bad, or its caller has too many. */
+  /** Throws {@link Refused} if the request is bad, or its caller has too many. */
   public void onRequest(Caller caller, Request request, Answer answer) {
     int bytes = request.getSerializedSize();
-    Inputs.atMost("the request", bytes, REQUEST_BYTES, "bytes");
     boolean ownSite = caller.site().equals(state.name());
     var line = new Line(caller, request.getCallCase());
     var call = new Call(line, bytes, answer);
@@ -66,12 +60,17 @@ public final class Queries {
         String job = Inputs.name("the job's id", request.getGetJob().getJob());
         barriers.read(answer, () -> reply.setGetJob(leader.describe(job, ownSite)));
       }
-      case GET_ZONE -> call.read(() -> reply.setGetZone(leader.zone()));
-      case GET_POLICY -> call.read(() -> reply.setGetPolicy(state.policy()));
+      case GET_ZONE -> turns.read(caller, request, answer, () -> reply.setGetZone(leader.zone()));
+      case GET_POLICY ->
+          turns.read(caller, request, answer, () -> reply.setGetPolicy(state.policy()));
       case GET_DRAIN -> {
         GetDrainRequest asked = request.getGetDrain();
         String id = Inputs.name("the drain's id", asked.getId());
-        call.read(() -> reply.setGetDrain(state.drains().describe(id, asked.getAfter())));
+        turns.read(
+            caller,
+            request,
+            answer,
+            () -> reply.setGetDrain(state.drains().describe(id, asked.getAfter())));
       }
       case LIST_JOBS ->
           call.work(to ->
@@ -98,8 +97,7 @@ public final class Queries {
                 previews.dryRun(
                     plan, state.policy(), preview -> to.send(reply.setPreviewDrain(preview))));
       }
-      default ->
-          throw new IllegalArgumentException(request.getCallCase() + " is not a zone's call");
+      default -> throw Refused.invalid(state.name() + " does not serve " + request.getCallCase());
     }
   }
 
@@ -149,23 +147,19 @@ public final class Queries {
       this.answer = answer;
     }
 
-    void read(Supplier<Reply.Builder> result) {
-      work(to -> Work.answering(to, result));
-    }
-
     void work(Function<Answer, Work> work) {
-      Answer counted = allowance.take(line, bytes, answer);
-      barriers.after(counted, () -> turns.add(line, counted, work.apply(counted)));
+      turns.admit(line, bytes, answer, to -> turns.add(line, to, work.apply(to)));
     }
 
     /** The certificate covers everything that was committed before the call. */
     void certified(BiFunction<Certificate, Answer, Work> work) {
-      Answer counted = allowance.take(line, bytes, answer);
-      barriers.after(
-          counted,
-          () ->
+      turns.admit(
+          line,
+          bytes,
+          answer,
+          to ->
               leader.whenCertified(
-                  by -> counted.attempt(() -> turns.add(line, counted, work.apply(by, counted)))));
+                  by -> to.attempt(() -> turns.add(line, to, work.apply(by, to)))));
     }
   }
 }

@@ -1,30 +1,59 @@
 package custody.core.queries;
 
 import custody.api.Caller;
+import custody.api.Reply;
 import custody.api.Request;
+import custody.core.Allowance;
 import custody.core.Answer;
+import custody.core.Barriers;
 import custody.core.Host;
+import custody.core.Inputs;
 import custody.core.Refused;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Shares the time that moves leave over. Each turn of the loop ends with one slice, so a message of
  * a move waits for a millisecond of queries at most, however many there are.
  */
-final class Turns {
+public final class Turns {
+  static final int WAITING_BYTES = 8 << 20;
+  private static final int REQUEST_BYTES = 1 << 20;
+
   /** One caller's queries of one kind, served in order. Its dry run delays none of its listings. */
   record Line(Caller caller, Request.CallCase call) {}
 
   private record Query(Answer answer, Work work) {}
 
   private final Host host;
+  private final Barriers barriers;
+  private final Allowance<Line> allowance = new Allowance<>(WAITING_BYTES, "reads are waiting");
   private final SequencedMap<Line, Queue<Query>> lines = new LinkedHashMap<>();
 
-  Turns(Host host) {
+  public Turns(Host host, Barriers barriers) {
     this.host = host;
+    this.barriers = barriers;
+  }
+
+  /** Answers a query of one step. */
+  public void read(Caller caller, Request request, Answer answer, Supplier<Reply.Builder> result) {
+    var line = new Line(caller, request.getCallCase());
+    admit(
+        line, request.getSerializedSize(), answer, to -> add(line, to, Work.answering(to, result)));
+  }
+
+  /**
+   * Counts a query against its line, or throws {@link Refused}. Once the leader is known to be
+   * current, it goes on with an answer that must be used in place of this one.
+   */
+  void admit(Line line, int bytes, Answer answer, Consumer<Answer> next) {
+    Inputs.atMost("the request", bytes, REQUEST_BYTES, "bytes");
+    Answer counted = allowance.take(line, bytes, answer);
+    barriers.after(counted, () -> next.accept(counted));
   }
 
   /** The answer gets the work's refusal, if it has one. */
@@ -32,8 +61,8 @@ final class Turns {
     lines.computeIfAbsent(line, _ -> new ArrayDeque<>()).add(new Query(answer, work));
   }
 
-  /** Works until the clock's next millisecond. */
-  void runSlice() {
+  /** Works until the clock's next millisecond. Call it last in each flush. */
+  public void runSlice() {
     if (lines.isEmpty()) {
       return;
     }

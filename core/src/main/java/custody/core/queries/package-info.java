@@ -1,4 +1,4 @@
-/** What a zone's leader tells readers. It works in slices, which come after moves. */
+/** What a leader tells readers. It works in slices, which come after moves and payments. */
 @NullMarked
 package custody.core.queries;
 

@@ -16,6 +16,7 @@ import custody.core.Leader;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
+import custody.core.queries.Turns;
 import custody.lineage.Roster;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class SinkLeader implements Leader {
   private final Calendar calendar;
   private final Payers payers;
   private final Barriers barriers;
+  private final Turns turns;
   private final MarkDesk marks;
 
   /** The secret must be random. It becomes the key of the shard's marks, if there is none yet. */
@@ -35,6 +37,7 @@ public final class SinkLeader implements Leader {
     this.state = state;
     this.proposals = new Proposals<>(host);
     this.barriers = new Barriers(host);
+    this.turns = new Turns(host, barriers);
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret);
     this.calendar = new Calendar(host, clocks);
     this.payers = new Payers(state.steps(), calendar, proposals, barriers);
@@ -59,7 +62,7 @@ public final class SinkLeader implements Leader {
       SinkRequests.check(state.shard(), caller, marked);
       Request request = marks.admit(caller, marked);
       if (!SinkRequests.changesState(request)) {
-        barriers.read(answer, () -> state.read(request));
+        turns.read(caller, request, answer, () -> state.read(request));
       } else if (request.hasWrite()) {
         payers.queue(caller.site(), request, answer);
       } else if (SinkRequests.isProbe(request, this::rosterNote)) {
@@ -106,5 +109,6 @@ public final class SinkLeader implements Leader {
     payers.flush();
     proposals.flush();
     barriers.flush();
+    turns.runSlice();
   }
 }

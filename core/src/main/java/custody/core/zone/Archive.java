@@ -183,6 +183,11 @@ public final class Archive {
     return Key.of(Keys.EPISODES, job);
   }
 
+  /** A key to go on after, which lies between the episodes of an epoch and of the one before. */
+  public static ByteString beforeEpoch(String job, long epoch) {
+    return epoch == 0 ? episodesOf(job) : Keys.afterVerdicts(job, epoch - 1);
+  }
+
   /** Visits a page of the job's episodes. Returns the key to go on after, if there are more. */
   public @Nullable ByteString episodes(
       String job, ByteString after, int limit, Consumer<Episode> visitor) {

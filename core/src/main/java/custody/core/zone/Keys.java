@@ -43,6 +43,11 @@ final class Keys {
 
   static final char LEFT_JOBS = 'e';
 
+  /** DatesRow. By a slot's length and number: the Span of its leaves. */
+  static final ByteString DATES = Key.of('T');
+
+  static final char DATE_SLOTS = 'S';
+
   /** By shard: Mark. */
   static final char SINK_MARKS = 'M';
 
@@ -56,6 +61,11 @@ final class Keys {
   /** The episode that holds the verdict on a seal. The hash keeps two branches' seals apart. */
   static ByteString verdict(HashedRecord seal) {
     return ending(seal.record().getJob(), seal.record().getEpoch()).concat(seal.hash());
+  }
+
+  /** Above the keys of that epoch's ending and verdicts, and below the next epoch's. */
+  static ByteString afterVerdicts(String job, long epoch) {
+    return Key.of(EPISODES, job, epoch, -1, -1, -1, -1, -1);
   }
 
   static ByteString leftJob(String drain, String job) {

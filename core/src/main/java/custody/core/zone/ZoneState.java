@@ -45,6 +45,7 @@ public final class ZoneState {
   private final Workforce workers;
   private final Peers peers;
   private final Drains drains;
+  private final Dates dates;
   private final Routing routing = new Routing(this);
   private final Format1 format1 = new Format1(this);
 
@@ -70,11 +71,13 @@ public final class ZoneState {
     workers = new Workforce(stored.getWorkersList());
     peers = new Peers(store);
     drains = new Drains(store);
+    dates = new Dates(store);
   }
 
   /** Returns each command's result. */
   public List<Applied> apply(Committed entry, Changes changes) {
     var scribe = new Scribe(this, entry.timeMs(), changes);
+    long firstLeaf = archive.tree().size();
     var results = new ArrayList<Applied>(entry.commands().size());
     for (Command command : entry.commands()) {
       try {
@@ -84,11 +87,18 @@ public final class ZoneState {
         results.add(new Applied(refused, List.of()));
       }
     }
+    if (archive.tree().size() > firstLeaf) {
+      dates.onAppended(firstLeaf, entry.timeMs(), latestTimeMs());
+    }
     drains.flush();
     archive.flush();
     row.setTreeSize(archive.tree().size()).setCopies(archive.copies());
     store.put(Keys.ZONE, row.clearWorkers().addAllWorkers(workers.all()).build());
     return results;
+  }
+
+  public Dates dates() {
+    return dates;
   }
 
   public SinkMarks sinkMarks() {

@@ -18,6 +18,7 @@ import custody.api.Site;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A sink of three shards. {@link #JOB} belongs to the first, and {@link #OTHER} to the last. */
@@ -56,6 +57,27 @@ class ShardsTest extends Script {
     network.heal();
     assertThat(held.outcome()).isEqualTo(DONE);
     awaitPayment(OTHER);
+  }
+
+  @Test
+  void createsThatWaitForADeadShardLeaveRoomForAnothers() {
+    world.zones().forEach(zone -> network.cut(zone.name, last.name));
+    List<Call> waiting =
+        jobsOf(last)
+            .limit(30)
+            .map(job -> z1.operator.create(job, "eu", 60_000, 1, 2 << 20))
+            .toList();
+    seconds(1);
+    assertThat(waiting).anyMatch(call -> !call.isAnswered());
+
+    String small = jobsOf(first).findFirst().orElseThrow();
+    assertThat(z1.operator.create(small, "eu").await().getCreateJob().getCreated()).isTrue();
+  }
+
+  private Stream<String> jobsOf(SimulatedSink shard) {
+    return Stream.iterate(0, i -> i + 1)
+        .map(i -> "j" + i)
+        .filter(job -> world.shards.siteOf(job).equals(shard.name));
   }
 
   @Test

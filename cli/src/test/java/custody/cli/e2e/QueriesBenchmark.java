@@ -1,0 +1,172 @@
+package custody.cli.e2e;
+
+import static custody.client.CustodyClient.await;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import custody.api.MoveReply;
+import custody.api.MoveRequest;
+import custody.api.Request;
+import custody.client.CustodyClient;
+import custody.client.audit.Auditor;
+import custody.client.audit.Lineage;
+import custody.drill.ClusterPlan;
+import custody.drill.job.SettlementJob;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * Measures what reads add to 500 small moves a second between z01 and z02, on real processes whose
+ * jobs pay once a minute. The arguments are the numbers of zones and of jobs.
+ */
+final class QueriesBenchmark {
+  private static final int ROVERS = 50;
+  private static final int HOPS = 1000;
+  private static final int SHUTTLES = 5000;
+  private static final int PHASE_SECONDS = 15;
+
+  private final Cluster cluster;
+  private final CustodyClient client;
+  private int moves;
+
+  private QueriesBenchmark(Cluster cluster, CustodyClient client) {
+    this.cluster = cluster;
+    this.client = client;
+  }
+
+  public static void main(String[] args) throws IOException {
+    int zones = Integer.parseInt(args[0]);
+    try (Cluster cluster = Cluster.up("--zones", zones);
+        CustodyClient operator = cluster.client();
+        CustodyClient reader = cluster.client()) {
+      var benchmark = new QueriesBenchmark(cluster, operator);
+      benchmark.populate(zones, Integer.parseInt(args[1]));
+      benchmark.beside("warm-up", QueriesBenchmark::idle);
+      for (int run = 0; run < 3; run++) {
+        benchmark.beside("nothing", QueriesBenchmark::idle);
+        benchmark.beside("ten lineages a second", () -> lineages(new Auditor(reader)));
+        benchmark.beside(
+            "an audit", () -> cluster.ok("audit").out().lines().findFirst().orElse(""));
+        benchmark.beside("departures", benchmark::departures);
+      }
+    }
+  }
+
+  private void populate(int zones, int jobs) {
+    String[] route =
+        IntStream.rangeClosed(0, HOPS).mapToObj(hop -> zone(hop, 2)).toArray(String[]::new);
+    each(ROVERS, rover -> Journeys.travel(client, "rover-" + rover, "", route));
+    each(SHUTTLES, shuttle -> create("z01", "shuttle-" + shuttle));
+    // Scattered, as real ids are, so that a page of jobs is spread over every zone's whole tree.
+    each(jobs, job -> create(zone(job, zones), "job-" + Integer.toHexString(job * 0x9E3779B1)));
+  }
+
+  private void create(String zone, String job) {
+    var state = SettlementJob.initialState(job, 256, 60_000);
+    var _ = await(client.create(zone, job, SettlementJob.KIND, Map.of(), state));
+  }
+
+  /** Moves are timed from when they were due. */
+  private void beside(String name, Supplier<String> reads) {
+    long beganNanos = System.nanoTime();
+    var read = CompletableFuture.supplyAsync(reads, Thread::startVirtualThread);
+    var handoffs = new ArrayList<CompletableFuture<Long>>();
+    for (long due = beganNanos; !read.isDone(); due += MILLISECONDS.toNanos(2)) {
+      LockSupport.parkNanos(due - System.nanoTime());
+      handoffs.add(move(due));
+    }
+    double seconds = (System.nanoTime() - beganNanos) / 1e9;
+    List<Long> ms = handoffs.stream().map(CompletableFuture::join).sorted().toList();
+    System.out.printf(
+        "beside %s, for %.1f s: p50 %d ms, p99 %d ms. %s%n",
+        name, seconds, ms.get(ms.size() / 2), ms.get(ms.size() * 99 / 100), read.join());
+  }
+
+  private CompletableFuture<Long> move(long dueNanos) {
+    int lap = moves / SHUTTLES;
+    var move =
+        MoveRequest.newBuilder()
+            .setJob("shuttle-" + moves++ % SHUTTLES)
+            .setEpoch(lap + 1L)
+            .setTo(zone(lap + 1, 2))
+            .setRequestId("lap-" + lap);
+    return client
+        .call(zone(lap, 2), Request.newBuilder().setMove(move).build())
+        .thenApply(reply -> {
+          if (reply.getMove().getOutcome() != MoveReply.Outcome.DONE) {
+            throw new IllegalStateException(move.getJob() + " did not move: " + reply);
+          }
+          return (System.nanoTime() - dueNanos) / 1_000_000;
+        });
+  }
+
+  private static String idle() {
+    new CompletableFuture<>().completeOnTimeout("", PHASE_SECONDS, SECONDS).join();
+    return "";
+  }
+
+  private static String lineages(Auditor auditor) {
+    var took = new ArrayList<CompletableFuture<Long>>();
+    long beganNanos = System.nanoTime();
+    for (int i = 0; i < 10 * PHASE_SECONDS; i++) {
+      long due = beganNanos + MILLISECONDS.toNanos(100L * i);
+      String job = "rover-" + i % ROVERS;
+      LockSupport.parkNanos(due - System.nanoTime());
+      took.add(
+          CompletableFuture.supplyAsync(
+              () -> {
+                if (auditor.lineage(job).status() != Lineage.Status.VERIFIED) {
+                  throw new IllegalStateException(job + " was not verified");
+                }
+                return (System.nanoTime() - due) / 1_000_000;
+              },
+              Thread::startVirtualThread));
+    }
+    List<Long> ms = took.stream().map(CompletableFuture::join).sorted().toList();
+    return "A lineage took " + ms.get(ms.size() / 2) + " ms at the median";
+  }
+
+  private String departures() {
+    Instant until = Instant.now().minusSeconds(2);
+    return cluster
+            .ok(
+                "lineage",
+                "departures",
+                "z01",
+                "--csv",
+                "--from",
+                until.minusSeconds(20),
+                "--until",
+                until)
+            .out()
+            .lines()
+            .count()
+        + " lines for 20 s";
+  }
+
+  private static void each(int count, IntConsumer action) {
+    IntStream.range(0, count)
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                8000,
+                number -> {
+                  action.accept(number);
+                  return number;
+                }))
+        .forEach(_ -> {});
+  }
+
+  private static String zone(int number, int zones) {
+    return ClusterPlan.zoneName(1 + number % zones);
+  }
+}
