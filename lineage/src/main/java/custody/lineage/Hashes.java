@@ -2,6 +2,7 @@ package custody.lineage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -34,10 +35,19 @@ public final class Hashes {
     return HASHERS.get().add(NODE_PREFIX).add(left).add(right).finish();
   }
 
-  /** Allocates nothing but its result, for inputs the size of a record. */
+  /** Hashes two neighbouring hashes of an array into another place in it. */
+  static void node(byte[] hashes, int leftAt, int parentAt) {
+    HASHERS.get().add(NODE_PREFIX).add(hashes, leftAt, 2 * BYTES).finish(hashes, parentAt);
+  }
+
+  /**
+   * Gathers inputs the size of a record, so that the digest takes them in one call, and allocates
+   * nothing but its result.
+   */
   private static final class Hasher {
-    private final byte[] scratch = new byte[1024];
+    private final byte[] gathered = new byte[1024];
     private final MessageDigest digest;
+    private int size;
 
     Hasher() {
       try {
@@ -48,22 +58,45 @@ public final class Hashes {
     }
 
     Hasher add(byte prefix) {
-      digest.update(prefix);
+      gathered[size++] = prefix;
+      return this;
+    }
+
+    Hasher add(byte[] data, int at, int bytes) {
+      System.arraycopy(data, at, gathered, size, bytes);
+      size += bytes;
       return this;
     }
 
     Hasher add(ByteString data) {
-      if (data.size() <= scratch.length) {
-        data.copyTo(scratch, 0);
-        digest.update(scratch, 0, data.size());
+      if (data.size() <= gathered.length - size) {
+        data.copyTo(gathered, size);
+        size += data.size();
       } else {
+        update();
         data.asReadOnlyByteBufferList().forEach(digest::update);
       }
       return this;
     }
 
     ByteString finish() {
-      return UnsafeByteOperations.unsafeWrap(digest.digest());
+      var hash = new byte[BYTES];
+      finish(hash, 0);
+      return UnsafeByteOperations.unsafeWrap(hash);
+    }
+
+    void finish(byte[] into, int at) {
+      update();
+      try {
+        digest.digest(into, at, BYTES);
+      } catch (DigestException e) {
+        throw new AssertionError("there is room for the hash", e);
+      }
+    }
+
+    private void update() {
+      digest.update(gathered, 0, size);
+      size = 0;
     }
   }
 }

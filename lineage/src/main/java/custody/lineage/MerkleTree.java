@@ -4,22 +4,26 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only RFC 6962 tree that can prove any size it has had. Memory does not grow with it:
- * only recently used tiles, which include the right edge, are kept. Not thread-safe.
+ * only the right edge and recently used tiles are kept. Not thread-safe.
  */
 public final class MerkleTree {
-  /** Covers the newest 3,500 leaves or so. More would outlive a young collection. */
-  private static final int CACHED_TILES = 256;
+  /** Covers the newest 15,000 leaves or so, in 1 MiB. */
+  private static final int CACHED_TILES = 1024;
 
   private record TileId(int level, long index) {}
 
   private final TileStore store;
-  private final Map<TileId, Tile> unflushed = new LinkedHashMap<>();
+
+  /** Each level's unfinished tile, once it has been needed. */
+  private final @Nullable Tile[] edge = new Tile[Long.SIZE / Tile.HEIGHT];
+
   private final LinkedHashMap<TileId, Tile> recent = new LinkedHashMap<>(16, 0.75f, true);
+  private int unflushedLevels;
   private long size;
 
   /** Opens the tree whose first {@code size} leaves were flushed to the store. */
@@ -39,21 +43,29 @@ public final class MerkleTree {
     }
     ByteString hash = leafHash;
     for (int level = 0; ; level++) {
-      var id = new TileId(level, countAt(level) / Tile.WIDTH);
-      Tile tile = tile(id);
+      Tile tile = edge(level);
       tile.add(hash);
-      unflushed.put(id, tile);
       if (!tile.isFull()) {
+        unflushedLevels |= 1 << level;
         return size++;
       }
+      var id = new TileId(level, countAt(level) / Tile.WIDTH);
+      store.write(level, id.index(), tile.hashes());
+      remember(id, tile);
+      edge[level] = new Tile();
+      unflushedLevels &= ~(1 << level);
       hash = tile.node(Tile.HEIGHT, 0);
     }
   }
 
-  /** Writes the tiles that changed since the last flush. */
+  /** Writes the unfinished tiles that have changed. A full one is written at once. */
   public void flush() {
-    unflushed.forEach((id, tile) -> store.write(id.level(), id.index(), tile.hashes()));
-    unflushed.clear();
+    for (int level = 0; level < edge.length; level++) {
+      if ((unflushedLevels & (1 << level)) != 0) {
+        store.write(level, countAt(level) / Tile.WIDTH, edge(level).hashes());
+      }
+    }
+    unflushedLevels = 0;
   }
 
   /** The root over the first {@code size} leaves. */
@@ -143,16 +155,32 @@ public final class MerkleTree {
         .node(height % Tile.HEIGHT, (int) (first % Tile.WIDTH));
   }
 
-  private Tile tile(TileId id) {
-    Tile tile = recent.get(id);
+  private Tile edge(int level) {
+    Tile tile = edge[level];
     if (tile == null) {
-      tile = Objects.requireNonNullElseGet(unflushed.get(id), () -> load(id));
-      recent.put(id, tile);
-      if (recent.size() > CACHED_TILES) {
-        recent.pollFirstEntry();
-      }
+      tile = load(new TileId(level, countAt(level) / Tile.WIDTH));
+      edge[level] = tile;
     }
     return tile;
+  }
+
+  private Tile tile(TileId id) {
+    if (id.index() == countAt(id.level()) / Tile.WIDTH) {
+      return edge(id.level());
+    }
+    Tile tile = recent.get(id);
+    if (tile == null) {
+      tile = load(id);
+      remember(id, tile);
+    }
+    return tile;
+  }
+
+  private void remember(TileId id, Tile tile) {
+    recent.put(id, tile);
+    if (recent.size() > CACHED_TILES) {
+      recent.pollFirstEntry();
+    }
   }
 
   private Tile load(TileId id) {

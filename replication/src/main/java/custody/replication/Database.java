@@ -16,6 +16,9 @@ public interface Database {
   /** Only while applying an entry. */
   void put(ByteString key, byte[] encoded);
 
+  /** The same, and spares a copy. */
+  void put(ByteString key, MessageLite value);
+
   /** Only while applying an entry. */
   void delete(ByteString key);
 

@@ -21,6 +21,11 @@ record Rows(Database database) implements Store {
   }
 
   @Override
+  public void put(ByteString key, MessageLite value) {
+    database.put(key, value);
+  }
+
+  @Override
   public void delete(ByteString key) {
     database.delete(key);
   }

@@ -47,6 +47,7 @@ public final class Archive {
     this.tree = new MerkleTree(new Tiles(store), row.getTreeSize());
     this.leaves = new Pages(store, Keys.LEAVES, LEAVES_IN_PAGE, row.getTreeSize());
     this.copies = row.getCopies();
+    store.holdBack(tree::flush);
   }
 
   public MerkleTree tree() {
@@ -67,11 +68,6 @@ public final class Archive {
   void append(Roster roster) {
     tree.append(Roster.leafHash(roster.note()));
     leaves.append(ByteString.EMPTY);
-  }
-
-  /** Stores what has been appended. */
-  void flush() {
-    tree.flush();
   }
 
   /** Keeps a peer's bundle, the first time that a place in it is asked for. */

@@ -54,22 +54,23 @@ record Holder(ZoneState zone, Scribe scribe) {
             .setStateHash(hash)
             .setSalt(command.getSalt());
     scribe.open(
-        row, create.head(), zone.jobs().putState(stay, command.getState()), command.getWorker());
+        row, create.head(), zone.states().put(stay, command.getState()), command.getWorker());
     return List.of(create.place().getIndex());
   }
 
   void checkpoint(StoreCheckpoint command) {
     JobRow row = zone.held(command.getJob(), command.getEpoch());
-    Stay stay =
-        zone.newerStay(
-            row.getStay(),
-            Checkpoint.newBuilder()
-                .setState(command.getState())
-                .setStateHash(command.getStateHash())
-                .setStep(command.getStep())
-                .setDueMs(command.getDueMs())
-                .build());
-    zone.jobs().put(command.getJob(), row.toBuilder().setStay(stay).build());
+    if (command.getStep() > row.getStay().getStep()) {
+      Checkpoint checkpoint =
+          Checkpoint.newBuilder()
+              .setState(command.getState())
+              .setStateHash(command.getStateHash())
+              .setStep(command.getStep())
+              .setDueMs(command.getDueMs())
+              .build();
+      Stay stay = zone.states().put(States.stayAt(row.getStay(), checkpoint), command.getState());
+      zone.jobs().put(command.getJob(), row.toBuilder().setStay(stay).build());
+    }
   }
 
   void salt(SaltJob command) {
@@ -103,12 +104,12 @@ record Holder(ZoneState zone, Scribe scribe) {
     if (row.getStanding() == Standing.HELD) {
       var next = row.toBuilder();
       Head retire = end(next, RecordType.RETIRE, command.getRequestedBy(), command.getReason());
-      zone.jobs().eraseState(row.getStay());
+      zone.states().erase(row.getStay());
       scribe.save(
           command.getJob(),
           next.setStanding(Standing.RETIRED).setHead(retire).clearStay().clearWorker());
     } else if (row.getStanding() == Standing.STRANDED && row.hasStay()) {
-      zone.jobs().eraseState(row.getStay());
+      zone.states().erase(row.getStay());
       scribe.save(command.getJob(), row.toBuilder().clearStay());
     }
   }

@@ -1,118 +1,169 @@
 package custody.core.zone;
 
-import com.google.common.collect.Maps;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
-import custody.core.CachedRows;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each job's row and stored state. Active jobs, which are held, sealed or disputed or have
- * unconfirmed records, are all in memory.
+ * Each job's row. Active jobs, which are held, sealed or disputed or have unconfirmed records, are
+ * all in memory, and so are the last to have left.
+ *
+ * <p>A job is at rest when it is simply running here, or is no longer active. Its row is then
+ * encoded, once, for both memory and the store. The rows in between last a fraction of a second, so
+ * they are stored only if a batch catches them.
  */
 public final class Jobs {
+  /** A slot, its id, its array's header and its place in a map. */
+  private static final int BYTES_BESIDE_ROW = 160;
+
+  private static final class Slot {
+    final String job;
+
+    /** Only at rest: a parsed row is twenty objects for the collector to copy. */
+    byte @Nullable [] encoded;
+
+    @Nullable JobRow parsed;
+    int bytes;
+    boolean isActive;
+    boolean isStoredAsActive;
+    boolean isHeldBack;
+
+    Slot(String job) {
+      this.job = job;
+    }
+
+    JobRow row() {
+      return parsed != null
+          ? parsed
+          : Store.parse(UnsafeByteOperations.unsafeWrap(requireNonNull(encoded)), JobRow.parser());
+    }
+  }
+
   private final Store store;
-  private final CachedRows past;
-
-  /** The active jobs that are not simply running here. They are few, and are read many times. */
-  private final Map<String, JobRow> busy = new HashMap<>();
-
-  /** The rest, encoded: a parsed row is twenty objects for the collector to copy. */
-  private final SequencedMap<String, byte[]> running = new LinkedHashMap<>();
-
+  private final States states;
+  private final long maxPastBytes;
+  private final Map<String, Slot> active = new LinkedHashMap<>();
+  private final SequencedMap<String, Slot> past = new LinkedHashMap<>();
+  private final List<Slot> heldBack = new ArrayList<>();
   private final int[] counts = new int[Standing.values().length];
   private int unconfirmed;
+  private long activeBytes;
+  private long pastBytes;
 
-  /** One step of a move reads a row several times over. */
-  private String lastJob = "";
+  /** One step of a move reads a row several times over, and then writes it. */
+  private Slot last = new Slot("");
 
   private JobRow lastRow = JobRow.getDefaultInstance();
 
-  Jobs(Store store, long cacheBytes) {
+  Jobs(Store store, States states, long maxPastBytes) {
     this.store = store;
-    this.past = new CachedRows(store, cacheBytes);
-    var byArrival = new TreeMap<Long, String>();
+    this.states = states;
+    this.maxPastBytes = maxPastBytes;
+    record Loaded(long arrival, Slot slot) {}
+    var loaded = new ArrayList<Loaded>();
     store.forEach(
         Key.of(Keys.ACTIVE_JOBS),
         JobRow.parser(),
         (key, row) -> {
-          String job = Key.name(key);
-          remember(job, row, row.toByteArray());
-          byArrival.put(row.getStay().getArrival(), job);
+          var slot = new Slot(Key.name(key));
+          slot.isActive = true;
+          slot.isStoredAsActive = true;
+          fill(slot, row);
+          loaded.add(new Loaded(row.getStay().getArrival(), slot));
         });
-    byArrival.values().stream()
-        .filter(running::containsKey)
-        .forEach(job -> running.putLast(job, running.get(job)));
+    loaded.sort(Comparator.comparingLong(Loaded::arrival));
+    loaded.forEach(one -> active.put(one.slot().job, one.slot()));
+    store.holdBack(this::writeHeldBack);
   }
 
   /** The job's row, which is an empty one, of a stranger, if the zone has never heard of it. */
   public JobRow get(String job) {
-    if (!job.equals(lastJob)) {
-      JobRow row = findActive(job);
-      lastRow =
-          row != null
-              ? row
-              : Objects.requireNonNullElse(
-                  past.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser()),
-                  JobRow.getDefaultInstance());
-      lastJob = job;
+    if (!job.equals(last.job)) {
+      Slot slot = active.get(job);
+      if (slot == null) {
+        slot = past.get(job);
+      }
+      if (slot == null) {
+        slot = read(job);
+      }
+      last = slot;
+      lastRow = slot.bytes == 0 ? JobRow.getDefaultInstance() : slot.row();
     }
     return lastRow;
   }
 
   /** As {@link #get}, but a job that is not active counts as a stranger, so no disk is read. */
   public JobRow getActive(String job) {
-    return Objects.requireNonNullElse(findActive(job), JobRow.getDefaultInstance());
+    if (!job.equals(last.job)) {
+      Slot slot = active.get(job);
+      if (slot == null) {
+        return JobRow.getDefaultInstance();
+      }
+      last = slot;
+      lastRow = slot.row();
+    }
+    return last.isActive ? lastRow : JobRow.getDefaultInstance();
   }
 
-  /** Keeps the job's row parsed until it is next written. Only speed depends on this. */
+  /** Keeps an active job's row parsed until it is next written. Only speed depends on this. */
   public void keepAtHand(String job) {
     JobRow row = get(job);
-    if (running.remove(job) != null) {
-      busy.put(job, row);
+    if (last.isActive) {
+      last.parsed = row;
+      last.encoded = null;
     }
   }
 
   /** Roughly in order of arrival, which is that of their states on the disk. Replicas differ. */
   public Stream<String> activeIds() {
-    return Stream.concat(running.keySet().stream(), busy.keySet().stream());
+    return active.keySet().stream();
   }
 
   public Stream<JobRow> active() {
-    return Stream.concat(running.values().stream().map(Jobs::parse), busy.values().stream());
+    return active.values().stream().map(Slot::row);
   }
 
-  /** The jobs that have records which the sink has not confirmed. */
+  /** The jobs that have records which the sink has not confirmed. Looks at every active job. */
   public Map<String, JobRow> unconfirmed() {
-    return Maps.filterValues(
-        Collections.unmodifiableMap(busy), row -> row.getUnconfirmedCount() > 0);
+    var found = new LinkedHashMap<String, JobRow>();
+    for (Slot slot : active.values()) {
+      if (slot.parsed != null && slot.parsed.getUnconfirmedCount() > 0) {
+        found.put(slot.job, slot.parsed);
+      }
+    }
+    return found;
   }
 
   /** Visits a page of active jobs in order. Returns the job to go on after, or "" at the end. */
   public String page(String after, int limit, Consumer<String> visitor) {
-    ByteString last =
+    store.writeHeldBack();
+    ByteString end =
         store.page(
             Key.of(Keys.ACTIVE_JOBS),
             Key.of(Keys.ACTIVE_JOBS, after),
             limit,
             JobRow.parser(),
             (key, _) -> visitor.accept(Key.name(key)));
-    return last == null ? "" : Key.name(last);
+    return end == null ? "" : Key.name(end);
+  }
+
+  public ByteString state(Stay stay) {
+    return states.get(stay);
   }
 
   public int countHeld() {
@@ -131,75 +182,93 @@ public final class Jobs {
     return unconfirmed;
   }
 
+  /** Roughly the heap that the active jobs take at rest. */
+  public long activeBytes() {
+    return activeBytes;
+  }
+
   void put(String job, JobRow row) {
-    boolean isActive =
-        switch (row.getStanding()) {
-          case HELD, SEALED, DISPUTED -> true;
-          case STRANDED -> row.hasStay() || row.getUnconfirmedCount() > 0;
-          case STRANGER, DEPARTED, RETIRED, UNRECOGNIZED -> row.getUnconfirmedCount() > 0;
-        };
-    JobRow wasBusy = busy.remove(job);
-    if (wasBusy != null) {
-      count(wasBusy, -1);
-    } else if (running.containsKey(job)) {
-      counts[Standing.HELD_VALUE]--;
-      // A checkpoint leaves the job its place in the order.
-      if (!Confirmations.mayRun(row)) {
-        running.remove(job);
+    JobRow old = get(job);
+    Slot slot = last;
+    lastRow = row;
+    boolean isActive = isActive(row);
+    if (slot.isActive) {
+      count(old, slot, -1);
+      if (!isActive) {
+        active.remove(job);
+      }
+    } else {
+      pastBytes -= slot.bytes > 0 && past.remove(job) != null ? slot.bytes : 0;
+      if (isActive) {
+        active.put(job, slot);
       }
     }
-    lastJob = job;
-    lastRow = row;
-    if (isActive) {
-      byte[] encoded = row.toByteArray();
-      remember(job, row, encoded);
-      store.put(Key.of(Keys.ACTIVE_JOBS, job), encoded);
-    } else {
-      store.delete(Key.of(Keys.ACTIVE_JOBS, job));
-      past.put(Key.of(Keys.PAST_JOBS, job), row);
+    slot.isActive = isActive;
+    fill(slot, row);
+    if (slot.encoded != null) {
+      write(slot, slot.encoded);
+    } else if (!slot.isHeldBack) {
+      slot.isHeldBack = true;
+      heldBack.add(slot);
     }
   }
 
-  public ByteString state(Stay stay) {
-    return Objects.requireNonNull(
-            store.get(Key.of(Keys.STATES, stay.getArrival()), BytesValue.parser()))
-        .getValue();
+  private static boolean isActive(JobRow row) {
+    return switch (row.getStanding()) {
+      case HELD, SEALED, DISPUTED -> true;
+      case STRANDED -> row.hasStay() || row.getUnconfirmedCount() > 0;
+      case STRANGER, DEPARTED, RETIRED, UNRECOGNIZED -> row.getUnconfirmedCount() > 0;
+    };
   }
 
-  /** Returns the stay, which must already have the state's hash and step. */
-  Stay putState(Stay.Builder stay, ByteString state) {
-    store.put(Key.of(Keys.STATES, stay.getArrival()), BytesValue.of(state));
-    return stay.setStateBytes(state.size()).build();
+  /** The slot is left empty if there is no such row. */
+  private Slot read(String job) {
+    var slot = new Slot(job);
+    JobRow row = store.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser());
+    if (row != null) {
+      fill(slot, row);
+    }
+    return slot;
   }
 
-  /** Residency rules apply to a job's state, so it goes when the job does. */
-  void eraseState(Stay stay) {
-    store.delete(Key.of(Keys.STATES, stay.getArrival()));
-  }
-
-  private @Nullable JobRow findActive(String job) {
-    JobRow row = busy.get(job);
-    byte[] encoded = row == null ? running.get(job) : null;
-    return encoded == null ? row : parse(encoded);
-  }
-
-  private void remember(String job, JobRow row, byte[] encoded) {
-    count(row, 1);
-    if (Confirmations.mayRun(row)) {
-      running.put(job, encoded);
+  private void fill(Slot slot, JobRow row) {
+    boolean isAtRest = !slot.isActive || Confirmations.mayRun(row);
+    slot.parsed = isAtRest ? null : row;
+    slot.encoded = isAtRest ? row.toByteArray() : null;
+    slot.bytes =
+        BYTES_BESIDE_ROW + (isAtRest ? row.getSerializedSize() : row.getHead().getLabels().length());
+    if (slot.isActive) {
+      count(row, slot, 1);
     } else {
-      busy.put(job, row);
+      past.put(slot.job, slot);
+      pastBytes += slot.bytes;
+      while (pastBytes > maxPastBytes) {
+        pastBytes -= past.pollFirstEntry().getValue().bytes;
+      }
     }
   }
 
-  private static JobRow parse(byte[] row) {
-    return Store.parse(UnsafeByteOperations.unsafeWrap(row), JobRow.parser());
-  }
-
-  private void count(JobRow row, int change) {
+  private void count(JobRow row, Slot slot, int change) {
     counts[row.getStandingValue()] += change;
-    if (row.getUnconfirmedCount() > 0) {
-      unconfirmed += change;
+    unconfirmed += row.getUnconfirmedCount() > 0 ? change : 0;
+    activeBytes += (long) change * slot.bytes;
+  }
+
+  private void writeHeldBack() {
+    for (Slot slot : heldBack) {
+      if (slot.isHeldBack) {
+        write(slot, slot.row().toByteArray());
+      }
     }
+    heldBack.clear();
+  }
+
+  private void write(Slot slot, byte[] encoded) {
+    if (slot.isStoredAsActive && !slot.isActive) {
+      store.delete(Key.of(Keys.ACTIVE_JOBS, slot.job));
+    }
+    store.put(Key.of(slot.isActive ? Keys.ACTIVE_JOBS : Keys.PAST_JOBS, slot.job), encoded);
+    slot.isStoredAsActive = slot.isActive;
+    slot.isHeldBack = false;
   }
 }

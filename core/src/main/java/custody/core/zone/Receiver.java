@@ -114,7 +114,7 @@ final class Receiver {
               .setSalt(parcel.getSalt())
               .setDueMs(parcel.getDueMs())
               .setStoppedEpoch(parcel.getStoppedEpoch());
-      Stay stay = zone.jobs().putState(arrived, parcel.getState());
+      Stay stay = zone.states().put(arrived, parcel.getState());
       scribe.open(next, verdict.head(), stay, run.getWorkers(seal.offset()));
     } else if (follows) {
       scribe.save(sealed.getJob(), next);

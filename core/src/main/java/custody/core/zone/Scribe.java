@@ -65,7 +65,7 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
     Stream<Stay> needed =
         Stream.concat(Stream.of(next), zone.transfers().of(job).stream().map(Transfer::getStay));
     if (needed.noneMatch(stay -> stay.getArrival() == refused.getArrival())) {
-      zone.jobs().eraseState(refused);
+      zone.states().erase(refused);
     }
   }
 

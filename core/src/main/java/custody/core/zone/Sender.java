@@ -50,7 +50,10 @@ record Sender(ZoneState zone, Scribe scribe) {
   private long seal(SealJobs run, JobRow row, Checkpoint checkpoint, String requestId) {
     Head head = row.getHead();
     String job = head.getJob();
-    Stay stay = zone.newerStay(row.getStay(), checkpoint);
+    Stay stay = row.getStay();
+    if (checkpoint.getStep() > stay.getStep()) {
+      stay = zone.states().putLeaving(States.stayAt(stay, checkpoint), checkpoint.getState());
+    }
     if (checkpoint.getStopped()) {
       stay = stay.toBuilder().setStoppedEpoch(head.getEpoch()).build();
     }
@@ -113,7 +116,7 @@ record Sender(ZoneState zone, Scribe scribe) {
         bringBack(transfer, row, verdict, copy.place(offset), workers.getOrDefault(offset, ""));
       } else if (stillAway || row.getUnconfirmedCount() == 0) {
         // Somebody lied, and the sink has said which branch it took. Until then this waits.
-        zone.jobs().eraseState(transfer.getStay());
+        zone.states().erase(transfer.getStay());
         close(transfer, RecordType.ABORT, copy.place(offset));
       } else {
         continue;
@@ -158,7 +161,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   }
 
   private void depart(Transfer transfer, JobRow row, boolean stillAway, Place... admit) {
-    zone.jobs().eraseState(transfer.getStay());
+    zone.states().erase(transfer.getStay());
     Head seal = transfer.getSeal();
     var next = row.toBuilder();
     if (stillAway && row.getStanding() == Standing.SEALED) {

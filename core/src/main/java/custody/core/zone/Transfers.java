@@ -15,15 +15,24 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Unsettled transfers. They are kept apart from their jobs, which may be back already (R3). */
+/**
+ * Unsettled transfers. They are kept apart from their jobs, which may be back already (R3). One is
+ * stored only if a batch of rows catches it.
+ */
 public final class Transfers {
   private final Store store;
   private final Map<String, List<Transfer>> byJob = new HashMap<>();
   private final Map<String, Integer> countByDestination = new HashMap<>();
+  private long newestLeaf = -1;
+
+  /** Transfers are made in order of leaf. The store has those up to this one. */
+  private long newestStoredLeaf;
 
   Transfers(Store store) {
     this.store = store;
     store.forEach(Key.of(Keys.TRANSFERS), Transfer.parser(), (_, transfer) -> remember(transfer));
+    newestStoredLeaf = newestLeaf;
+    store.holdBack(this::writeHeldBack);
   }
 
   public List<Transfer> of(String job) {
@@ -59,6 +68,7 @@ public final class Transfers {
 
   /** Visits a page of transfers in order of job. Returns the job to go on after, or "". */
   public String page(String after, int limit, Consumer<Transfer> visitor) {
+    store.writeHeldBack();
     var jobs = new LinkedHashSet<String>();
     ByteString last =
         store.page(
@@ -72,12 +82,16 @@ public final class Transfers {
   }
 
   void add(Transfer transfer) {
-    store.put(key(transfer), transfer);
+    if (transfer.getLeaf() <= newestStoredLeaf) {
+      store.put(key(transfer), transfer);
+    }
     remember(transfer);
   }
 
   void remove(Transfer transfer) {
-    store.delete(key(transfer));
+    if (transfer.getLeaf() <= newestStoredLeaf) {
+      store.delete(key(transfer));
+    }
     String job = transfer.getSeal().getJob();
     List<Transfer> ofJob = Objects.requireNonNull(byJob.remove(job));
     if (ofJob.size() > 1) {
@@ -87,7 +101,17 @@ public final class Transfers {
     countByDestination.merge(transfer.getSeal().getPeer(), -1, Integer::sum);
   }
 
+  private void writeHeldBack() {
+    if (newestLeaf > newestStoredLeaf) {
+      all()
+          .filter(transfer -> transfer.getLeaf() > newestStoredLeaf)
+          .forEach(transfer -> store.put(key(transfer), transfer));
+      newestStoredLeaf = newestLeaf;
+    }
+  }
+
   private void remember(Transfer transfer) {
+    newestLeaf = Math.max(newestLeaf, transfer.getLeaf());
     byJob.merge(
         transfer.getSeal().getJob(),
         List.of(transfer),

@@ -7,7 +7,6 @@ import custody.api.Certificate;
 import custody.api.Envelopes;
 import custody.api.Policy;
 import custody.api.Site;
-import custody.core.CachedRows;
 import custody.core.Committed;
 import custody.core.Key;
 import custody.core.Refused;
@@ -17,10 +16,8 @@ import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.migration.Format1;
 import custody.core.rows.JobRow;
-import custody.core.rows.Stay;
 import custody.core.rows.TrustRow;
 import custody.core.rows.ZoneRow;
-import custody.lineage.Hashes;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
 import java.util.ArrayList;
@@ -35,11 +32,15 @@ import org.jspecify.annotations.Nullable;
  * that it decided by, and foreign evidence (R9).
  */
 public final class ZoneState {
+  /** So small that any test makes it forget. */
+  private static final long TINY_CACHE_BYTES = 1 << 10;
+
   private final String name;
   private final Store store;
   private final ZoneRow.Builder row;
   private final Trust trust;
   private final Archive archive;
+  private final States states;
   private final Jobs jobs;
   private final Transfers transfers;
   private final Workforce workers;
@@ -48,9 +49,10 @@ public final class ZoneState {
   private final Dates dates;
   private final Routing routing = new Routing(this);
   private final Format1 format1 = new Format1(this);
+  private boolean changed;
 
   public ZoneState(String name, Store store) {
-    this(name, store, CachedRows.TINY_BYTES);
+    this(name, store, TINY_CACHE_BYTES);
   }
 
   /** The cache is for the rows of jobs that have left. */
@@ -66,12 +68,14 @@ public final class ZoneState {
     row = stored.toBuilder();
     trust = new Trust(sites, site -> store.put(Key.of(Keys.TRUST, site.getSite().getName()), site));
     archive = new Archive(store, stored);
-    jobs = new Jobs(store, cacheBytes);
+    states = new States(store);
+    jobs = new Jobs(store, states, cacheBytes);
     transfers = new Transfers(store);
     workers = new Workforce(stored.getWorkersList());
     peers = new Peers(store);
     drains = new Drains(store);
     dates = new Dates(store);
+    store.holdBack(this::writeRow);
   }
 
   /** Returns each command's result. */
@@ -91,14 +95,20 @@ public final class ZoneState {
       dates.onAppended(firstLeaf, entry.timeMs(), latestTimeMs());
     }
     drains.flush();
-    archive.flush();
-    row.setTreeSize(archive.tree().size()).setCopies(archive.copies());
-    store.put(Keys.ZONE, row.clearWorkers().addAllWorkers(workers.all()).build());
+    changed = true;
     return results;
   }
 
   public Dates dates() {
     return dates;
+  }
+
+  private void writeRow() {
+    if (changed) {
+      row.setTreeSize(archive.tree().size()).setCopies(archive.copies());
+      store.put(Keys.ZONE, row.clearWorkers().addAllWorkers(workers.all()).build());
+      changed = false;
+    }
   }
 
   public SinkMarks sinkMarks() {
@@ -291,6 +301,10 @@ public final class ZoneState {
     return routing;
   }
 
+  States states() {
+    return states;
+  }
+
   Store store() {
     return store;
   }
@@ -317,20 +331,5 @@ public final class ZoneState {
 
   static boolean holds(JobRow row, long epoch) {
     return row.getStanding() == JobRow.Standing.HELD && row.getHead().getEpoch() == epoch;
-  }
-
-  /** Stores a worker's state, unless the stored one is as far along. */
-  Stay newerStay(Stay stay, Checkpoint next) {
-    return next.getStep() > stay.getStep()
-        ? jobs.putState(
-            stay.toBuilder()
-                .setStep(next.getStep())
-                .setDueMs(next.getDueMs())
-                .setStateHash(
-                    next.getStateHash().isEmpty()
-                        ? Hashes.state(stay.getSalt(), next.getState())
-                        : next.getStateHash()),
-            next.getState())
-        : stay;
   }
 }

@@ -5,6 +5,9 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -15,8 +18,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest writes, encoded into one array, where they cost the collector nothing. A row is known
- * by its offset there. Read-only once handed to the writer.
+ * The latest writes, appended to one array, where they cost the collector nothing. A write is known
+ * by its offset there. Most are never read before they are stored, so a table is indexed only when
+ * it is read. Once the writer has an overlay, the loop only reads it.
  */
 @SuppressWarnings("ByteBufferBackingArray") // It allocates the array itself.
 final class Overlay {
@@ -24,33 +28,17 @@ final class Overlay {
   @SuppressWarnings("ArrayRecordComponent") // Each is a copy, and none is compared.
   record Write(byte @Nullable [] value) {}
 
-  // A row is four ints and its key. Its value moves only if it outgrows its room.
+  // A write is two ints, its key and its value.
   private static final int KEY_BYTES = 0;
-  private static final int VALUE_AT = 4;
-  private static final int VALUE_BYTES = 8;
-  private static final int ROOM_BYTES = 12;
-  private static final int HEADER_BYTES = 16;
+  private static final int VALUE_BYTES = 4;
+  private static final int HEADER_BYTES = 8;
   private static final int DELETED = -1;
 
-  private static final byte[] NO_KEY = {};
   private static final int LEAST_BYTES = 64 << 10;
-  private static final int LEAST_SLOTS = 1 << 10;
   private static final HashFunction HASH = Hashing.murmur3_32_fixed();
-
-  /** The rows whose keys have one first byte. Only a scan sorts them, and only its own table. */
-  private static final class Table {
-    int[] inOrderPut = new int[16];
-    int size;
-    final NavigableSet<byte[]> scanned = new TreeSet<>(Arrays::compareUnsigned);
-  }
 
   private final @Nullable Table[] tables = new Table[256];
   private ByteBuffer arena = ByteBuffer.allocate(LEAST_BYTES);
-
-  /** Open addressing. Each is a key's hash above its row's offset, which is never 0. */
-  private long[] slots = new long[LEAST_SLOTS];
-
-  private int rows;
   private int end = 1;
 
   int bytes() {
@@ -59,23 +47,29 @@ final class Overlay {
 
   /** Null if the row has not been written here. */
   @Nullable Write get(byte[] key) {
-    int row = (int) slots[slotOf(key, hash(key))];
-    return row == 0 ? null : new Write(value(row));
+    Table table = tables[Byte.toUnsignedInt(key[0])];
+    int write = table == null ? 0 : table.latest(key);
+    return write == 0 ? null : new Write(value(write));
   }
 
   void put(byte[] key, byte[] value) {
-    int row = rowFor(key);
-    int size = value.length;
-    if (size > arena.getInt(row + ROOM_BYTES)) {
-      int at = allocate(size);
-      arena.putInt(row + VALUE_AT, at).putInt(row + ROOM_BYTES, size);
+    int at = append(key, value.length);
+    arena.put(at, value);
+  }
+
+  /** Encodes the value in place. */
+  void put(byte[] key, MessageLite value) {
+    int size = value.getSerializedSize();
+    int at = append(key, size);
+    try {
+      value.writeTo(CodedOutputStream.newInstance(arena.array(), at, size));
+    } catch (IOException e) {
+      throw new AssertionError("a message is longer than it says", e);
     }
-    arena.putInt(row + VALUE_BYTES, size).put(arena.getInt(row + VALUE_AT), value);
   }
 
   void delete(byte[] key) {
-    int row = rowFor(key);
-    arena.putInt(row + VALUE_BYTES, DELETED);
+    var _ = append(key, DELETED);
   }
 
   /** The keys written here, deletions included, in order. A table is sorted when it is reached. */
@@ -83,7 +77,9 @@ final class Overlay {
     Iterator<Iterator<byte[]>> byTable =
         IntStream.range(Byte.toUnsignedInt(from[0]), tables.length)
             .takeWhile(first -> isBelow(new byte[] {(byte) first}, limit))
-            .mapToObj(first -> sortedKeys(tables[first]).tailSet(from).iterator())
+            .mapToObj(first -> tables[first])
+            .filter(table -> table != null)
+            .map(table -> table.sortedKeys().tailSet(from).iterator())
             .iterator();
     return Streams.stream(Iterators.concat(byTable))
         .takeWhile(key -> isBelow(key, limit))
@@ -91,17 +87,21 @@ final class Overlay {
   }
 
   /**
-   * Gives the rows in key order, in which RocksDB inserts them ten times faster. Many were put in
-   * that order already, which the sort makes use of.
+   * Gives each row's last write, in key order, in which RocksDB inserts them ten times faster. Many
+   * were put in that order already, which the sort makes use of.
    */
   void encode(BiConsumer<byte[], byte @Nullable []> sink) {
-    record Keyed(@SuppressWarnings("ArrayRecordComponent") byte[] key, int row) {}
+    record Keyed(@SuppressWarnings("ArrayRecordComponent") byte[] key, int write) {}
     for (Table table : tables) {
       if (table != null) {
-        Arrays.stream(table.inOrderPut, 0, table.size)
-            .mapToObj(row -> new Keyed(key(row), row))
-            .sorted((a, b) -> Arrays.compareUnsigned(a.key(), b.key()))
-            .forEachOrdered(keyed -> sink.accept(keyed.key(), value(keyed.row())));
+        var sorted = new Keyed[table.size];
+        Arrays.setAll(sorted, i -> new Keyed(key(table.writes[i]), table.writes[i]));
+        Arrays.sort(sorted, (a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
+        for (int i = 0; i < sorted.length; i++) {
+          if (i + 1 == sorted.length || !Arrays.equals(sorted[i].key(), sorted[i + 1].key())) {
+            sink.accept(sorted[i].key(), value(sorted[i].write()));
+          }
+        }
       }
     }
   }
@@ -110,87 +110,92 @@ final class Overlay {
   void clear() {
     if (end < arena.capacity() / 4) {
       arena = ByteBuffer.allocate(Math.max(LEAST_BYTES, arena.capacity() / 4));
-      slots = new long[LEAST_SLOTS];
     }
-    Arrays.fill(slots, 0);
     Arrays.fill(tables, null);
-    rows = 0;
     end = 1;
   }
 
-  private NavigableSet<byte[]> sortedKeys(@Nullable Table table) {
-    if (table == null) {
-      return new Table().scanned;
+  /** The writes whose keys have one first byte. */
+  private final class Table {
+    int[] writes = new int[16];
+    int size;
+
+    /** Open addressing. Each is a key's hash above its last write's offset, which is never 0. */
+    private long[] slots = new long[2];
+
+    private int hashed;
+    private final NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    private int sorted;
+
+    void add(int write) {
+      writes = Ints.ensureCapacity(writes, size + 1, size);
+      writes[size++] = write;
     }
-    while (table.scanned.size() < table.size) {
-      table.scanned.add(key(table.inOrderPut[table.scanned.size()]));
+
+    int latest(byte[] key) {
+      if (size > slots.length / 2) {
+        slots = new long[Integer.highestOneBit(size) * 8];
+        hashed = 0;
+      }
+      for (; hashed < size; hashed++) {
+        byte[] written = key(writes[hashed]);
+        int hash = HASH.hashBytes(written).asInt();
+        slots[slotOf(written, hash)] = ((long) hash << Integer.SIZE) | writes[hashed];
+      }
+      return (int) slots[slotOf(key, HASH.hashBytes(key).asInt())];
     }
-    return table.scanned;
+
+    NavigableSet<byte[]> sortedKeys() {
+      for (; sorted < size; sorted++) {
+        keys.add(key(writes[sorted]));
+      }
+      return keys;
+    }
+
+    /** The key's slot, or the empty one that it would take. */
+    private int slotOf(byte[] key, int hash) {
+      int slot = hash & (slots.length - 1);
+      while (slots[slot] != 0
+          && !((int) (slots[slot] >>> Integer.SIZE) == hash && hasKey((int) slots[slot], key))) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      return slot;
+    }
   }
 
-  private int rowFor(byte[] key) {
-    int hash = hash(key);
-    int slot = slotOf(key, hash);
-    if (slots[slot] != 0) {
-      return (int) slots[slot];
+  /** Returns where the value goes. */
+  private int append(byte[] key, int valueBytes) {
+    int write = end;
+    end = Math.addExact(end, HEADER_BYTES + key.length + Math.max(0, valueBytes));
+    if (end > arena.capacity()) {
+      arena = ByteBuffer.wrap(Arrays.copyOf(arena.array(), end + end / 4));
     }
-    int row = allocate(HEADER_BYTES + key.length);
-    arena.putInt(row + KEY_BYTES, key.length).putInt(row + VALUE_AT, 0).putInt(row + ROOM_BYTES, 0);
-    arena.put(row + HEADER_BYTES, key);
-    slots[slot] = ((long) hash << Integer.SIZE) | row;
-    if (++rows > slots.length / 2) {
-      rehash();
-    }
+    arena.putInt(write + KEY_BYTES, key.length).putInt(write + VALUE_BYTES, valueBytes);
+    arena.put(write + HEADER_BYTES, key);
     Table table = tables[Byte.toUnsignedInt(key[0])];
     if (table == null) {
       table = new Table();
       tables[Byte.toUnsignedInt(key[0])] = table;
     }
-    table.inOrderPut = Ints.ensureCapacity(table.inOrderPut, table.size + 1, table.size);
-    table.inOrderPut[table.size++] = row;
-    return row;
+    table.add(write);
+    return write + HEADER_BYTES + key.length;
   }
 
-  /** The key's slot, or the empty one that it would take. */
-  private int slotOf(byte[] key, int hash) {
-    int slot = hash & (slots.length - 1);
-    while (slots[slot] != 0 && !(hashIn(slots[slot]) == hash && hasKey((int) slots[slot], key))) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    return slot;
+  private boolean hasKey(int write, byte[] key) {
+    int at = write + HEADER_BYTES;
+    return Arrays.equals(
+        arena.array(), at, at + arena.getInt(write + KEY_BYTES), key, 0, key.length);
   }
 
-  private void rehash() {
-    long[] old = slots;
-    slots = new long[old.length * 2];
-    for (long taken : old) {
-      if (taken != 0) {
-        slots[slotOf(NO_KEY, hashIn(taken))] = taken;
-      }
-    }
+  private byte[] key(int write) {
+    return copy(write + HEADER_BYTES, arena.getInt(write + KEY_BYTES));
   }
 
-  private int allocate(int bytes) {
-    int at = end;
-    end = Math.addExact(end, bytes);
-    if (end > arena.capacity()) {
-      arena = ByteBuffer.wrap(Arrays.copyOf(arena.array(), end + end / 4));
-    }
-    return at;
-  }
-
-  private boolean hasKey(int row, byte[] key) {
-    int at = row + HEADER_BYTES;
-    return Arrays.equals(arena.array(), at, at + arena.getInt(row + KEY_BYTES), key, 0, key.length);
-  }
-
-  private byte[] key(int row) {
-    return copy(row + HEADER_BYTES, arena.getInt(row + KEY_BYTES));
-  }
-
-  private byte @Nullable [] value(int row) {
-    int size = arena.getInt(row + VALUE_BYTES);
-    return size == DELETED ? null : copy(arena.getInt(row + VALUE_AT), size);
+  private byte @Nullable [] value(int write) {
+    int size = arena.getInt(write + VALUE_BYTES);
+    return size == DELETED
+        ? null
+        : copy(write + HEADER_BYTES + arena.getInt(write + KEY_BYTES), size);
   }
 
   private byte[] copy(int at, int bytes) {
@@ -199,13 +204,5 @@ final class Overlay {
 
   private static boolean isBelow(byte[] key, byte @Nullable [] limit) {
     return limit == null || Arrays.compareUnsigned(key, limit) < 0;
-  }
-
-  private static int hash(byte[] key) {
-    return HASH.hashBytes(key).asInt();
-  }
-
-  private static int hashIn(long slot) {
-    return (int) (slot >>> Integer.SIZE);
   }
 }

@@ -43,6 +43,8 @@ final class Rocks implements AutoCloseable {
   /** RocksDB takes a newer format for damage, so its default must not decide what is written. */
   private static final int TABLE_FORMAT = 7;
 
+  private static final int SPARE_BATCH_BYTES = 4 << 10;
+
   private interface Call<T extends @Nullable Object> {
     T call() throws RocksDBException;
   }
@@ -111,9 +113,9 @@ final class Rocks implements AutoCloseable {
     });
   }
 
-  /** Writes atomically the rows that the source gives. A null value deletes. */
-  void write(Consumer<BiConsumer<byte[], byte @Nullable []>> source) {
-    try (var batch = new WriteBatch()) {
+  /** Writes atomically the rows, of about this size, that the source gives. Null deletes. */
+  void write(int bytes, Consumer<BiConsumer<byte[], byte @Nullable []>> source) {
+    try (var batch = new WriteBatch(bytes + SPARE_BATCH_BYTES)) {
       source.accept((key, value) -> {
         try {
           if (value == null) {

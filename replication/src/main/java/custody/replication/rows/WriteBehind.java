@@ -98,6 +98,12 @@ public final class WriteBehind implements Database {
   }
 
   @Override
+  public void put(ByteString key, MessageLite value) {
+    checkWritable(key);
+    fresh.put(key.toByteArray(), value);
+  }
+
+  @Override
   public void delete(ByteString key) {
     checkWritable(key);
     fresh.delete(key.toByteArray());
@@ -185,7 +191,7 @@ public final class WriteBehind implements Database {
     writing = batch;
     Runnable write =
         () ->
-            rocks.write(sink -> {
+            rocks.write(batch.bytes(), sink -> {
               sink.accept(APPLIED_KEY, snapshot);
               batch.encode(sink);
             });
