@@ -30,6 +30,9 @@ public interface Store {
 
   void delete(ByteString key);
 
+  /** Has the values that are deleted from this table leave every file within minutes. */
+  default void purgeDeletedFrom(char table) {}
+
   /**
    * Lets the state machine keep changed rows in memory, so that a row which changes often is
    * written once. The writer puts them all. It is run between entries, before rows are stored, and

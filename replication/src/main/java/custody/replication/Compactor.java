@@ -66,10 +66,6 @@ final class Compactor {
     } else {
       applier.flush(index -> threads.onRaft(() -> discard(index)));
     }
-    if (purging.compareAndSet(false, true)) {
-      purgeIfDue();
-      purging.set(false);
-    }
   }
 
   private void discard(long nowFlushed) {
@@ -79,6 +75,9 @@ final class Compactor {
     threads.background().execute(log.discard(spareThrough.getAsLong(), oldest));
     flushedIndex = nowFlushed;
     busy = false;
+    if (purging.compareAndSet(false, true)) {
+      threads.background().execute(this::purgeIfDue);
+    }
   }
 
   private void purgeIfDue() {
@@ -86,6 +85,7 @@ final class Compactor {
       if (rows.sincePurge().compareTo(retention.purgeAge()) > 0) {
         rows.purge();
       }
+      purging.set(false);
     } catch (IOException e) {
       threads.fail(e);
     }

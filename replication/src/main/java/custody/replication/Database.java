@@ -22,6 +22,9 @@ public interface Database {
   /** Only while applying an entry. */
   void delete(ByteString key);
 
+  /** Has the values deleted from a table, which is a key's first byte, leave the disk promptly. */
+  void purgeDeletedFrom(char table);
+
   /**
    * Adds a writer of rows that the machine keeps in memory. It runs before each batch is stored.
    */

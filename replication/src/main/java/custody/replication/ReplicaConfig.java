@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * @param owner the site's root key, to which the directory belongs from its first start with one
  * @param loop the one thread that owns the state machine
  * @param cacheBytes the memory that the database may use for rows that it has read
- * @param purge whether to rewrite the rows' files daily, so that deleted values leave the disk
+ * @param purge whether erased values must leave the disk within minutes, the log included
  * @param onFailure told when the disk or the state machine fails, or given a {@link
  *     RemovedException}; the replica has stopped acting
  */

@@ -4,15 +4,17 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 
 /**
- * How long old bytes stay on disk.
+ * How long old bytes stay on disk. An erased value is gone from every file within {@code purgeAge}
+ * and twice {@code logAge}, plus the time that a purge takes.
  *
  * @param logBytes the log is compacted after growing this much
  * @param logAge and at least this often
- * @param purgeAge how often the rows' files are rewritten without what was deleted or overwritten
+ * @param purgeAge how long the log is kept for a member that is away, and how often the rows' files
+ *     are purged of what was erased
  */
 record Retention(long logBytes, Duration logAge, Duration purgeAge) {
   static final Retention DEFAULT =
-      new Retention(32 << 20, Duration.ofMinutes(1), Duration.ofDays(1));
+      new Retention(32 << 20, Duration.ofMinutes(1), Duration.ofSeconds(150));
   static final Retention WITHOUT_PURGE =
       new Retention(DEFAULT.logBytes, DEFAULT.logAge, ChronoUnit.MILLENNIA.getDuration());
 }

@@ -32,6 +32,7 @@ final class Notebook implements StateMachine<ByteString> {
   @Override
   public void load(Database rows) {
     database = rows;
+    rows.purgeDeletedFrom('n');
     List<String> stored = new ArrayList<>();
     rows.scan(PREFIX, PREFIX, BytesValue.parser(), (_, row) -> stored.add(note(row.getValue())));
     notes.clear();

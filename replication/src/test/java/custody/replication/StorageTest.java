@@ -131,6 +131,27 @@ class StorageTest {
     }
   }
 
+  @Test
+  void deletedRowsLeaveTheDiskWhileAMemberIsAway(@TempDir Path root) throws IOException {
+    var eager = new Retention(1 << 10, Duration.ofMillis(200), Duration.ofMillis(200));
+    try (var group = new Group(root, 3, eager).startAll()) {
+      group.write(1);
+      group.awaitAgreement();
+      int away = group.followers().getFirst().number();
+      group.stop(away);
+      String secret = "Zq8-xK3_vT7";
+      Path rows = group.directory(group.leader().number()).resolve("replica/rows");
+      group.leader().propose(secret);
+      await("it is in the rows", () -> contains(rows, secret));
+      group.leader().propose("erase");
+      await("it is in no file", () -> !contains(root, secret));
+
+      Node back = group.start(away);
+      await("the member is rebuilt from a copy", () -> back.book().loads > 1);
+      assertThat(back.book().notes).isEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"state", "log", "rows"})
   void aCorruptDiskIsRebuilt(String part, @TempDir Path root) throws IOException {

@@ -31,6 +31,11 @@ record Rows(Database database) implements Store {
   }
 
   @Override
+  public void purgeDeletedFrom(char table) {
+    database.purgeDeletedFrom(table);
+  }
+
+  @Override
   public void holdBack(Runnable writer) {
     database.holdBack(writer);
   }

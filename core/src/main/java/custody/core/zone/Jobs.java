@@ -236,7 +236,8 @@ public final class Jobs {
     slot.parsed = isAtRest ? null : row;
     slot.encoded = isAtRest ? row.toByteArray() : null;
     slot.bytes =
-        BYTES_BESIDE_ROW + (isAtRest ? row.getSerializedSize() : row.getHead().getLabels().length());
+        BYTES_BESIDE_ROW
+            + (isAtRest ? row.getSerializedSize() : row.getHead().getLabels().length());
     if (slot.isActive) {
       count(row, slot, 1);
     } else {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.core.Key;
 import custody.core.rows.Stay;
 import custody.lineage.HashedRecord;
+import java.util.List;
 
 /** Where a zone keeps each kind of row. */
 final class Keys {
@@ -50,6 +51,9 @@ final class Keys {
 
   /** By shard: Mark. */
   static final char SINK_MARKS = 'M';
+
+  /** The tables that hold states, or the salts with which a small state could be guessed. */
+  static final List<Character> WITH_SECRETS = List.of(ACTIVE_JOBS, STATES, TRANSFERS);
 
   private Keys() {}
 

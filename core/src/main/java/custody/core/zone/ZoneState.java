@@ -12,7 +12,6 @@ import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.Trust;
-import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.migration.Format1;
 import custody.core.rows.JobRow;
@@ -76,6 +75,7 @@ public final class ZoneState {
     drains = new Drains(store);
     dates = new Dates(store);
     store.holdBack(this::writeRow);
+    Keys.WITH_SECRETS.forEach(store::purgeDeletedFrom);
   }
 
   /** Returns each command's result. */

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
@@ -55,6 +57,7 @@ final class Rocks implements AutoCloseable {
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final ReadWriteLock open = new ReentrantReadWriteLock();
+  private final Erasures erasures = new Erasures();
   private final Path directory;
   private final Consumer<CorruptionException> onDamage;
   private final WriteOptions unlogged;
@@ -115,11 +118,15 @@ final class Rocks implements AutoCloseable {
 
   /** Writes atomically the rows, of about this size, that the source gives. Null deletes. */
   void write(int bytes, Consumer<BiConsumer<byte[], byte @Nullable []>> source) {
+    var deleted = new Erasures.Span[256];
     try (var batch = new WriteBatch(bytes + SPARE_BATCH_BYTES)) {
       source.accept((key, value) -> {
         try {
           if (value == null) {
             batch.delete(key);
+            int table = Byte.toUnsignedInt(key[0]);
+            var span = new Erasures.Span(key, key);
+            deleted[table] = deleted[table] == null ? span : deleted[table].join(span);
           } else {
             batch.put(key, value);
           }
@@ -129,6 +136,7 @@ final class Rocks implements AutoCloseable {
       });
       run(() -> db.write(unlogged, batch));
     }
+    Arrays.stream(deleted).filter(Objects::nonNull).forEach(erasures::onDeleted);
   }
 
   /** Makes every earlier write durable, unless a newer database has taken this one's place. */
@@ -143,9 +151,16 @@ final class Rocks implements AutoCloseable {
     }
   }
 
-  /** Rewrites every file, which drops deleted and overwritten values and checks every checksum. */
+  void purgeDeletedFrom(byte table) {
+    erasures.watch(table);
+  }
+
+  /** Rewrites the files that may hold values which have been deleted from those tables. */
   void purge() {
-    run(() -> db.compactRange(db.getDefaultColumnFamily(), null, null, rewriteAll));
+    for (Erasures.Span span : erasures.take()) {
+      run(() ->
+          db.compactRange(db.getDefaultColumnFamily(), span.first(), span.last(), rewriteAll));
+    }
   }
 
   /** Makes a database of hard links to this one's files. */

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /** The rows' directories: the live database, copies on their way out and one on its way in. */
 public final class RowStore implements AutoCloseable {
-  /** Bigger databases are checked as they are read and purged, to keep restarts quick. */
+  /** Bigger databases are checked as they are read, to keep restarts quick. */
   private static final long VERIFY_AT_START_BYTES = 256 << 20;
 
   private final Path live;
@@ -113,7 +113,7 @@ public final class RowStore implements AutoCloseable {
     return Duration.between(Files.getLastModifiedTime(purged).toInstant(), Instant.now()).abs();
   }
 
-  /** Removes deleted and overwritten values from the files. Slow. */
+  /** Removes from the files what has been deleted from the tables that asked for it. Slow. */
   public void purge() throws IOException {
     Rocks purging = rocks;
     try {

@@ -110,6 +110,11 @@ public final class WriteBehind implements Database {
   }
 
   @Override
+  public void purgeDeletedFrom(char table) {
+    rocks.purgeDeletedFrom((byte) table);
+  }
+
+  @Override
   public void holdBack(Runnable writer) {
     heldBack.add(writer);
   }
@@ -191,10 +196,12 @@ public final class WriteBehind implements Database {
     writing = batch;
     Runnable write =
         () ->
-            rocks.write(batch.bytes(), sink -> {
-              sink.accept(APPLIED_KEY, snapshot);
-              batch.encode(sink);
-            });
+            rocks.write(
+                batch.bytes(),
+                sink -> {
+                  sink.accept(APPLIED_KEY, snapshot);
+                  batch.encode(sink);
+                });
     written = CompletableFuture.runAsync(write, writer);
   }
 
