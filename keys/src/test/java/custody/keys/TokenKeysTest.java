@@ -58,6 +58,24 @@ class TokenKeysTest {
   }
 
   @Test
+  void aTokenThatComesLateIsFoundAndOthersGoOnSigning() throws Exception {
+    SiteKeys.create(home.resolve("z02"), "z02", List.of("127.0.0.1:1"));
+    Path replica = home.resolve("z02/replica-1");
+    KeyFiles.writeSecret(home.resolve("late-pin"), "1234");
+    SigningKeys.addFromToken(replica, uri("zone", "key", MODULE, "late-pin"));
+    NoteSigner earlier = SigningKeys.load(replica).getLast();
+    String late = uri("late", "key", MODULE, "late-pin");
+    assertRefused(late, "no token \"late\"");
+
+    run("softhsm2-util --init-token --free --label late --pin 1234 --so-pin 5678");
+    KeyFiles.writeSecret(home.resolve("late.pem"), Pem.of(Ed25519.generate().getPrivate()));
+    run("softhsm2-util --import late.pem --token late --label key --id 01 --pin 1234");
+    String added = SigningKeys.addFromToken(replica, late);
+    assertThat(SigningKeys.list(replica)).endsWith(added);
+    assertThat(earlier.isWhole()).isTrue();
+  }
+
+  @Test
   void eachMistakeIsNamedAndAddsNoKey() {
     KeyFiles.writeSecret(home.resolve("right"), "1234");
     KeyFiles.writeSecret(home.resolve("wrong"), "4321");

@@ -23,6 +23,7 @@ final class Cryptoki {
   /** Each with its place in CK_FUNCTION_LIST. */
   enum Function {
     INITIALIZE(0),
+    FINALIZE(1),
     GET_SLOT_LIST(4),
     GET_TOKEN_INFO(6),
     OPEN_SESSION(12),
@@ -44,10 +45,12 @@ final class Cryptoki {
 
   private static final int FUNCTIONS = 68;
   private static final long CKF_OS_LOCKING_OK = 2;
+  private static final long CKR_CRYPTOKI_ALREADY_INITIALIZED = 0x191;
   private static final Map<Path, Cryptoki> LOADED = new ConcurrentHashMap<>();
   private static final Map<Integer, MethodHandle> BY_ARITY = new ConcurrentHashMap<>();
 
   private final MemorySegment functions;
+  private long restarts;
 
   private Cryptoki(Path module) {
     try (var arena = Arena.ofConfined()) {
@@ -56,17 +59,37 @@ final class Cryptoki {
       var _ = invoke(lookup.findOrThrow("C_GetFunctionList"), list.address());
       // The list starts with a version, padded to a word.
       functions = list.get(ADDRESS, 0).reinterpret((1 + FUNCTIONS) * ADDRESS.byteSize());
-      call(
-          Function.INITIALIZE,
-          arena.allocateFrom(JAVA_LONG, 0, 0, 0, 0, CKF_OS_LOCKING_OK, 0).address());
+      initialize();
     } catch (IllegalArgumentException | NoSuchElementException e) {
       throw new ProviderException(module + " is not a PKCS#11 library: check module-path", e);
     }
   }
 
-  /** A process may initialize a library only once. */
+  /** One for each library, which is the lock for every use of it. */
   static Cryptoki load(Path module) {
     return LOADED.computeIfAbsent(module, Cryptoki::new);
+  }
+
+  /** Ends every session. Some libraries look for their tokens only when they are initialized. */
+  void restart() {
+    restarts++;
+    var _ = attempt(Function.FINALIZE, 0);
+    initialize();
+  }
+
+  /** A handle from before a restart may since have been given to something else. */
+  long restarts() {
+    return restarts;
+  }
+
+  private void initialize() {
+    try (var arena = Arena.ofConfined()) {
+      var arguments = arena.allocateFrom(JAVA_LONG, 0, 0, 0, 0, CKF_OS_LOCKING_OK, 0);
+      long result = attempt(Function.INITIALIZE, arguments.address());
+      if (result != 0 && result != CKR_CRYPTOKI_ALREADY_INITIALIZED) {
+        throw failure(Function.INITIALIZE, result);
+      }
+    }
   }
 
   void call(Function function, long... arguments) {

@@ -41,10 +41,17 @@ public final class TokenKey implements PrivateKey {
     return use(open -> open.sign(message));
   }
 
-  private synchronized byte[] use(Function<TokenSession, byte[]> operation) {
+  private byte[] use(Function<TokenSession, byte[]> operation) {
+    Cryptoki library = Cryptoki.load(uri.module());
+    synchronized (library) {
+      return use(library, operation);
+    }
+  }
+
+  private byte[] use(Cryptoki library, Function<TokenSession, byte[]> operation) {
     try {
-      if (session == null) {
-        session = new TokenSession(uri);
+      if (session == null || session.hasEnded()) {
+        session = TokenSession.open(uri, library);
         logIn(session);
       }
       return operation.apply(session);

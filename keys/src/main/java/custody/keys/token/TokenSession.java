@@ -41,17 +41,33 @@ final class TokenSession implements AutoCloseable {
 
   private final TokenUri uri;
   private final Cryptoki library;
+  private final long restarts;
   private final long session;
   private long privateKey;
 
-  TokenSession(TokenUri uri) {
+  private TokenSession(TokenUri uri, Cryptoki library) {
     this.uri = uri;
-    this.library = Cryptoki.load(uri.module());
+    this.library = library;
+    this.restarts = library.restarts();
     try (var arena = Arena.ofConfined()) {
       var handle = arena.allocate(JAVA_LONG);
       library.call(OPEN_SESSION, findSlot(arena), CKF_SERIAL_SESSION, 0, 0, handle.address());
       session = handle.get(JAVA_LONG, 0);
     }
+  }
+
+  /** Finds a token that has come back, too. */
+  static TokenSession open(TokenUri uri, Cryptoki library) {
+    try {
+      return new TokenSession(uri, library);
+    } catch (ProviderException _) {
+      library.restart();
+      return new TokenSession(uri, library);
+    }
+  }
+
+  boolean hasEnded() {
+    return restarts != library.restarts();
   }
 
   /** False if the PIN is wrong. */
@@ -101,7 +117,9 @@ final class TokenSession implements AutoCloseable {
 
   @Override
   public void close() {
-    var _ = library.attempt(CLOSE_SESSION, session);
+    if (!hasEnded()) {
+      var _ = library.attempt(CLOSE_SESSION, session);
+    }
   }
 
   private long findSlot(Arena arena) {
