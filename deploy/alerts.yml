@@ -1,94 +1,50 @@
-# Prometheus alert rules. They expect every replica to be scraped, in a job named "custody".
+# Prometheus alert rules, for the targets of prometheus.yml. docs/runbook.md says what to do.
 groups:
-  - name: custody
+  # A site's leader judges it as `custody status` does, and names each problem in a label.
+  - name: custody-health
     rules:
-      - alert: CustodyReplicaDown
-        expr: up{job="custody"} == 0
-        for: 2m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} does not answer. Restart or replace it before another fails."
-      - alert: CustodyNoLeader
-        expr: max by (site) (custody_replica_leading) == 0
+      - alert: CustodySiteDown
+        expr: count by (site) (up{job="custody"}) unless max by (site) (custody_replica_leading) == 1
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.site }} has no leader. `custody status` shows which replicas are down or waiting."
-      - alert: CustodyReplicaWaiting
-        expr: custody_replica_waiting == 1
-        for: 2m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} may not vote yet. `custody status` says what it waits for."
-      - alert: CustodyTransferStuck
-        expr: max by (site) (custody_oldest_unsettled_seconds) > 90
-        labels: {severity: page}
-        annotations:
-          summary: "Jobs sealed by {{ $labels.site }} run nowhere. See `custody transfers`."
-      - alert: CustodyLinkSilent
-        expr: max by (site, peer) (custody_link_silent) == 1
-        for: 2m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.site }} cannot reach {{ $labels.peer }}. Jobs bound there keep running at home."
-      - alert: CustodySinkUnreachable
-        expr: max by (site) (custody_sink_reachable) == 0
+          summary: "{{ $labels.site }} has no leader that answers. See `custody status {{ $labels.site }}`."
+      - alert: CustodyFailing
+        expr: max by (site, problem) (custody_problem{level="failing"}) > 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.site }} cannot reach the sink, or a shard of it, so its jobs may not be paying."
-      - alert: CustodySinkHalted
-        expr: max by (site) (custody_sink_halted + custody_sink_strangers) > 0
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.site }} does not have what it once confirmed, and has stopped paying. See `custody status`."
-      - alert: CustodyDatabaseBehind
-        expr: max by (site) (custody_sink_database_failing) > 0 or max by (site) (custody_sink_database_lag_payments) > 100000
+          summary: "{{ $labels.site }} is failing: {{ $labels.problem }}. See `custody status {{ $labels.site }}`."
+      - alert: CustodyWarning
+        expr: max by (site, problem) (custody_problem{level="warning"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The database of {{ $labels.site }} is falling behind its ledger. Payments go on."
-      - alert: CustodyJobsNotRunning
-        expr: max by (site) (custody_jobs_without_worker) > 0
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.site }} holds jobs that no worker can run. Start one that has their kind."
-      - alert: CustodyJobsOutOfPlace
-        expr: max by (site) (custody_jobs_out_of_place) > 0
-        for: 15m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.site }} holds jobs that its stay rule forbids. `custody drain watch` says why each is left."
-      - alert: CustodyJobsFailed
-        expr: max by (site) (custody_jobs_failed) > 0
+          summary: "{{ $labels.site }} needs attention: {{ $labels.problem }}. See `custody status {{ $labels.site }}`."
+  # What only Prometheus can see: its own scrapes, and change over time.
+  - name: custody-trends
+    rules:
+      - alert: CustodyScrapeFailing
+        expr: up{job="custody"} == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Jobs in {{ $labels.site }} have failed. `custody job list` gives the reasons."
-      - alert: CustodyJobDisputed
-        expr: max by (site) (custody_jobs_disputed) > 0
-        labels: {severity: page}
-        annotations:
-          summary: "The sink holds another branch of a job in {{ $labels.site }}. Run `custody audit`."
+          summary: "{{ $labels.instance }} cannot be scraped. It is down, or the targets or a certificate are out of date."
       - alert: CustodyForkRefused
-        expr: max by (site) (increase(custody_sink_forks_refused_total[10m])) > 0
+        # Not `increase`: the count passes from one leader's series to the next.
+        expr: max by (site) (custody_sink_forks_refused_total) > min by (site) (min_over_time(custody_sink_forks_refused_total[10m]))
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.site }} refused a second branch of a chain. Run `custody audit`."
-      - alert: CustodyCheckpointsContradict
-        expr: max by (site) (custody_alarms) > 0
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.site }} holds proof that a peer rewrote its history. See `custody status`."
       - alert: CustodyHandoffSlow
         expr: max by (site) (custody_handoff_p99_seconds) > 0.5 and sum by (site) (rate(custody_moves_admitted_total[5m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "p99 handoff from {{ $labels.site }} is over 500 ms."
-      - alert: CustodyCertificateExpiring
-        expr: custody_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+      - alert: CustodyPaymentsLate
+        expr: histogram_quantile(0.99, sum by (site, le) (rate(custody_payment_lateness_seconds_bucket[5m]))) > 5
+        for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Renew it."
+          summary: "Over 1% of the payments at {{ $labels.site }} are more than 5 s late."

@@ -3,28 +3,39 @@ rule_files: [../../../../deploy/alerts.yml]
 tests:
   - interval: 1m
     input_series:
-      - {series: 'up{job="custody",instance="a"}', values: 1x5 0x20}
       # Leadership passing from a to b is no alert.
+      - {series: 'up{job="custody",site="z01",instance="a"}', values: 1x25}
       - {series: 'custody_replica_leading{site="z01",instance="a"}', values: 1x1 0x24}
-      - {series: 'custody_replica_leading{site="z01",instance="b"}', values: 0x1 1x3 0x20}
-      - {series: 'custody_replica_waiting{site="z01"}', values: 1 0x4 1x20}
-      # Nor is a cut that heals within a minute.
-      - {series: 'custody_oldest_unsettled_seconds{site="z01"}', values: 0x3 60x1 120x20}
-      - {series: 'custody_link_silent{site="z01",peer="z02"}', values: 0x3 1x22}
-      - {series: 'custody_sink_reachable{site="z01"}', values: 1x5 0x20}
-      - {series: 'custody_jobs_without_worker{site="z01"}', values: 0x5 9x20}
-      - {series: 'custody_jobs_out_of_place{site="z01"}', values: 0x1 3x24}
-      - {series: 'custody_jobs_failed{site="z01"}', values: 0x5 1x20}
-      - {series: 'custody_jobs_disputed{site="z01"}', values: 0x5 1x20}
-      - {series: 'custody_alarms{site="z01"}', values: 0x5 1x20}
-      - {series: 'custody_sink_forks_refused_total{site="sink"}', values: 4x5 5+1x20}
+      - {series: 'custody_replica_leading{site="z01",instance="b"}', values: 0x1 1x24}
+      # z02 goes wholly down, and its series end. z03 answers, but has no leader.
+      - {series: 'up{job="custody",site="z02",instance="c"}', values: 1x5 0x20}
+      - {series: 'custody_replica_leading{site="z02",instance="c"}', values: 1x5 stale}
+      - {series: 'up{job="custody",site="z03",instance="d"}', values: 1x25}
+      - {series: 'custody_replica_leading{site="z03",instance="d"}', values: 1x5 0x20}
+      # A cut that heals within a minute is no alert either.
+      - {series: 'custody_problem{site="z01",level="failing",problem="cannot_sign"}', values: 0x4 1x21}
+      - {series: 'custody_problem{site="z01",level="failing",problem="alarm"}', values: 0x25}
+      - {series: 'custody_problem{site="z01",level="warning",problem="no_spare"}', values: 0x2 1x23}
+      # The fork is refused just as the sink's leader changes.
+      - {series: 'custody_sink_forks_refused_total{site="sink",instance="e"}', values: 4x14 stale}
+      - {series: 'custody_sink_forks_refused_total{site="sink",instance="f"}', values: _x15 5x10}
       - {series: 'custody_handoff_p99_seconds{site="z01"}', values: 0.4x5 0.9x20}
       - {series: 'custody_moves_admitted_total{site="z01",peer="z02"}', values: 0+10x26}
-      - {series: 'custody_certificate_expiry_timestamp_seconds{site="z01"}', values: 2592600x26}
+      - {series: 'custody_payment_lateness_seconds_bucket{site="sink",le="5.0"}', values: 0+100x5 590+90x20}
+      - {series: 'custody_payment_lateness_seconds_bucket{site="sink",le="30.0"}', values: 0+100x26}
+      - {series: 'custody_payment_lateness_seconds_bucket{site="sink",le="+Inf"}', values: 0+100x26}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: []
-      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+      - expr: count by (alertname, site, problem, severity) (ALERTS{alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{labels: '{}', value: 14}]
+        exp_samples:
+          - {value: 1, labels: '{alertname="CustodySiteDown",site="z02",severity="page"}'}
+          - {value: 1, labels: '{alertname="CustodySiteDown",site="z03",severity="page"}'}
+          - {value: 1, labels: '{alertname="CustodyFailing",site="z01",problem="cannot_sign",severity="page"}'}
+          - {value: 1, labels: '{alertname="CustodyWarning",site="z01",problem="no_spare",severity="ticket"}'}
+          - {value: 1, labels: '{alertname="CustodyScrapeFailing",site="z02",severity="ticket"}'}
+          - {value: 1, labels: '{alertname="CustodyForkRefused",site="sink",severity="page"}'}
+          - {value: 1, labels: '{alertname="CustodyHandoffSlow",site="z01",severity="ticket"}'}
+          - {value: 1, labels: '{alertname="CustodyPaymentsLate",site="sink",severity="ticket"}'}

@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -51,18 +50,6 @@ public final class SinkClient {
   /** The shards' totals added up, with the federation as the first of them knows it. */
   public CompletableFuture<SinkInfo> info() {
     return all(shards(), ShardClient::info).thenApply(SinkClient::total);
-  }
-
-  /** What a shard has seen to suggest that it has lost payments or records, in words. */
-  public static Optional<String> lossIn(SinkInfo shard) {
-    if (!shard.getHalted().isEmpty()) {
-      return Optional.of("it has halted: " + shard.getHalted());
-    }
-    return Optional.of(String.join(", ", shard.getStrangersList()))
-        .filter(callers -> !callers.isEmpty())
-        .map(callers ->
-            "it never gave the mark shown by %s, so it may have been restored or founded anew. See \"The sink has halted\" in the runbook"
-                .formatted(callers));
   }
 
   /** At most 1,000 jobs. The answers are in their order. */

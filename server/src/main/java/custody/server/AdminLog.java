@@ -55,17 +55,32 @@ final class AdminLog {
     return Ascii.toLowerCase(request.getCallCase().name());
   }
 
-  /** Null unless the call is administrative. */
+  /** Null unless the call is administrative, as a new kind is until it is listed here. */
   private static @Nullable String argumentsOf(Request request) {
     return switch (request.getCallCase()) {
+      case CREATE_JOB, MOVE, RETIRE_JOB, RESERVE, ADVANCE, WRITE, CALL_NOT_SET -> null;
+      case GET_JOB,
+          GET_POLICY,
+          GET_DRAIN,
+          GET_RECORDS,
+          GET_CONSISTENCY,
+          GET_ZONE,
+          GET_HEADS,
+          GET_SINK,
+          LIST_JOBS,
+          LIST_TRANSFERS,
+          LIST_RECORDS,
+          LIST_HEADS,
+          LIST_PAYMENTS,
+          PREVIEW_DRAIN,
+          WATCH_DRAIN ->
+          null;
       case SET_POLICY -> request.getSetPolicy().getDryRun() ? null : json(request.getSetPolicy());
-      case START_DRAIN -> json(request.getStartDrain());
-      case UPDATE_DRAIN -> json(request.getUpdateDrain());
-      case REOPEN -> json(request.getReopen());
-      case ABORT -> json(request.getAbort());
-      case SET_ROSTER -> json(request.getSetRoster());
       case SET_SITE -> json(withoutPem(request.getSetSite().getSite()));
-      default -> null;
+      default -> {
+        var call = Request.getDescriptor().findFieldByNumber(request.getCallCase().getNumber());
+        yield json((Message) request.getField(call));
+      }
     };
   }
 

@@ -1,20 +1,43 @@
 package custody.server;
 
 import custody.api.Caller;
+import custody.api.ExpiringCertificate;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Site;
 import custody.keys.SigningKeys;
 import custody.replication.Replica;
+import custody.server.health.ReplicaReport;
 import custody.server.http.Backend;
-import custody.transport.Carriers;
+import custody.transport.Dialer;
 import custody.transport.Protocol;
+import custody.transport.Trust;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The replica as callers see it: its calls, and its account of itself. Any thread may use it. */
-record Front(String site, int number, Path directory, Seat seat, Notary notary, Carriers carriers)
-    implements Backend {
+final class Front implements Backend {
+  private final int number;
+  private final Path directory;
+  private final Seat seat;
+  private final Notary notary;
+  private final Dialer dialer;
+  private final Caller self;
+  private final DiskUse disk;
+
+  Front(int number, Path directory, Seat seat, Notary notary, Dialer dialer) {
+    this.number = number;
+    this.directory = directory;
+    this.seat = seat;
+    this.notary = notary;
+    this.dialer = dialer;
+    this.self = dialer.credentials().caller();
+    this.disk = new DiskUse(directory.resolve("data"));
+  }
+
   @Override
   public CompletableFuture<Reply> call(Caller caller, Request request) {
     return seat.call(caller, request);
@@ -25,23 +48,41 @@ record Front(String site, int number, Path directory, Seat seat, Notary notary, 
     Replica.Status status = seat.replica().status();
     ReplicaInfo.Role role = status.leading() ? ReplicaInfo.Role.LEADER : ReplicaInfo.Role.FOLLOWER;
     var info = ReplicaInfo.newBuilder();
-    carriers.describe(info);
-    return info.setSite(site)
+    dialer.carriers().describe(info);
+    return info.setSite(self.site())
         .setNumber(number)
         .setRole(status.waitingFor().isEmpty() ? role : ReplicaInfo.Role.WAITING)
         .setWaitingFor(status.waitingFor())
         .setLeader(seat.leaderAddress(status))
         .setTerm(status.term())
         .setAppliedIndex(status.appliedIndex())
+        .addAllSuspended(status.suspended())
         .setProtocol(Protocol.VERSION)
         .setSignatures(notary.signatures())
         .build();
   }
 
-  /** Adds the keys that are on the disk now, and what an operator who changes keys waits for. */
-  ReplicaInfo withKeys() {
+  @Override
+  public Site site() {
+    return Objects.requireNonNull(dialer.directory().site(self.site()));
+  }
+
+  @Override
+  public List<ReplicaReport> survey(ReplicaInfo own) {
+    return new SiteSurvey(dialer, site()).ask(own);
+  }
+
+  @Override
+  public ReplicaInfo replicaInFull() {
     var info = replica().toBuilder();
     seat.describeKnowledge(info);
+    disk.describe(info);
+    for (Trust.Expiry expiry : dialer.directory().trust().expiring(dialer.credentials())) {
+      info.addExpiring(
+          ExpiringCertificate.newBuilder()
+              .setHolder(expiry.holder().toString())
+              .setExpiryMs(expiry.time().toEpochMilli()));
+    }
     try {
       info.addAllSigningKeys(SigningKeys.list(directory));
     } catch (RuntimeException e) {

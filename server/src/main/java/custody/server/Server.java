@@ -48,6 +48,8 @@ public final class Server implements AutoCloseable {
   /** What {@link #close} must undo, the newest first. */
   private final Deque<Runnable> undo = new ArrayDeque<>();
 
+  private volatile @Nullable Front served;
+
   private Server() {}
 
   /**
@@ -70,6 +72,12 @@ public final class Server implements AutoCloseable {
   /** Blocks until the replica has failed or been removed, and returns why. It must then exit. */
   public Throwable awaitFailure() {
     return failure.join();
+  }
+
+  /** Whether it leads, or follows a leader. */
+  public boolean isReady() {
+    Front front = served;
+    return front != null && HttpFront.isReady(front.replica());
   }
 
   /** Hands over leadership, if this replica has it, and stops. */
@@ -130,15 +138,14 @@ public final class Server implements AutoCloseable {
                         dialer,
                         notary,
                         siblings));
-    var front =
-        new Front(site, member.getNumber(), config.directory(), seat, notary, dialer.carriers());
+    var front = new Front(member.getNumber(), config.directory(), seat, notary, dialer);
     try {
       undo.push(
           Listener.start(
                   member.getAddress(),
                   credentials,
                   directory,
-                  new Services(site, seat, front::withKeys).all())
+                  new Services(site, seat, front::replicaInFull).all())
               ::close);
       undo.push(HttpFront.start(member.getAddress(), credentials, directory, front)::close);
     } finally {
@@ -151,6 +158,7 @@ public final class Server implements AutoCloseable {
     if (Spread.favours(shards, site, member.getNumber())) {
       seat.replica().askForTurn();
     }
+    served = front;
     LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, member.getAddress());
     refreshWhileLeaderless(
         seat, new FederationWatch(config.federationFile(), directory, site::equals));

@@ -1,5 +1,6 @@
 package custody.server;
 
+import io.grpc.ServiceDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -30,6 +31,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
     var services = new ArrayList<ServerServiceDefinition>();
     services.add(only(caller -> isOwn(caller, Role.PEER), seat.replica().service()));
     services.add(replica());
+    services.add(only(Services::isReader, ProtoReflectionServiceV1.newInstance().bindService()));
     services.add(
         stream(SessionGrpc.getOpenMethod(), Replies.getDefaultInstance(), SessionCalls::new));
     if (seat.machine() instanceof ZoneMachine zone) {
@@ -96,8 +99,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
       @Override
       public void getReplica(GetReplicaRequest request, StreamObserver<ReplicaInfo> reply) {
         Caller caller = Listener.caller();
-        boolean reader = caller.role() == Role.OPERATOR || caller.role() == Role.AUDITOR;
-        answer("get_replica", reader || isOwn(caller, Role.PEER), reply, () -> {});
+        answer("get_replica", isReader(caller) || isOwn(caller, Role.PEER), reply, () -> {});
       }
 
       @Override
@@ -131,8 +133,12 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
 
   private <I extends MessageLite, O extends MessageLite> ServerServiceDefinition stream(
       MethodDescriptor<I, O> method, O heartbeat, Opener<I, O> opener) {
+    // Reflection leaves out a service that has no schema.
+    var described = ServiceDescriptor.newBuilder(requireNonNull(method.getServiceName()))
+                .setSchemaDescriptor(method.getSchemaDescriptor())
+                .addMethod(method);
     var service =
-        ServerServiceDefinition.builder(requireNonNull(method.getServiceName()))
+        ServerServiceDefinition.builder(described.build())
             .addMethod(
                 method,
                 (call, headers) -> {
@@ -161,6 +167,10 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
             return new ServerCall.Listener<>() {};
           }
         });
+  }
+
+  private static boolean isReader(Caller caller) {
+    return caller.role() == Role.OPERATOR || caller.role() == Role.AUDITOR;
   }
 
   private boolean isOwn(Caller caller, Role role) {

@@ -7,7 +7,9 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.SocketAddress;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -20,12 +22,14 @@ import org.slf4j.LoggerFactory;
 final class Connections implements AutoCloseable {
   private static final int EXPIRY_CHECK_SECONDS = 30;
 
+  private final Credentials credentials;
   private final Directory directory;
   private final Set<Channel> open = ConcurrentHashMap.newKeySet();
   private final Runnable review = this::reviewAll;
   private final Future<?> timer;
 
-  Connections(Directory directory) {
+  Connections(Credentials credentials, Directory directory) {
+    this.credentials = credentials;
     this.directory = directory;
     directory.watch(review);
     timer =
@@ -81,10 +85,23 @@ final class Connections implements AutoCloseable {
     try {
       if (tls != null && socket.isActive()) {
         directory.trust().identify(tls.getSession());
+        checkOwn(tls.getSession().getLocalCertificates());
       }
     } catch (CertificateException e) {
       LoggerFactory.getLogger(Connections.class).warn("Closing a connection: {}", e.getMessage());
       drop(socket);
+    }
+  }
+
+  /** The far end would go on warning of a certificate that has been renewed. */
+  private void checkOwn(Certificate @Nullable [] shown) throws CertificateException {
+    if (shown != null
+        && shown.length > 0
+        && shown[0] instanceof X509Certificate old
+        && Trust.expiresSoon(old)
+        && !old.equals(credentials.certificate())) {
+      throw new CertificateException(
+          "its certificate of " + credentials.caller() + " has been renewed");
     }
   }
 

@@ -15,8 +15,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.net.UnknownHostException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -42,7 +44,7 @@ public final class Dialer implements AutoCloseable {
     this.credentials = credentials;
     this.directory = directory;
     this.route = route;
-    this.connections = new Connections(directory);
+    this.connections = new Connections(credentials, directory);
     this.udp = new UdpDials(credentials, directory, route, connections);
     this.carriers = new Carriers(udp);
   }
@@ -85,7 +87,7 @@ public final class Dialer implements AutoCloseable {
             .directExecutor()
             .disableRetry()
             .disableServiceConfigLookUp();
-    if (proxy != null || InetAddresses.isInetAddress(target.getHost())) {
+    if (proxy != null ? !proxy.isUnresolved() : InetAddresses.isInetAddress(target.getHost())) {
       // There is no name to look up, so nothing can block and no thread is needed.
       builder.offloadExecutor(MoreExecutors.directExecutor());
     }
@@ -139,13 +141,17 @@ public final class Dialer implements AutoCloseable {
         SslContextBuilder.forClient().keyManager(credentials.keyManager()).trustManager(trust));
   }
 
+  /** gRPC calls this for each dial, where it would look the target's name up. */
   private static @Nullable ProxiedSocketAddress through(
-      @Nullable InetSocketAddress proxy, SocketAddress target) {
-    return proxy == null
-        ? null
-        : HttpConnectProxiedSocketAddress.newBuilder()
-            .setProxyAddress(proxy)
-            .setTargetAddress((InetSocketAddress) target)
-            .build();
+      @Nullable InetSocketAddress proxy, SocketAddress target) throws UnknownHostException {
+    if (proxy == null) {
+      return null;
+    }
+    InetAddress host =
+        proxy.isUnresolved() ? InetAddress.getByName(proxy.getHostString()) : proxy.getAddress();
+    return HttpConnectProxiedSocketAddress.newBuilder()
+        .setProxyAddress(new InetSocketAddress(host, proxy.getPort()))
+        .setTargetAddress((InetSocketAddress) target)
+        .build();
   }
 }

@@ -98,7 +98,7 @@ public final class Listener implements AutoCloseable {
             .trustManager(directory.trust().ofClients())
             .clientAuth(ClientAuth.REQUIRE);
     var local = Addresses.resolve(address);
-    var connections = new Connections(directory);
+    var connections = new Connections(credentials, directory);
     var buffers = new Buffers(bufferBytes, connections);
     var server =
         NettyServerBuilder.forAddress(local)
@@ -215,6 +215,7 @@ public final class Listener implements AutoCloseable {
         return Contexts.interceptCall(
             Context.current().withValue(CALLER, caller), call, headers, next);
       } catch (CertificateException e) {
+        Denials.log(String.valueOf(e.getMessage()));
         call.close(Status.UNAUTHENTICATED.withDescription(e.getMessage()), new Metadata());
         return new ServerCall.Listener<>() {};
       }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How connections leave a process: directly, or through an HTTP CONNECT proxy.
  *
+ * @param proxy if it is unresolved, its name is looked up at each dial
  * @param proxyUdp whether the proxy takes {@link RelayedDatagrams} too, on the UDP port of the same
  *     number, as a drill's does. Behind any other proxy there is no UDP.
  */

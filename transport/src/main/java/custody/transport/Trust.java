@@ -88,9 +88,12 @@ public final class Trust {
     identify(credentials.certificate());
   }
 
-  /** The certificates seen in the last minute that are due to be renewed. */
-  public List<Expiry> expiring() {
-    return List.copyOf(expiring.asMap().keySet());
+  /** What is due to be renewed: these credentials, and their site's that were seen just now. */
+  public List<Expiry> expiring(Credentials own) {
+    noteIfExpiring(own.certificate(), own.caller());
+    return expiring.asMap().keySet().stream()
+        .filter(it -> it.holder().site().equals(own.caller().site()))
+        .toList();
   }
 
   public boolean accepts(Credentials credentials) {
@@ -140,9 +143,7 @@ public final class Trust {
       checkIssuer(certificate, caller, issued.authorities());
       verified.put(issued, true);
     }
-    if (expiresSoon(certificate)) {
-      expiring.put(new Expiry(caller, certificate.getNotAfter().toInstant()), true);
-    }
+    noteIfExpiring(certificate, caller);
     return caller;
   }
 
@@ -157,6 +158,12 @@ public final class Trust {
     return listed.stream().noneMatch(it -> it.getNumber() == number)
         && (number <= site.getHighestNumber()
             || listed.stream().anyMatch(it -> it.getNumber() > number));
+  }
+
+  private void noteIfExpiring(X509Certificate certificate, Caller holder) {
+    if (expiresSoon(certificate)) {
+      expiring.put(new Expiry(holder, certificate.getNotAfter().toInstant()), true);
+    }
   }
 
   /** TLS tells the far end which of these two it was. */

@@ -102,6 +102,13 @@ class CarriersTest {
   }
 
   @Test
+  void aProxyMayBeGivenByANameThatIsYetToBeLookedUp() throws Exception {
+    InetSocketAddress proxy = requireNonNull(route.proxy());
+    var named = InetSocketAddress.createUnresolved(proxy.getHostString(), proxy.getPort());
+    echo(open(new Route(named, false), NEVER), 10, 100);
+  }
+
+  @Test
   void aProxyThatRelaysNoUdpMeansGrpc() throws Exception {
     var stream = open(new Route(route.proxy(), false), NEVER);
     echo(stream, 10, 100);

@@ -23,6 +23,9 @@ final class Issuer {
 
   private final KeyPair keys = newKeys();
 
+  /** When the certificates that it issues next begin. Each lasts two days. */
+  Instant start = Instant.now().minus(Duration.ofDays(1));
+
   Issuer() throws GeneralSecurityException {}
 
   String pem() throws GeneralSecurityException {
@@ -42,8 +45,8 @@ final class Issuer {
         new JcaX509v3CertificateBuilder(
             NAME,
             BigInteger.valueOf(System.nanoTime()).abs(),
-            Date.from(Instant.now().minus(Duration.ofDays(1))),
-            Date.from(Instant.now().plus(Duration.ofDays(1))),
+            Date.from(start),
+            Date.from(start.plus(Duration.ofDays(2))),
             subject,
             its.getPublic());
     try {

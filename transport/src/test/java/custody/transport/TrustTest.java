@@ -1,16 +1,67 @@
 package custody.transport;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.Site;
+import custody.api.Caller;
+import custody.api.SessionGrpc;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateNotYetValidException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TrustTest {
+  private static final Caller WORKER = new Caller("z01", Caller.Role.WORKER, "worker");
+  private static final Caller REPLICA = new Caller("z01", Caller.Role.PEER, "replica-3");
+
+  @Test
+  void aCertificateThatIsOutOfDateSaysWhichWay(@TempDir Path home) throws Exception {
+    try (var fixture = new Fixture(home)) {
+      Trust trust = fixture.directory.trust();
+      Issuer issuer = fixture.replaceAuthority("z01");
+      issuer.start = Instant.now().plus(Duration.ofDays(3));
+      fixture.issue(issuer, WORKER);
+      assertThatThrownBy(() -> trust.check(fixture.credentials("z01/worker")))
+          .isInstanceOf(CertificateNotYetValidException.class);
+
+      issuer.start = Instant.now().minus(Duration.ofDays(3));
+      fixture.issue(issuer, WORKER);
+      assertThatThrownBy(() -> trust.check(fixture.credentials("z01/worker")))
+          .hasMessageContaining("z01/worker/worker expired at");
+    }
+  }
+
+  @Test
+  void aSiteWarnsOfItsOwnHoldersCertificatesUntilTheyAreRenewed(@TempDir Path home)
+      throws Exception {
+    try (var fixture = new Fixture(home)) {
+      Issuer issuer = fixture.replaceAuthority("z01");
+      fixture.issue(issuer, WORKER);
+      fixture.issue(issuer, REPLICA);
+      fixture.startReplica(3);
+      var channel = fixture.dialer("z01/worker", Route.DIRECT).dial("z01", fixture.leader);
+      var stream = SessionGrpc.newBlockingV2Stub(channel).withDeadlineAfter(60, SECONDS).open();
+      stream.read();
+      Fixture.firstReply(fixture.dialer("z02/auditor", Route.DIRECT).dial("z01", fixture.leader));
+      assertThat(fixture.directory.trust().expiring(fixture.credentials("z01/replica-3")))
+          .extracting(Trust.Expiry::holder)
+          .containsExactlyInAnyOrder(WORKER, REPLICA);
+
+      fixture.issue(issuer, WORKER);
+      // Any news has every connection reviewed.
+      fixture.replaceAuthority("sink");
+      assertThatThrownBy(stream::read).hasMessageContaining("UNAVAILABLE");
+      channel.shutdownNow();
+    }
+  }
+
   @Test
   void awsLcTellsAGoodSignatureFromABadOne(@TempDir Path home) throws Exception {
     HeadStart.signatures();

@@ -1,10 +1,13 @@
 package custody.cli.console;
 
+import com.google.common.base.Throwables;
 import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.client.CustodyClient;
+import custody.transport.FederationWatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -26,7 +29,9 @@ public final class ConsoleCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try (CustodyClient client = connection.open();
-        var console = new ConsoleServer(client, port)) {
+        var console = listen(client)) {
+      new FederationWatch(connection.home().federationFile(), client.directory(), _ -> true)
+          .follow();
       System.out.println("The console is at " + console.link());
       System.out.println("Keep the link to yourself. Ctrl-C stops the console, and voids it.");
       if (!noBrowser) {
@@ -34,10 +39,16 @@ public final class ConsoleCommand implements Callable<Integer> {
       }
       Thread.currentThread().join();
       return Exit.OK;
-    } catch (IOException e) {
+    }
+  }
+
+  private ConsoleServer listen(CustodyClient client) {
+    try {
+      return new ConsoleServer(client, port);
+    } catch (UncheckedIOException e) {
       throw Failure.badInput(
           "cannot listen on port %d (%s). Choose another with --port",
-          port, String.valueOf(e.getMessage()));
+          port, String.valueOf(Throwables.getRootCause(e).getMessage()));
     }
   }
 

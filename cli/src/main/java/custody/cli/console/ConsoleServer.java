@@ -2,16 +2,14 @@ package custody.cli.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import custody.cli.output.Json;
 import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
+import custody.server.http.HttpCall;
+import custody.server.http.HttpListener;
 import custody.server.http.Response;
 import io.grpc.Status;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -31,16 +29,12 @@ final class ConsoleServer implements AutoCloseable {
   private final Pass pass = new Pass();
   private final Overview overview;
   private final Auditor auditor;
-  private final HttpServer server;
+  private final HttpListener server;
 
-  ConsoleServer(CustodyClient client, int port) throws IOException {
+  ConsoleServer(CustodyClient client, int port) {
     overview = new Overview(client);
     auditor = new Auditor(client);
-    server =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.ofLiteral(HOST), port), 0, "/", this::serve);
-    server.setExecutor(Thread::startVirtualThread);
-    server.start();
+    server = new HttpListener(HOST + ":" + port, null, this::answer);
   }
 
   String link() {
@@ -53,32 +47,27 @@ final class ConsoleServer implements AutoCloseable {
 
   @Override
   public void close() {
-    server.stop(0);
+    server.close();
   }
 
   // A browser sends the fragment to no server. A cookie would go to every port of this host.
   private String linkWith(String secret) {
-    return "http://%s:%s/#key=%s".formatted(HOST, server.getAddress().getPort(), secret);
+    return "http://%s:%s/#key=%s".formatted(HOST, server.port(), secret);
   }
 
-  private void serve(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      String path = exchange.getRequestURI().getPath();
-      Response response = path.startsWith("/api/") ? data(path, exchange) : asset(path);
-      response.with("Content-Security-Policy", POLICY).send(exchange);
-    }
+  private Response answer(HttpCall call) throws IOException {
+    Response response = call.path().startsWith("/api/") ? data(call) : asset(call.path());
+    return response.with("Content-Security-Policy", POLICY);
   }
 
-  private Response data(String path, HttpExchange exchange) {
-    String offered =
-        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
-    if (!pass.admits(offered.replaceFirst("^Bearer ", ""))) {
+  private Response data(HttpCall call) {
+    if (!pass.admits(call.header("Authorization").replaceFirst("^Bearer ", ""))) {
       return Response.error(
           Status.Code.UNAUTHENTICATED, "Open the link that `custody console` printed.");
     }
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
+    String query = Objects.requireNonNullElse(call.uri().getQuery(), "");
     try {
-      return switch (path) {
+      return switch (call.path()) {
         case "/api/key" -> json(pass.key());
         case "/api/overview" -> json(overview.sites());
         case "/api/lineage" -> json(LineageView.of(auditor.lineage(query)));

@@ -1,17 +1,22 @@
 package custody.cli.process;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import custody.api.Caller;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Logging;
 import custody.replication.RemovedException;
+import custody.server.http.HttpListener;
+import custody.server.http.Probes;
+import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.Route;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -50,6 +55,19 @@ final class ProcessOptions {
           "The proxy relays UDP too, as a drill's does. Otherwise a proxy means gRPC only.")
   boolean proxyUdp;
 
+  @Option(
+      names = "--health",
+      paramLabel = "HOST:PORT",
+      description = "Answer /healthz and /readyz here too, over plain HTTP with no certificate.")
+  @Nullable String health;
+
+  /** Opens the port for probes, if there is to be one, for as long as the process lives. */
+  void serveProbes(BooleanSupplier isReady) {
+    if (health != null) {
+      var _ = new HttpListener(Addresses.parse(health).toString(), null, new Probes(isReady));
+    }
+  }
+
   Route route() {
     if (proxy == null) {
       if (proxyOwnSite || proxyUdp) {
@@ -61,8 +79,12 @@ final class ProcessOptions {
     if (!address.hasPort()) {
       throw Failure.badInput("--proxy %s has no port. Write HOST:PORT", proxy);
     }
-    return new Route(
-        new InetSocketAddress(address.getHost(), address.getPort()), proxyOwnSite, proxyUdp);
+    // A name is looked up at each dial, but a UDP socket keeps its relay.
+    InetSocketAddress gate =
+        proxyUdp || InetAddresses.isInetAddress(address.getHost())
+            ? new InetSocketAddress(address.getHost(), address.getPort())
+            : InetSocketAddress.createUnresolved(address.getHost(), address.getPort());
+    return new Route(gate, proxyOwnSite, proxyUdp);
   }
 
   /** Checks that the directory suits the command, and turns to a server's way of logging. */

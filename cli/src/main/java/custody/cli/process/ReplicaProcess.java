@@ -4,6 +4,7 @@ import custody.cli.Exit;
 import custody.server.Server;
 import custody.server.ServerConfig;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,10 +26,13 @@ public abstract class ReplicaProcess implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     options.begin(command.name());
+    var started = new CompletableFuture<Server>();
+    options.serveProbes(() -> started.isDone() && started.join().isReady());
     Server server =
         Server.start(
             new ServerConfig(
                 options.directory, options.federation, options.settings, options.route()));
+    started.complete(server);
     ProcessOptions.closeOnSignal(server);
     ProcessOptions.halt(server.awaitFailure());
     return Exit.FAILED;

@@ -5,11 +5,12 @@ import custody.api.Site;
 import custody.api.ZoneInfo;
 import custody.cli.Connection;
 import custody.cli.Sites;
-import custody.cli.zone.SiteStatus;
+import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
 import custody.drill.Await;
 import custody.keys.RunningSites;
 import custody.lineage.Roster;
+import custody.server.health.ReplicaReport;
 import custody.transport.Credentials;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
@@ -84,8 +85,8 @@ final class CalledSites implements RunningSites, AutoCloseable {
 
   @Override
   public boolean has(String site, Roster roster) {
-    return SiteStatus.askReplicas(client, Sites.site(client.directory(), site), GLANCE).stream()
-        .map(SiteStatus.Replica::info)
+    return SiteReports.askReplicas(client, Sites.site(client.directory(), site), GLANCE).stream()
+        .map(ReplicaReport::info)
         .anyMatch(it ->
             it != null && it.getRosterVersionsOrDefault(roster.zone(), 0) >= roster.version());
   }
@@ -121,7 +122,7 @@ final class CalledSites implements RunningSites, AutoCloseable {
   }
 
   private static List<Replica> ask(CustodyClient client, Site site) {
-    return SiteStatus.askReplicas(client, site).stream()
+    return SiteReports.askReplicas(client, site, client.timeout()).stream()
         .map(it -> new Replica(it.number(), it.info(), it.serves() ? "" : it.obstacle()))
         .toList();
   }

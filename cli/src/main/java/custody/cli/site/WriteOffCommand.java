@@ -7,11 +7,12 @@ import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.output.Listing;
-import custody.cli.zone.SiteStatus;
+import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
 import custody.client.ShardClient;
 import custody.lineage.Descriptions;
 import custody.lineage.Succession;
+import custody.server.health.ReplicaReport;
 import custody.transport.Directory;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,8 @@ final class WriteOffCommand implements Runnable {
   }
 
   private void requireGivenUp(CustodyClient client, Site site) {
-    if (SiteStatus.askReplicas(client, site).stream().anyMatch(SiteStatus.Replica::serves)) {
+    if (SiteReports.askReplicas(client, site, client.timeout()).stream()
+        .anyMatch(ReplicaReport::serves)) {
       throw Failure.failed("%s is running. Drain it, and stop it first", zone);
     }
     if (!accepted) {

@@ -1,11 +1,16 @@
 package custody.cli.zone;
 
 import custody.api.Caller;
+import custody.api.LinkInfo;
+import custody.api.Site;
 import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Sites;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import custody.drill.Await;
+import custody.server.health.Health;
+import custody.server.health.SiteReport;
 import custody.transport.Directory;
 import java.time.Duration;
 import java.util.List;
@@ -38,12 +43,14 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     try (CustodyClient client = connection.open(TIMEOUT)) {
       List<String> names = names(client.directory());
-      List<SiteStatus> answers =
+      List<SiteReport> answers =
           names.stream()
               .map(name -> Sites.site(client.directory(), name))
-              .gather(Gatherers.mapConcurrent(names.size(), it -> SiteStatus.ask(client, it)))
+              .gather(Gatherers.mapConcurrent(names.size(), it -> ask(client, it)))
               .toList();
-      List<SiteStatus> sites = answers.stream().map(it -> it.comparedWith(answers)).toList();
+      var health = new Health(answers);
+      List<SiteStatus> sites =
+          answers.stream().map(it -> SiteStatus.of(it, health.of(it))).toList();
       if (site == null || sites.size() > 1) {
         output.show(Map.of("sites", sites), () -> StatusView.printAll(sites));
       } else {
@@ -51,6 +58,17 @@ public final class StatusCommand implements Callable<Integer> {
       }
       return sites.stream().allMatch(it -> it.problems().isEmpty()) ? Exit.OK : Exit.FAILED;
     }
+  }
+
+  /** A leader that has just taken office has heard from nobody yet, and that is no fault. */
+  private static SiteReport ask(CustodyClient client, Site site) {
+    return Await.poll(
+        client.timeout(),
+        Duration.ofMillis(100),
+        () -> SiteReports.ask(client, site, client.timeout()),
+        it ->
+            it.zone() == null
+                || it.zone().getLinksList().stream().noneMatch(LinkInfo::getDialling));
   }
 
   private List<String> names(Directory directory) {

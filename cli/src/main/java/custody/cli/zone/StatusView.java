@@ -12,6 +12,7 @@ import custody.cli.output.Style;
 import custody.cli.output.Table;
 import custody.core.zone.Drains;
 import custody.lineage.Roster;
+import custody.server.health.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +26,7 @@ final class StatusView {
     var table =
         new Table(
             "SITE",
+            "HEALTH",
             "STATE",
             "REPLICAS",
             "LEADER",
@@ -35,7 +37,8 @@ final class StatusView {
             "HANDOFF P99");
     for (SiteStatus site : sites) {
       var cells =
-          new ArrayList<Object>(List.of(site.site(), state(site), serving(site), leader(site)));
+          new ArrayList<Object>(
+              List.of(site.site(), site.health(), state(site), serving(site), leader(site)));
       ZoneInfo zone = site.zone();
       if (zone != null) {
         cells.addAll(
@@ -69,6 +72,7 @@ final class StatusView {
   static void printOne(SiteStatus site) {
     var facts = new Table();
     facts.add("Site", site.site());
+    facts.add("Health", site.health());
     facts.add("State", state(site));
     SinkInfo sink = site.sink();
     ZoneInfo zone = site.zone();
@@ -110,7 +114,7 @@ final class StatusView {
 
   private static Table replicas(SiteStatus site) {
     var table = new Table("REPLICA", "ADDRESS", "ROLE", "TERM", "APPLIED");
-    for (SiteStatus.Replica replica : site.replicas()) {
+    for (ReplicaReport replica : site.replicas()) {
       ReplicaInfo info = replica.info();
       if (info == null) {
         table.add(replica.number(), replica.address(), replica.distrusted() ? "unknown" : "down");
@@ -128,7 +132,7 @@ final class StatusView {
 
   private static Table carriers(SiteStatus site) {
     var table = new Table("LINK TO", "CARRIER", "LEAST TRIP", "LOSS", "PACE", "NOTE");
-    for (SiteStatus.Replica replica : site.replicas()) {
+    for (ReplicaReport replica : site.replicas()) {
       ReplicaInfo info = replica.info();
       if (info != null && info.getRole() == ReplicaInfo.Role.LEADER) {
         info.getCarriersList().forEach(link -> table.add(cells(link, info.getUdpBufferBytes())));
@@ -197,7 +201,7 @@ final class StatusView {
   private static String state(SiteStatus site) {
     ZoneInfo zone = site.zone();
     if (!site.answered()) {
-      return site.replicas().stream().anyMatch(SiteStatus.Replica::distrusted) ? "unknown" : "down";
+      return site.replicas().stream().anyMatch(ReplicaReport::distrusted) ? "unknown" : "down";
     } else if (zone == null) {
       return "up";
     } else if (!zone.getDrainsList().stream().allMatch(Drains::hasEnded)) {
@@ -214,15 +218,15 @@ final class StatusView {
   }
 
   private static String serving(SiteStatus site) {
-    return site.replicas().stream().filter(SiteStatus.Replica::serves).count()
+    return site.replicas().stream().filter(ReplicaReport::serves).count()
         + " of "
         + site.replicas().size();
   }
 
   private static String leader(SiteStatus site) {
     return site.replicas().stream()
-        .filter(replica -> replica.is(ReplicaInfo.Role.LEADER))
-        .map(SiteStatus.Replica::address)
+        .filter(ReplicaReport::leads)
+        .map(ReplicaReport::address)
         .findFirst()
         .orElse("-");
   }

@@ -1,5 +1,6 @@
 package custody.cli.e2e;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +16,9 @@ import custody.api.SessionGrpc;
 import custody.api.WorkerOrders;
 import custody.api.WorkersGrpc;
 import custody.api.ZoneGrpc;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.grpc.reflection.v1.ServiceResponse;
 import java.util.ArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -45,6 +49,29 @@ class PlainGrpcIT {
       }
 
       assertThat(replies).hasSize(3).allMatch(reply -> reply.getCreateJob().getCreated());
+    }
+  }
+
+  @Test
+  void reflectionListsTheServicesAndDescribesEach() throws Exception {
+    try (var auditor = new Holder(CLUSTER, "z02/auditor", "z01")) {
+      var stream =
+          ServerReflectionGrpc.newBlockingV2Stub(auditor.grpc)
+              .withDeadlineAfter(1, MINUTES)
+              .serverReflectionInfo();
+      stream.write(ServerReflectionRequest.newBuilder().setListServices("").build());
+      var services = requireNonNull(stream.read()).getListServicesResponse().getServiceList();
+      assertThat(services)
+          .extracting(ServiceResponse::getName)
+          .contains(
+              "custody.v1.Zone", "custody.v1.Session", "custody.v1.Workers", "custody.v1.Replica");
+      for (ServiceResponse service : services) {
+        stream.write(
+            ServerReflectionRequest.newBuilder()
+                .setFileContainingSymbol(service.getName())
+                .build());
+        assertThat(requireNonNull(stream.read()).hasFileDescriptorResponse()).isTrue();
+      }
     }
   }
 

@@ -91,8 +91,9 @@ class RestartIT {
 
       cluster.run("replica", "vouch", "z01", 1).exits(2).says("can be lost", "--accept-risk");
       JsonObject status = cluster.run("status", "z01", "--json").exits(1).json();
-      assertThat(status.getAsJsonArray("problems").get(0).getAsString())
-          .startsWith("replica 1 waits for");
+      assertThat(status.get("health").getAsString()).isEqualTo("failing");
+      assertThat(status.getAsJsonArray("problems"))
+          .anyMatch(it -> it.getAsString().startsWith("replica 1 waits for"));
       cluster.ok("replica", "vouch", "z01", 1, "--accept-risk");
       cluster.ok("replica", "vouch", "z01", 2, "--accept-risk");
 

@@ -3,6 +3,7 @@ package custody.cli.e2e;
 import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -27,19 +28,22 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RolesIT {
   /** Each method, and a pattern for the "site/role" of those who may call it. */
   private static final Map<String, String> ALLOWED =
-      Map.of(
-          "Zone/(CreateJob|RetireJob|Move|Abort|SetPolicy|StartDrain|UpdateDrain|Reopen|SetRoster|SetSite)|Replica/Vouch",
-              "z01/operator",
-          "Zone/(Get.*|List.*|PreviewDrain|WatchDrain)|Sink/(ListHeads|GetSink)|Replica/GetReplica",
-              ".*/(operator|auditor)",
-          "Sink/GetHeads", ".*/(operator|auditor)|z0./peer",
-          "Sink/ListPayments", "sink/(operator|auditor)",
-          "Sink/SetSite", "sink/operator",
-          "Sink/(Reserve|Advance)", "z0./peer",
-          "Sink/Write", "z0./worker",
-          "Workers/Attach", "z01/worker",
-          "Peers/Link", "z02/peer",
-          "Session/Open", ".*");
+      Map.ofEntries(
+          entry(
+              "Zone/(CreateJob|RetireJob|Move|Abort|SetPolicy|StartDrain|UpdateDrain|Reopen|SetRoster|SetSite)|Replica/Vouch",
+              "z01/operator"),
+          entry(
+              "Zone/(Get.*|List.*|PreviewDrain|WatchDrain)|Sink/(ListHeads|GetSink)",
+              ".*/(operator|auditor)"),
+          entry("Sink/GetHeads", ".*/(operator|auditor)|z0./peer"),
+          entry("Sink/ListPayments", "sink/(operator|auditor)"),
+          entry("Sink/SetSite", "sink/operator"),
+          entry("Sink/(Reserve|Advance)", "z0./peer"),
+          entry("Sink/Write", "z0./worker"),
+          entry("Workers/Attach", "z01/worker"),
+          entry("Peers/Link", "z02/peer"),
+          entry("Session/Open", ".*"),
+          entry("Replica/GetReplica", ".*/(operator|auditor)|z01/peer"));
 
   private static final List<Status.Code> LET_IN =
       List.of(

@@ -2,10 +2,10 @@ package custody.client.audit;
 
 import custody.api.GetSinkRequest;
 import custody.api.GetZoneRequest;
+import custody.api.Losses;
 import custody.api.Mark;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.client.SinkClient;
 import custody.client.audit.Finding.Check;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +48,6 @@ record LedgerCheck(Inquiry inquiry) {
         inquiry.ask(
             shard,
             Request.newBuilder().setMark(mark).setGetSink(GetSinkRequest.getDefaultInstance()));
-    return reply == null ? Optional.empty() : SinkClient.lossIn(reply.getGetSink());
+    return reply == null ? Optional.empty() : Losses.in(reply.getGetSink());
   }
 }

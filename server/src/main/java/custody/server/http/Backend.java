@@ -4,6 +4,9 @@ import custody.api.Caller;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Site;
+import custody.server.health.ReplicaReport;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The replica behind an {@link HttpFront}. Any thread may call it. */
@@ -16,4 +19,13 @@ public interface Backend {
 
   /** Answers at once, leader or not. */
   ReplicaInfo replica();
+
+  /** The same, with what it must read its disk and try its keys to know. Blocks. */
+  ReplicaInfo replicaInFull();
+
+  /** Its site's newest description. */
+  Site site();
+
+  /** Asks the site's other replicas for the same. Blocks. */
+  List<ReplicaReport> survey(ReplicaInfo self);
 }

@@ -2,22 +2,21 @@ package custody.server.http;
 
 import static io.grpc.Status.Code.DEADLINE_EXCEEDED;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
-import static io.grpc.Status.Code.RESOURCE_EXHAUSTED;
 import static io.grpc.Status.Code.UNIMPLEMENTED;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import com.sun.net.httpserver.HttpExchange;
 import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Request.CallCase;
 import custody.transport.Addresses;
 import custody.transport.Listener;
 import io.grpc.Status;
-import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -25,63 +24,45 @@ import java.util.concurrent.TimeoutException;
 
 /** The calls of the Zone and Sink services, as a POST of JSON. Blocks its thread. */
 final class JsonCalls {
-  /** Room for the largest state, in base64. */
-  static final int BODY_BYTES = 8 << 20;
-
   /** Longer than a move's default patience. */
-  static final int ANSWER_SECONDS = 150;
+  private static final int ANSWER_SECONDS = 150;
 
-  // Parsing holds several copies of a body, so this bounds the heap that callers can take.
-  private static final int BYTES_IN_FLIGHT = 2 * BODY_BYTES;
-  private static final int CHUNK_BYTES = 64 << 10;
+  /** These take turns, since the size of a page is known only once it is in memory. */
+  private static final Set<CallCase> PAGED =
+      EnumSet.of(
+          CallCase.LIST_JOBS,
+          CallCase.LIST_TRANSFERS,
+          CallCase.GET_DRAIN,
+          CallCase.GET_RECORDS,
+          CallCase.LIST_RECORDS,
+          CallCase.GET_HEADS,
+          CallCase.LIST_HEADS,
+          CallCase.LIST_PAYMENTS);
+
+  private static final int PAGES_AT_ONCE = 8;
 
   private final Backend backend;
   private final Map<String, Endpoint> endpoints = Endpoint.byPath();
-  private final Semaphore room = new Semaphore(BYTES_IN_FLIGHT);
+  private final Semaphore pages = new Semaphore(PAGES_AT_ONCE, true);
 
   JsonCalls(Backend backend) {
     this.backend = backend;
   }
 
-  Response answer(Caller caller, HttpExchange exchange) throws IOException, InterruptedException {
-    String path = exchange.getRequestURI().getPath();
-    Endpoint endpoint = endpoints.get(path);
+  Response answer(Caller caller, HttpCall call) throws InterruptedException {
+    Endpoint endpoint = endpoints.get(call.path());
     if (endpoint == null) {
       return Response.error(UNIMPLEMENTED, "no such call: try POST /custody.v1.Zone/GetZone");
     }
-    if (!exchange.getRequestMethod().equals("POST")) {
+    if (!call.method().equals("POST")) {
       return Response.error(INVALID_ARGUMENT, "use POST").withStatus(405).with("Allow", "POST");
     }
     // A page on another origin cannot send this type, even from a browser that has a certificate.
-    String type = exchange.getRequestHeaders().getFirst("Content-Type");
-    if (type == null || !type.matches("(?i)application/json *(;.*)?")) {
+    if (!call.header("Content-Type").matches("(?i)application/json *(;.*)?")) {
       return Response.error(INVALID_ARGUMENT, "send Content-Type: application/json")
           .withStatus(415);
     }
-    var body = ByteString.EMPTY;
-    try {
-      while (true) {
-        byte[] chunk = exchange.getRequestBody().readNBytes(CHUNK_BYTES);
-        if (chunk.length == 0) {
-          return call(caller, path, endpoint, body);
-        }
-        if (body.size() + chunk.length > BODY_BYTES) {
-          return Response.error(
-                  INVALID_ARGUMENT, "a body may be 8 MiB, and a job's state 4 MiB: send less")
-              .withStatus(413);
-        }
-        if (!room.tryAcquire(chunk.length)) {
-          return Response.error(RESOURCE_EXHAUSTED, "too many large requests at once: try again");
-        }
-        body = body.concat(UnsafeByteOperations.unsafeWrap(chunk));
-      }
-    } finally {
-      room.release(body.size());
-    }
-  }
-
-  private Response call(Caller caller, String path, Endpoint endpoint, ByteString body)
-      throws InterruptedException {
+    ByteString body = call.body();
     if (!body.isValidUtf8()) {
       return Response.error(INVALID_ARGUMENT, "the body is not UTF-8: encode it so");
     }
@@ -91,6 +72,19 @@ final class JsonCalls {
     } catch (IllegalArgumentException e) {
       return Response.error(INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
+    if (requests.stream().map(Request::getCallCase).noneMatch(PAGED::contains)) {
+      return call(caller, call.path(), endpoint, requests);
+    }
+    pages.acquire();
+    try {
+      return call(caller, call.path(), endpoint, requests);
+    } finally {
+      pages.release();
+    }
+  }
+
+  private Response call(Caller caller, String path, Endpoint endpoint, List<Request> requests)
+      throws InterruptedException {
     try {
       return endpoint.answer(callAll(caller, requests));
     } catch (TimeoutException e) {
@@ -110,7 +104,12 @@ final class JsonCalls {
   private List<Reply> callAll(Caller caller, List<Request> requests)
       throws ExecutionException, InterruptedException, TimeoutException {
     var answers = requests.stream().map(request -> backend.call(caller, request)).toList();
-    CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new)).get(ANSWER_SECONDS, SECONDS);
-    return answers.stream().map(CompletableFuture::join).toList();
+    try {
+      CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+          .get(ANSWER_SECONDS, SECONDS);
+      return answers.stream().map(CompletableFuture::join).toList();
+    } finally {
+      answers.forEach(answer -> answer.cancel(false));
+    }
   }
 }

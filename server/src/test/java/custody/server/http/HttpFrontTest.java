@@ -14,9 +14,12 @@ import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
+import custody.api.Site;
 import custody.api.ZoneInfo;
+import custody.core.Durations;
 import custody.keys.Rotation;
 import custody.keys.SiteKeys;
+import custody.server.health.ReplicaReport;
 import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.Directory;
@@ -37,6 +40,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.regex.Pattern;
@@ -63,9 +67,10 @@ class HttpFrontTest implements Backend {
   private final List<HttpClient> clients = new ArrayList<>();
   private volatile CompletableFuture<Reply> answer = completedFuture(Reply.getDefaultInstance());
   private volatile ReplicaInfo replica = ReplicaInfo.newBuilder().setSite("z01").build();
+  private Site site;
   private String address;
   private Directory directory;
-  private HttpFront front;
+  private HttpListener front;
   private HttpClient operator;
 
   @Override
@@ -79,13 +84,28 @@ class HttpFrontTest implements Backend {
     return replica;
   }
 
+  @Override
+  public ReplicaInfo replicaInFull() {
+    return replica;
+  }
+
+  @Override
+  public Site site() {
+    return site;
+  }
+
+  @Override
+  public List<ReplicaReport> survey(ReplicaInfo self) {
+    return List.of(ReplicaReport.answered(site.getReplicas(0), self));
+  }
+
   @BeforeEach
   void start() throws Exception {
     // No outgoing connection starts from this address, so none can take the port meanwhile.
     try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
       address = "127.0.0.2:" + (socket.getLocalPort() - 1);
     }
-    var site = SiteKeys.create(home.resolve("z01"), "z01", List.of(address));
+    site = SiteKeys.create(home.resolve("z01"), "z01", List.of(address));
     directory = new Directory(FederationFile.of(List.of(site)));
     front =
         HttpFront.start(address, Credentials.load(home.resolve("z01/replica-1")), directory, this);
@@ -182,6 +202,15 @@ class HttpFrontTest implements Backend {
   }
 
   @Test
+  void aCallIsCancelledWhenItsCallerHangsUp() throws Exception {
+    answer = new CompletableFuture<>();
+    var _ = operator.sendAsync(json(CREATE, new byte[0]).build(), BodyHandlers.ofString());
+    calls.take();
+    operator.shutdownNow();
+    assertThatThrownBy(answer::get).isInstanceOf(CancellationException.class);
+  }
+
+  @Test
   void strangersAndRevokedCertificatesGetNothing() throws Exception {
     SiteKeys.create(home.resolve("other"), "z01", List.of(address));
     assertThatThrownBy(() -> get(client("other/operator"), "/healthz"))
@@ -215,16 +244,23 @@ class HttpFrontTest implements Backend {
   void metricsAreWellFormedAndCoverEveryAlert() throws Exception {
     var zone =
         ZoneInfo.newBuilder()
+            .setSite(site)
+            .setRoster(Files.readString(home.resolve("z01/replica-1").resolve(SiteKeys.ROSTER)))
             .setHeld(7)
             .addLinks(LinkInfo.newBuilder().setZone("z02").setAdmitted(3));
     answer = completedFuture(Reply.newBuilder().setGetZone(zone).build());
     String ofZone = get(operator, "/metrics").body();
-    answer = completedFuture(Reply.newBuilder().setGetSink(SinkInfo.getDefaultInstance()).build());
+    var lateness = new Durations(50, 250);
+    List.of(50, 51, 999).forEach(lateness::add);
+    var sink = SinkInfo.newBuilder().setLateness(lateness.describe());
+    answer = completedFuture(Reply.newBuilder().setGetSink(sink).build());
     String ofSink = get(operator, "/metrics").body();
     assertThat(ofZone)
         .contains(
             "custody_jobs_held{site=\"z01\"} 7.0",
+            "custody_problem{level=\"failing\",problem=\"no_worker\",site=\"z01\"} 1.0",
             "custody_moves_admitted_total{peer=\"z02\",site=\"z01\"} 3.0");
+    assertThat(ofSink).contains("le=\"0.05\"} 1\n", "le=\"0.25\"} 2\n", "le=\"+Inf\"} 3\n");
     promtool(ofZone, "check", "metrics");
     promtool(ofSink, "check", "metrics");
     assertThat(Pattern.compile("custody_\\w+").matcher(Files.readString(ALERTS)).results())

@@ -1,0 +1,20 @@
+package custody.api;
+
+import java.util.Optional;
+
+/** What a shard has seen to suggest that it has lost payments or records. */
+public final class Losses {
+  private Losses() {}
+
+  /** In words, if there is anything. */
+  public static Optional<String> in(SinkInfo shard) {
+    if (!shard.getHalted().isEmpty()) {
+      return Optional.of("it has halted: " + shard.getHalted());
+    }
+    return Optional.of(String.join(", ", shard.getStrangersList()))
+        .filter(callers -> !callers.isEmpty())
+        .map(callers ->
+            "it never gave the mark shown by %s, so it may have been restored or founded anew. See \"The sink has halted\" in the runbook"
+                .formatted(callers));
+  }
+}

@@ -1,0 +1,130 @@
+package custody.server.health;
+
+import static custody.server.health.Problem.Kind.ALARM;
+import static custody.server.health.Problem.Kind.CHANGE_UNFINISHED;
+import static custody.server.health.Problem.Kind.DATABASE_BEHIND;
+import static custody.server.health.Problem.Kind.JOBS_DISPUTED;
+import static custody.server.health.Problem.Kind.JOBS_FAILED;
+import static custody.server.health.Problem.Kind.JOBS_OUT_OF_PLACE;
+import static custody.server.health.Problem.Kind.LINK_SILENT;
+import static custody.server.health.Problem.Kind.NO_WORKER;
+import static custody.server.health.Problem.Kind.SINK_HALTED;
+import static custody.server.health.Problem.Kind.SINK_UNREACHABLE;
+import static custody.server.health.Problem.Kind.TRANSFER_STUCK;
+import static java.util.Comparator.comparing;
+
+import custody.api.LinkInfo;
+import custody.api.Losses;
+import custody.api.SinkInfo;
+import custody.api.ZoneInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The one judge of sites' health. It asks nothing itself, so all who call it agree. */
+public final class Health {
+  private static final long LONG_UNSETTLED_MS = 30_000;
+  private static final long DATABASE_LAG_PAYMENTS = 100_000;
+
+  private final Map<String, Long> newestVersions;
+
+  /** Each site's knowledge of the others is compared with the newest that any of these has. */
+  public Health(List<SiteReport> sites) {
+    newestVersions = KeyProblems.versionsKnownTo(sites);
+  }
+
+  /** The worst first. A site is well only if there are none. */
+  public List<Problem> of(SiteReport site) {
+    var problems = new ArrayList<Problem>();
+    ReplicaProblems.find(site, problems);
+    KeyProblems.find(site, newestVersions, problems);
+    if (site.zone() != null) {
+      checkJobs(site.zone(), problems);
+      checkLinks(site.zone(), problems);
+    }
+    if (site.sink() != null) {
+      checkSink(site.sink(), problems);
+    }
+    problems.sort(comparing(Problem::kind));
+    return problems;
+  }
+
+  private static void checkJobs(ZoneInfo zone, List<Problem> problems) {
+    if (zone.getWorkersCount() == 0 && zone.getHeld() > 0) {
+      problems.add(
+          NO_WORKER.saying("it has no worker, so its jobs wait. Start one with `custody worker`"));
+    } else if (zone.getWithoutWorker() > 0) {
+      problems.add(
+          NO_WORKER.saying(
+              "no worker has the kind of %s. See `custody job list`",
+              jobs(zone.getWithoutWorker())));
+    }
+    if (zone.getFailed() > 0) {
+      problems.add(JOBS_FAILED.saying("%s failed. See `custody job list`", jobs(zone.getFailed())));
+    }
+    if (zone.getDisputed() > 0) {
+      problems.add(
+          JOBS_DISPUTED.saying("%s in dispute. See the runbook", jobs(zone.getDisputed())));
+    }
+    if (zone.getOutOfPlace() > 0) {
+      problems.add(
+          JOBS_OUT_OF_PLACE.saying(
+              "its stay rule does not allow %s that it still has. See `custody drain list`",
+              jobs(zone.getOutOfPlace())));
+    }
+    if (zone.getOldestUnsettledMs() > LONG_UNSETTLED_MS) {
+      problems.add(
+          TRANSFER_STUCK.saying(
+              "a transfer has been unsettled for %d s, and its job runs nowhere. See `custody transfers`",
+              zone.getOldestUnsettledMs() / 1000));
+    }
+  }
+
+  private static void checkLinks(ZoneInfo zone, List<Problem> problems) {
+    if (!zone.getSinkReachable()) {
+      problems.add(
+          SINK_UNREACHABLE.saying(
+              "it cannot reach %s, so jobs may not be paying. See `custody status sink`",
+              zone.getSinkMarksCount() > 1 ? "some shard of the sink" : "the sink"));
+    }
+    List<String> silent =
+        peers(zone, it -> it.getSilent() && !it.getDialling() && !it.getWrittenOff());
+    if (!silent.isEmpty()) {
+      problems.add(
+          LINK_SILENT.saying(
+              "it hears nothing from %s. Jobs that are bound there keep running here",
+              String.join(", ", silent)));
+    }
+    for (String peer : peers(zone, LinkInfo::getUnknownToSink)) {
+      problems.add(
+          CHANGE_UNFINISHED.saying(
+              "it sends no job to %1$s, which the sink does not know. The sink's operator should run `custody federation announce %1$s`",
+              peer));
+    }
+    zone.getAlarmsList()
+        .forEach(it ->
+            problems.add(ALARM.saying("ALARM about %s: %s", it.getZone(), it.getDescription())));
+  }
+
+  private static void checkSink(SinkInfo sink, List<Problem> problems) {
+    Losses.in(sink).ifPresent(loss -> problems.add(SINK_HALTED.saying("%s", loss)));
+    long lag = sink.getPayments() - sink.getDatabase().getSequence();
+    if (!sink.getDatabase().getProblem().isEmpty()) {
+      problems.add(
+          DATABASE_BEHIND.saying(
+              "it pays, but cannot feed its database: %s", sink.getDatabase().getProblem()));
+    } else if (sink.hasDatabase() && lag > DATABASE_LAG_PAYMENTS) {
+      problems.add(DATABASE_BEHIND.saying("it pays, but its database is %d payments behind", lag));
+    }
+  }
+
+  private static List<String> peers(ZoneInfo zone, Predicate<LinkInfo> wanted) {
+    return zone.getLinksList().stream().filter(wanted).map(LinkInfo::getZone).toList();
+  }
+
+  private static String jobs(long count) {
+    return String.format(Locale.ROOT, count == 1 ? "%,d job" : "%,d jobs", count);
+  }
+}

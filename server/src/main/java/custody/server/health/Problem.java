@@ -1,0 +1,53 @@
+package custody.server.health;
+
+import com.google.errorprone.annotations.FormatMethod;
+
+/** Something that needs an operator, in words that say what to do about it. */
+public record Problem(Kind kind, Severity severity, String text) {
+  /** The worst first. */
+  public enum Severity {
+    /** Jobs are not paying, moves cannot finish, or history is in doubt. */
+    FAILING,
+    /** Jobs pay, but one more fault may stop them, or something is left undone. */
+    WARNING
+  }
+
+  /** In lower case, these are the labels of a metric, and rows of the runbook. */
+  public enum Kind {
+    NO_LEADER(Severity.FAILING),
+    NO_ANSWER(Severity.FAILING),
+    SINK_HALTED(Severity.FAILING),
+    ALARM(Severity.FAILING),
+    JOBS_DISPUTED(Severity.FAILING),
+    CANNOT_SIGN(Severity.FAILING),
+    SINK_UNREACHABLE(Severity.FAILING),
+    NO_WORKER(Severity.FAILING),
+    JOBS_FAILED(Severity.FAILING),
+    TRANSFER_STUCK(Severity.FAILING),
+    REPLICA_DOWN(Severity.WARNING),
+    REPLICA_WAITING(Severity.WARNING),
+    SIGNER_LOST(Severity.WARNING),
+    NO_SPARE(Severity.WARNING),
+    LINK_SILENT(Severity.WARNING),
+    DISK_LOW(Severity.WARNING),
+    CERTIFICATE_EXPIRING(Severity.WARNING),
+    DATABASE_BEHIND(Severity.WARNING),
+    JOBS_OUT_OF_PLACE(Severity.WARNING),
+    CHANGE_UNFINISHED(Severity.WARNING);
+
+    private final Severity severity;
+
+    Kind(Severity severity) {
+      this.severity = severity;
+    }
+
+    public Severity severity() {
+      return severity;
+    }
+
+    @FormatMethod
+    Problem saying(String format, Object... arguments) {
+      return new Problem(this, severity, format.formatted(arguments));
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package custody.server.health;
+
+import static custody.server.health.Problem.Kind.CERTIFICATE_EXPIRING;
+import static custody.server.health.Problem.Kind.DISK_LOW;
+import static custody.server.health.Problem.Kind.NO_ANSWER;
+import static custody.server.health.Problem.Kind.NO_LEADER;
+import static custody.server.health.Problem.Kind.NO_SPARE;
+import static custody.server.health.Problem.Kind.REPLICA_DOWN;
+import static custody.server.health.Problem.Kind.REPLICA_WAITING;
+
+import custody.api.ExpiringCertificate;
+import custody.api.ReplicaInfo;
+import java.time.Instant;
+import java.util.List;
+
+/** Finds replicas that do not serve, or soon may not, and what that leaves of their site. */
+final class ReplicaProblems {
+  private static final long LEAST_FREE_BYTES = 1L << 30;
+
+  private ReplicaProblems() {}
+
+  static void find(SiteReport site, List<Problem> problems) {
+    long serving = 0;
+    for (ReplicaReport replica : site.replicas()) {
+      serving += checkServes(site, replica, problems) ? 1 : 0;
+    }
+    site.answers().forEach(replica -> checkDisk(replica, problems));
+    site.answers().stream()
+        .flatMap(replica -> replica.getExpiringList().stream())
+        .distinct()
+        .forEach(certificate -> problems.add(expiring(certificate, site.name())));
+    int all = site.replicas().size();
+    if (!site.answered()) {
+      problems.add(unanswered(site));
+    } else if (serving < all && serving <= all / 2 + 1) {
+      problems.add(
+          NO_SPARE.saying(
+              "%d of its %d replicas serve, so one more failure stops it", serving, all));
+    }
+  }
+
+  private static boolean checkServes(
+      SiteReport site, ReplicaReport replica, List<Problem> problems) {
+    int number = replica.number();
+    ReplicaInfo info = replica.info();
+    boolean suspended =
+        site.answers().stream()
+            .anyMatch(it ->
+                it.getRole() == ReplicaInfo.Role.LEADER && it.getSuspendedList().contains(number));
+    if (info == null) {
+      problems.add(
+          REPLICA_DOWN.saying(
+              "replica %d %s%s%s",
+              number,
+              replica.obstacle(),
+              suspended ? ", and is suspended" : "",
+              replica.distrusted() ? "" : ". Start it, or replace it"));
+    } else if (!replica.serves()) {
+      problems.add(REPLICA_WAITING.saying("replica %d %s", number, replica.obstacle()));
+    } else if (suspended || (site.answered() && info.getLeader().isEmpty())) {
+      problems.add(
+          REPLICA_WAITING.saying(
+              "replica %d runs, but %s. Check its links to the others",
+              number, suspended ? "is suspended for its silence" : "hears no leader"));
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  private static Problem unanswered(SiteReport site) {
+    if (site.replicas().stream().anyMatch(ReplicaReport::distrusted)) {
+      return NO_ANSWER.saying(
+          "its state is unknown, and it may be well: check your credentials and the federation file");
+    }
+    if (site.error().isEmpty()) {
+      return NO_LEADER.saying(
+          "it has no leader, and serves nothing until enough replicas are back");
+    }
+    return site.replicas().stream().anyMatch(ReplicaReport::leads)
+        ? NO_ANSWER.saying("its leader does not answer (%s). See that replica's log", site.error())
+        : NO_LEADER.saying(
+            "it has no leader, though most replicas run (%s). Check the links between them",
+            site.error());
+  }
+
+  /** Compaction and a peer's copy need room in proportion to the data. */
+  private static void checkDisk(ReplicaInfo replica, List<Problem> problems) {
+    if (replica.getDataBytes() > 0
+        && replica.getDiskFreeBytes() < Math.max(LEAST_FREE_BYTES, replica.getDataBytes() / 4)) {
+      problems.add(
+          DISK_LOW.saying(
+              "replica %d has only %d MiB of disk free, and stops when that is gone. Give it more",
+              replica.getNumber(), replica.getDiskFreeBytes() >> 20));
+    }
+  }
+
+  private static Problem expiring(ExpiringCertificate certificate, String site) {
+    return CERTIFICATE_EXPIRING.saying(
+        "the certificate of %s expires at %s. Run `custody keys renew-tls %s`, and hand it out",
+        certificate.getHolder(), Instant.ofEpochMilli(certificate.getExpiryMs()), site);
+  }
+}

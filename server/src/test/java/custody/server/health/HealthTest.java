@@ -1,0 +1,161 @@
+package custody.server.health;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.ExpiringCertificate;
+import custody.api.LinkInfo;
+import custody.api.Member;
+import custody.api.ReplicaInfo;
+import custody.api.ReplicaInfo.Role;
+import custody.api.SinkInfo;
+import custody.api.Site;
+import custody.api.WorkerInfo;
+import custody.api.ZoneInfo;
+import custody.keys.SigningKeys;
+import custody.keys.SiteKeys;
+import custody.server.health.Problem.Kind;
+import custody.transport.Protocol;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HealthTest {
+  private final Map<Integer, ReplicaInfo.Builder> up = new HashMap<>();
+  private final ZoneInfo.Builder zone = ZoneInfo.newBuilder();
+  private Site site;
+
+  @BeforeEach
+  void beWell(@TempDir Path home) throws IOException {
+    site = SiteKeys.create(home.resolve("z01"), "z01", List.of("a:1", "b:1", "c:1"));
+    for (int number = 1; number <= 3; number++) {
+      up.put(
+          number,
+          ReplicaInfo.newBuilder()
+              .setNumber(number)
+              .setRole(number == 1 ? Role.LEADER : Role.FOLLOWER)
+              .setLeader("a:1")
+              .setProtocol(Protocol.VERSION)
+              .setDataBytes(1 << 20)
+              .setDiskFreeBytes(2L << 30)
+              .addAllSigningKeys(SigningKeys.list(home.resolve("z01/replica-" + number))));
+    }
+    zone.setSite(site)
+        .setRoster(Files.readString(home.resolve("z01/replica-1").resolve(SiteKeys.ROSTER)))
+        .setSinkReachable(true)
+        .setHeld(5)
+        .addWorkers(WorkerInfo.newBuilder().setRunning(5));
+    assertThat(problems()).isEmpty();
+  }
+
+  @Test
+  void oneReplicaDownWarnsThatAnotherWouldStopTheSite() {
+    up.remove(3);
+    replica(1).addSuspended(3);
+    assertKinds(Kind.REPLICA_DOWN, Kind.NO_SPARE);
+    assertThat(problems().getFirst().text()).contains("replica 3 is down", "suspended");
+
+    up.remove(2);
+    assertThat(judge(SiteReport.unanswered(site, replicas(), "")))
+        .extracting(Problem::kind)
+        .containsExactly(Kind.NO_LEADER, Kind.REPLICA_DOWN, Kind.REPLICA_DOWN);
+  }
+
+  @Test
+  void aFollowerThatIsCutOffIsNoSpare() {
+    replica(2).clearLeader();
+    assertKinds(Kind.REPLICA_WAITING, Kind.NO_SPARE);
+  }
+
+  @Test
+  void aLostSignerWarnsAndTwoFailEvenInAQuietZone() {
+    replica(2).clearSigningKeys().setSigningProblem("no token");
+    assertKinds(Kind.SIGNER_LOST, Kind.NO_SPARE);
+    replica(3).clearSigningKeys();
+    assertKinds(Kind.CANNOT_SIGN, Kind.SIGNER_LOST, Kind.SIGNER_LOST);
+  }
+
+  @Test
+  void signaturesThatDoNotComeFailWhateverTheReplicasSay() {
+    zone.setUncertifiedMs(6000);
+    assertKinds(Kind.CANNOT_SIGN);
+  }
+
+  @Test
+  void whateverStopsJobsOrMovesFails() {
+    zone.setSinkReachable(false)
+        .setWithoutWorker(1)
+        .setFailed(1)
+        .setDisputed(1)
+        .setOldestUnsettledMs(31_000)
+        .addAlarmsBuilder();
+    assertThat(problems()).hasSize(6).allMatch(it -> it.severity() == Problem.Severity.FAILING);
+  }
+
+  @Test
+  void aLinkIsSilentUnlessItIsNewOrWrittenOff() {
+    zone.addLinks(LinkInfo.newBuilder().setZone("z02").setSilent(true).setDialling(true));
+    zone.addLinks(LinkInfo.newBuilder().setZone("z03").setSilent(true).setWrittenOff(true));
+    assertKinds();
+    zone.addLinks(LinkInfo.newBuilder().setZone("z04").setSilent(true));
+    assertKinds(Kind.LINK_SILENT);
+  }
+
+  @Test
+  void aFillingDiskAndACertificateThatSeveralReplicasSeeAreEachNamedOnce() {
+    replica(3).setDataBytes(9L << 30);
+    var worker = ExpiringCertificate.newBuilder().setHolder("z01/worker/w").build();
+    up.values().forEach(replica -> replica.addExpiring(worker));
+    assertKinds(Kind.DISK_LOW, Kind.CERTIFICATE_EXPIRING);
+  }
+
+  @Test
+  void aHaltedSinkFailsAndADatabaseThatLagsWarns() {
+    var sink = SinkInfo.newBuilder().setHalted("restored").setPayments(200_000);
+    sink.getDatabaseBuilder().setSequence(1);
+    assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
+        .extracting(Problem::kind)
+        .containsExactly(Kind.SINK_HALTED, Kind.DATABASE_BEHIND);
+  }
+
+  @Test
+  void theRunbookHasEveryKind() throws IOException {
+    String runbook = Files.readString(Path.of("../docs/runbook.md"));
+    assertThat(Kind.values())
+        .allSatisfy(
+            it -> assertThat(runbook).contains("`" + it.name().toLowerCase(Locale.ROOT) + "`"));
+  }
+
+  private void assertKinds(Kind... kinds) {
+    assertThat(problems()).extracting(Problem::kind).containsExactly(kinds);
+  }
+
+  private ReplicaInfo.Builder replica(int number) {
+    return requireNonNull(up.get(number));
+  }
+
+  private List<Problem> problems() {
+    return judge(new SiteReport(site, replicas(), zone.build(), null, ""));
+  }
+
+  private static List<Problem> judge(SiteReport report) {
+    return new Health(List.of(report)).of(report);
+  }
+
+  private List<ReplicaReport> replicas() {
+    return site.getReplicasList().stream().map(this::report).toList();
+  }
+
+  private ReplicaReport report(Member member) {
+    return up.containsKey(member.getNumber())
+        ? ReplicaReport.answered(member, replica(member.getNumber()).build())
+        : ReplicaReport.failed(member, "connection refused", false);
+  }
+}
