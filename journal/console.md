@@ -33,6 +33,15 @@ across a refresh, which is `patch`, 20 lines.
 - **5,000 hops are 10,001 records.** All are verified and sent without their proofs, and 50 are drawn.
   Pages were chosen over a virtual list, which needs rows of one height and so cuts reasons short.
 
+## Telling the truth
+
+An operator's trial found that the page could show all as well when it was not.
+
+- **It had rules of its own.** It now only draws [the one verdict](health.md).
+- **Old readings were dimmed and kept,** so "all are up" stayed legible after the console had stopped. They are now dropped. The
+  exception is a dead zone's drains, kept and marked unknown: a drain that vanishes looks finished.
+- **`patch` matched rows by position,** so when a zone in trouble moved to the top, the focused link became another zone's. Rows now have keys.
+
 ## A wrong guess
 
 A test paused a zone that a job had visited, and expected "Incomplete". It got "Verified", rightly: both

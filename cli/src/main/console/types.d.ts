@@ -9,14 +9,40 @@ interface Reading {
   zone?: ZoneInfo;
   sink?: { jobs: Count; payments: Count; stale_rejected: Count; forks_refused: Count };
   transfers: Transfer[];
-  problem: string;
+  drains: Drain[];
+  problems: Problem[];
+}
+
+interface Problem {
+  kind: string;
+  severity: "FAILING" | "WARNING";
+  text: string;
 }
 
 interface Replica {
   number: number;
   address: string;
-  info?: { role: string; waiting_for: string; term: Count; applied_index: Count };
-  problem: string;
+  info?: ReplicaInfo;
+  error: string;
+  distrusted: boolean;
+}
+
+interface ReplicaInfo {
+  role: string;
+  waiting_for: string;
+  term: Count;
+  applied_index: Count;
+  suspended: number[];
+  data_bytes: Count;
+  disk_free_bytes: Count;
+  carriers: Carrier[];
+}
+
+interface Carrier {
+  site: string;
+  why_grpc: string;
+  round_trip_ms: number;
+  loss: number;
 }
 
 interface ZoneInfo {
@@ -24,6 +50,8 @@ interface ZoneInfo {
   running: Count;
   failed: Count;
   disputed: Count;
+  out_of_place: Count;
+  stranded: Count;
   unsettled: Count;
   oldest_unsettled_ms: Count;
   closed: boolean;
@@ -31,8 +59,6 @@ interface ZoneInfo {
   policy?: { version: Count; enter: string; leave: string; stay: string };
   workers: { id: string; kinds: string[]; running: Count }[];
   links: Link[];
-  drains: Drain[];
-  alarms: { zone: string; description: string }[];
   handoff_p50_ms: number;
   handoff_p99_ms: number;
 }
@@ -40,19 +66,25 @@ interface ZoneInfo {
 interface Link {
   zone: string;
   silent: boolean;
+  closed: boolean;
+  written_off: boolean;
   round_trip_ms: number;
   unsettled: Count;
+  waiting: Count;
   admitted: Count;
   returned: Count;
 }
 
 interface Drain {
-  plan: { id: string; reason: string; per_minute: number };
-  state: string;
-  total: Count;
-  moved: Count;
-  left: Count;
-  started_ms: Count;
+  info: {
+    plan: { id: string; reason: string; per_minute: number; to: string[] };
+    state: string;
+    total: Count;
+    moved: Count;
+    left: Count;
+    started_ms: Count;
+  };
+  left_jobs: { job: string; reason: string }[];
 }
 
 interface Transfer {
@@ -61,6 +93,7 @@ interface Transfer {
   age_ms: Count;
   reason: string;
   waiting_for: string;
+  unsealed: boolean;
 }
 
 interface Lineage {

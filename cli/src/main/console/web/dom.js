@@ -22,7 +22,7 @@ export function svg(tag, attributes, ...children) {
 
 /**
  * Makes `shown` look like `next` with the fewest changes, so that scrolling, selections, focus and
- * animations outlive each refresh.
+ * animations outlive each refresh. An element with a `data-key` is never reused for another key.
  * @type {(shown: ChildNode, next: ChildNode) => void}
  */
 export function patch(shown, next) {
@@ -37,11 +37,18 @@ export function patch(shown, next) {
   for (const { name, value } of next.attributes) {
     if (shown.getAttribute(name) !== value) shown.setAttribute(name, value);
   }
-  const before = [...shown.childNodes];
-  const after = [...next.childNodes];
-  for (const extra of before.slice(after.length)) extra.remove();
-  after.forEach((child, i) => {
-    if (before[i]) patch(before[i], child);
-    else shown.append(child);
+  const unused = Map.groupBy(shown.childNodes, keyOf);
+  const pairs = [...next.childNodes].map((child) => ({
+    child,
+    old: unused.get(keyOf(child))?.shift(),
+  }));
+  for (const extra of [...unused.values()].flat()) extra.remove();
+  pairs.forEach(({ child, old }, i) => {
+    const place = shown.childNodes[i] ?? null;
+    if (place !== old) shown.insertBefore(old ?? child, place);
+    if (old) patch(old, child);
   });
 }
+
+/** @type {(node: Node) => string | null} */
+const keyOf = (node) => (node instanceof Element ? node.getAttribute("data-key") : null);

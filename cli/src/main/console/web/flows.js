@@ -71,7 +71,7 @@ function node(site, { x, y }, size) {
   const anchor = Math.abs(x) < 0.9 * RADIUS ? "middle" : x > 0 ? "start" : "end";
   return svg(
     "a",
-    { href: route({ site: site.name }), class: `node ${tone}` },
+    { href: route({ site: site.name }), class: `node ${tone}`, "data-key": site.name },
     svg("title", {}, `${site.name}: ${text}`),
     svg("circle", { cx: x, cy: y, r: size.toFixed(1) }),
     svg(

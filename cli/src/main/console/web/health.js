@@ -1,28 +1,58 @@
-// What is wrong with a site, if anything.
+// Shows the server's verdict on each site, which is that of `custody status`.
 import { html } from "./dom.js";
-import { count } from "./parts.js";
+import { count, panel, prose, siteLink } from "./parts.js";
 
 export const HANDOFF_PROMISE_MS = 500;
 
+const TONES = { FAILING: "bad", WARNING: "warn" };
+const MAX_SITES_NAMED = 6;
+
 /**
- * The worst thing that is true of it.
+ * Its worst problem, or else what it is doing.
  * @type {(site: Reading) => [tone: string, text: string]}
  */
-export function condition({ zone, sink, replicas, problem }) {
-  if (problem) return ["bad", "no answer"];
-  if (Number(sink?.forks_refused)) return ["bad", "forks refused"];
-  if (zone?.alarms.length) return ["bad", "alarm"];
-  if (zone && Number(zone.disputed)) return ["bad", `${count(zone.disputed)} disputed`];
-  if (zone?.sink_reachable === false) return ["bad", "no sink"];
-  if (zone?.workers.length === 0 && Number(zone.held)) return ["bad", "no worker"];
-  if (!replicas.every(serves)) return ["warn", "degraded"];
-  if (zone && Number(zone.failed)) return ["warn", `${count(zone.failed)} failed`];
-  if (zone?.drains.some((drain) => drain.state === "RUNNING")) return ["busy", "draining"];
+export function condition({ zone, drains, problems: [worst] }) {
+  if (worst) return [TONES[worst.severity], worst.kind.toLowerCase().replaceAll("_", " ")];
+  if (drains.some((drain) => drain.info.state === "RUNNING")) return ["busy", "draining"];
   return zone?.closed ? ["idle", "closed"] : ["good", "healthy"];
 }
 
+/**
+ * Every problem, the worst first. One that many sites share is said once.
+ * @type {(sites: Reading[]) => Child}
+ */
+export function attention(sites) {
+  const all = sites
+    .flatMap((site) => site.problems.map((problem) => ({ site: site.name, ...problem })))
+    .sort((a, b) => a.severity.localeCompare(b.severity));
+  const items = [...Map.groupBy(all, (problem) => problem.text)].map(([text, same]) =>
+    html(
+      "li",
+      {
+        class: TONES[same[0]?.severity ?? "FAILING"],
+        "data-key": [same[0]?.site, same[0]?.kind].join(),
+      },
+      same.slice(0, MAX_SITES_NAMED).map((it) => siteLink(it.site)),
+      same.length > MAX_SITES_NAMED && `and ${count(same.length - MAX_SITES_NAMED)} more: `,
+      prose(text),
+    ),
+  );
+  return items.length > 0 && panel("attention", "Needs attention", "", html("ul", {}, items));
+}
+
+/**
+ * Why no job can go over it, or nothing if one can.
+ * @type {(link: Link) => string}
+ */
+export const linkState = ({ written_off, silent, closed }) =>
+  written_off ? "written off" : silent ? "silent" : closed ? "closed" : "";
+
+/** @type {(site: Reading) => ReplicaInfo | undefined} */
+export const leaderOf = (site) => site.replicas.find((it) => role(it) === "leader")?.info;
+
 /** @type {(replica: Replica) => string} */
-export const role = (replica) => replica.info?.role.toLowerCase() ?? "down";
+export const role = ({ info, distrusted }) =>
+  info?.role.toLowerCase() ?? (distrusted ? "unknown" : "down");
 
 /** @type {(replica: Replica) => boolean} */
 export const serves = (replica) => ["leader", "follower"].includes(role(replica));

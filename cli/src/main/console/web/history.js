@@ -27,7 +27,7 @@ function earlier(site) {
   return moments
     .slice(-RATE_WINDOW)
     .flatMap((moment) => moment.sites)
-    .find((it) => it.name === site.name && !it.problem && it.time_ms < site.time_ms);
+    .find((it) => it.name === site.name && (it.zone ?? it.sink) && it.time_ms < site.time_ms);
 }
 
 /** @type {(now: Count | undefined, before: Count | undefined, ms: number) => number} */
@@ -50,7 +50,7 @@ function flowsFrom(site) {
     .map((link) => ({
       from: site.name,
       to: link.zone,
-      silent: link.silent,
+      silent: link.silent && !link.written_off,
       perMinute: then
         ? 60 * perSecond(link.admitted, admitted.get(link.zone), site.time_ms - then.time_ms)
         : 0,

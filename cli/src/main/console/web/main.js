@@ -4,13 +4,16 @@ import { html, patch } from "./dom.js";
 import { moments, record } from "./history.js";
 import { lineagePage } from "./lineage.js";
 import { overview } from "./overview.js";
-import { empty, route } from "./parts.js";
+import { empty, prose, route } from "./parts.js";
 import { sitePage } from "./site.js";
 
 const REFRESH_MS = 1000;
 
 /** @type {{job: string, lineage?: Lineage, problem?: string} | undefined} */
 let trace;
+
+/** Why there is no fresh reading, if there is none. */
+let failure = "";
 
 const address = () => new URLSearchParams(location.hash.slice(1));
 
@@ -20,14 +23,21 @@ const find = (selector) => /** @type {Element} */ (document.querySelector(select
 /** @type {(error: unknown) => string} */
 const explain = (error) => (error instanceof Error ? error.message : String(error));
 
-/** @type {(problem: string) => void} */
-function notify(problem) {
-  find("#notice").textContent = problem;
-  document.body.classList.toggle("stale", problem !== "");
+/** @returns {Child} */
+function page() {
+  // Old readings would say that all is well. A lineage that was checked stays true.
+  const notice =
+    failure &&
+    html(
+      "p",
+      { id: "notice", class: "verdict bad", role: "alert", "data-key": "notice" },
+      prose(failure),
+    );
+  return [notice, (!failure || trace?.lineage) && view()];
 }
 
 /** @returns {Child} */
-function page() {
+function view() {
   if (trace) {
     return trace.lineage
       ? lineagePage(trace.lineage, Number(address().get("until") ?? NaN))
@@ -39,7 +49,11 @@ function page() {
 }
 
 function draw() {
+  const focused = document.activeElement;
   patch(find("main"), html("main", {}, page()));
+  // An element loses the focus when its row moves.
+  if (focused instanceof HTMLElement || focused instanceof SVGElement)
+    focused.focus({ preventScroll: true });
   // Once it has been dragged, a slider no longer follows its attribute.
   const slider = document.querySelector("main input");
   if (slider instanceof HTMLInputElement) slider.value = slider.defaultValue;
@@ -58,10 +72,16 @@ async function startTrace(job) {
   }
 }
 
-async function navigate() {
-  const secret = address().get("key");
+/** @type {(from?: string) => Promise<void>} */
+async function navigate(from = location.href) {
+  const asked = address();
+  const secret = asked.get("key");
   if (secret) {
-    history.replaceState(null, "", "#");
+    // A link that names no view leaves the tab on the one that it was trying to show.
+    const wanted = asked.size > 1 ? asked : new URLSearchParams(new URL(from).hash.slice(1));
+    wanted.delete("key");
+    history.replaceState(null, "", route(Object.fromEntries(wanted)));
+    trace = undefined;
     // If it is refused, so is the next refresh, which says what to do.
     await signIn(secret).catch(() => undefined);
   }
@@ -72,14 +92,16 @@ async function navigate() {
 }
 
 async function refresh() {
-  try {
-    if (!document.hidden) {
+  if (!document.hidden) {
+    const before = failure;
+    try {
       record(await readSites());
-      notify("");
-      if (!trace) draw();
+      failure = "";
+    } catch (error) {
+      moments.length = 0;
+      failure = explain(error);
     }
-  } catch (error) {
-    notify(explain(error));
+    if (!trace || failure !== before) draw();
   }
   setTimeout(() => void refresh(), REFRESH_MS);
 }
@@ -100,6 +122,6 @@ document.addEventListener("input", ({ target }) => {
     draw();
   }
 });
-addEventListener("hashchange", () => void navigate());
+addEventListener("hashchange", ({ oldURL }) => void navigate(oldURL));
 await navigate();
 await refresh();

@@ -1,7 +1,7 @@
 // The first page: the whole federation.
 import { html, svg } from "./dom.js";
 import { MAX_FLOWS, flowMap } from "./flows.js";
-import { HANDOFF_PROMISE_MS, condition, dot, serves } from "./health.js";
+import { HANDOFF_PROMISE_MS, attention, condition, dot, serves } from "./health.js";
 import { badge, count, duration, panel, siteLink, sum, table } from "./parts.js";
 import { drains, transfers } from "./work.js";
 
@@ -18,9 +18,10 @@ export function overview(now, past) {
       : "width is rate; red is a silent link";
   return [
     figures(now, past, zones),
+    attention(now.sites),
     panel("flows", "Live flows", legend, flowMap(zones, now.flows)),
     panel("sites", "Zones", `${count(zones.length)} and ${sink}`, sites(now)),
-    drains(zones),
+    drains(zones, zones),
     transfers(zones),
   ];
 }
@@ -29,13 +30,13 @@ export function overview(now, past) {
 function figures(now, past, zones) {
   const replicas = now.sites.flatMap((site) => site.replicas);
   const down = replicas.filter((replica) => !serves(replica)).length;
-  const silent = zones.filter((site) => site.problem).length;
+  const silent = zones.filter((site) => !site.zone).length;
   const running = `${count(sum(zones.map((site) => site.zone?.running)))} running`;
   const held = silent ? `in the ${count(zones.length - silent)} zones that answer` : running;
   const slow = now.worstP99Ms > HANDOFF_PROMISE_MS;
   return html(
     "section",
-    { class: "figures" },
+    { class: "figures", "data-key": "figures" },
     figure("Jobs held", count(sum(zones.map((site) => site.zone?.held))), silent > 0, held),
     figure(
       "Moves a minute",
@@ -99,19 +100,19 @@ function sites(now) {
   /** @type {(site: Reading) => number} */
   const urgency = (site) => ["busy", "warn", "bad"].indexOf(condition(site)[0]);
   return table(
-    ["Site", "Replicas", ">Jobs", ">Out / min", ">p50", ">p99", "State"],
+    ["Site", "State", "Replicas", ">Jobs", ">Out / min", ">p50", ">p99"],
     now.sites
       .toSorted((a, b) => urgency(b) - urgency(a))
       .map((site) => [
         siteLink(site.name),
-        site.replicas.map(dot),
+        badge(...condition(site)),
+        html("span", { class: "dots" }, site.replicas.map(dot)),
         site.zone ? count(site.zone.held) : "–",
         site.zone
           ? count(sum(now.flows.filter((it) => it.from === site.name).map((it) => it.perMinute)))
           : "–",
         latency(site.zone?.handoff_p50_ms),
         latency(site.zone?.handoff_p99_ms),
-        badge(...condition(site)),
       ]),
   );
 }

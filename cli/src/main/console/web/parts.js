@@ -13,6 +13,19 @@ export function duration(value) {
   return ms < 120_000 ? `${(ms / 1000).toFixed(1)} s` : `${count(ms / 60_000)} min`;
 }
 
+/** @type {(value: Count) => string} */
+export function bytes(value) {
+  const mib = Number(value) / 2 ** 20;
+  return mib < 10_240 ? `${count(mib)} MiB` : `${count(mib / 1024)} GiB`;
+}
+
+/**
+ * Sets what is between backticks as code.
+ * @type {(text: string) => Child}
+ */
+export const prose = (text) =>
+  text.split("`").map((part, i) => (i % 2 ? html("code", {}, part) : part));
+
 /** @type {(values: (number | Count | undefined)[]) => number} */
 export const sum = (values) => values.map((it) => Number(it ?? 0)).reduce((a, b) => a + b, 0);
 
@@ -21,6 +34,9 @@ export const route = (query) => `#${new URLSearchParams(query).toString()}`;
 
 /** @type {(site: string) => Element} */
 export const siteLink = (site) => html("a", { href: route({ site }) }, site);
+
+/** @type {(job: string) => Element} */
+export const jobLink = (job) => html("a", { href: route({ job }), dir: "auto" }, job);
 
 /** @type {(tone: string, text: string) => Element} */
 export const badge = (tone, text) => html("span", { class: `badge ${tone}` }, text);
@@ -32,37 +48,33 @@ export const empty = (text) => html("p", { class: "empty" }, text);
 export function panel(name, title, note, ...body) {
   return html(
     "section",
-    { class: `panel ${name}` },
+    { class: `panel ${name}`, "data-key": name },
     html("h2", {}, title, html("small", {}, note)),
     html("div", { class: "body" }, body),
   );
 }
 
 /**
- * A heading that starts with ">" is for a column of numbers.
+ * A heading that starts with ">" is for a column of numbers. A row is known by its first cell.
  * @type {(headings: string[], rows: Child[][]) => Element}
  */
 export function table(headings, rows) {
+  const names = headings.map((it) => it.replace(">", ""));
   /** @type {(tag: string, cells: Child[]) => Element} */
-  const row = (tag, cells) =>
-    html(
-      "tr",
-      {},
-      cells.map((cell, i) =>
-        html(tag, headings[i]?.startsWith(">") ? { class: "number" } : {}, cell),
+  const row = (tag, cells) => {
+    const made = cells.map((cell, i) =>
+      html(
+        tag,
+        { class: headings[i]?.startsWith(">") ? "number" : "", "data-name": names[i] ?? "" },
+        cell,
       ),
     );
+    return html("tr", { "data-key": made[0]?.textContent ?? "" }, made);
+  };
   return html(
     "table",
     {},
-    html(
-      "thead",
-      {},
-      row(
-        "th",
-        headings.map((it) => it.replace(">", "")),
-      ),
-    ),
+    html("thead", {}, row("th", names)),
     html(
       "tbody",
       {},

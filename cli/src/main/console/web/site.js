@@ -1,42 +1,73 @@
 // One zone, the sink, or a shard of it.
 import { html } from "./dom.js";
-import { condition, dot, role } from "./health.js";
-import { badge, count, duration, empty, panel, siteLink, table } from "./parts.js";
+import { attention, condition, dot, leaderOf, linkState, role } from "./health.js";
+import { badge, bytes, count, duration, empty, panel, siteLink, table } from "./parts.js";
 import { drains, transfers } from "./work.js";
 
 /** @type {(now: Moment, name: string) => Child} */
 export function sitePage(now, name) {
   const site = now.sites.find((it) => it.name === name);
   if (!site) return empty(`The federation file has no site named ${name}.`);
-  const alarms = site.zone?.alarms.map((alarm) => `${alarm.zone}: ${alarm.description}`) ?? [];
   return [
     html("h1", {}, name, badge(...condition(site))),
-    [site.problem, ...alarms].map(
-      (problem) => problem && html("p", { class: "verdict bad" }, problem),
-    ),
-    panel("replicas", "Replicas", "", replicas(site.replicas)),
+    attention([site]),
+    panel("replicas", "Replicas", "", replicas(site)),
     site.sink && panel("ledger", "Ledger", "", ledger(site.sink)),
     site.zone && [
+      panel("jobs", "Jobs", "", jobs(site.zone)),
+      panel(
+        "links",
+        "Links",
+        "from this zone",
+        links(site.zone.links, leaderOf(site)?.carriers ?? []),
+      ),
       panel("policy", "Policy", `version ${site.zone.policy?.version ?? "0"}`, policy(site.zone)),
-      panel("links", "Links", "from this zone", links(site.zone.links)),
       panel("workers", "Workers", "", workers(site.zone)),
-      drains([site]),
-      transfers([site]),
     ],
+    (site.zone ?? site.drains[0]) && drains([site], now.sites),
+    site.zone && transfers([site]),
   ];
 }
 
-/** @type {(all: Replica[]) => Element} */
-function replicas(all) {
+/** @type {(site: Reading) => Element} */
+function replicas(site) {
+  const suspended = leaderOf(site)?.suspended ?? [];
   return table(
-    ["Replica", "Address", "Role", ">Term", ">Applied"],
-    all.map((replica) => [
-      [dot(replica), String(replica.number)],
-      replica.address,
-      [role(replica), html("small", {}, replica.info?.waiting_for ?? replica.problem)],
+    ["Replica", "Role", ">Term", ">Applied", ">Data"],
+    site.replicas.map((replica) => [
+      [dot(replica), String(replica.number), html("small", {}, replica.address)],
+      [
+        role(replica),
+        suspended.includes(replica.number) && ", suspended",
+        html("small", {}, replica.info?.waiting_for ?? replica.error),
+      ],
       replica.info && count(replica.info.term),
       replica.info && count(replica.info.applied_index),
+      replica.info && [
+        bytes(replica.info.data_bytes),
+        html("small", {}, `${bytes(replica.info.disk_free_bytes)} free`),
+      ],
     ]),
+  );
+}
+
+/** @type {(zone: ZoneInfo) => Element} */
+function jobs(zone) {
+  const counts = {
+    Held: zone.held,
+    Running: zone.running,
+    Unsettled: zone.unsettled,
+    "Out of place": zone.out_of_place,
+    Failed: zone.failed,
+    Disputed: zone.disputed,
+    Stranded: zone.stranded,
+  };
+  return html(
+    "dl",
+    {},
+    Object.entries(counts).map(([name, value]) =>
+      html("div", {}, html("dt", {}, name), html("dd", {}, count(value))),
+    ),
   );
 }
 
@@ -57,16 +88,43 @@ function policy({ policy }) {
   );
 }
 
-/** @type {(all: Link[]) => Element} */
-function links(all) {
+/** @type {(all: Link[], carriers: Carrier[]) => Element} */
+function links(all, carriers) {
+  /** @type {(site: string) => Child[]} */
+  const carrierTo = (site) => carried(carriers.find((it) => it.site === site));
+  const toSink = carriers.filter((it) => !all.some((link) => link.zone === it.site));
   return table(
-    ["To", ">Round trip", ">Unsettled", ">Admitted", ">Returned"],
-    all.map((link) => [
-      siteLink(link.zone),
-      link.silent ? badge("bad", "silent") : duration(link.round_trip_ms),
-      ...[link.unsettled, link.admitted, link.returned].map(count),
-    ]),
+    ["To", ">Round trip", "Carrier", ">Loss", ">Waiting", ">Unsettled", ">Admitted", ">Returned"],
+    [
+      ...toSink.map((it) => [
+        siteLink(it.site),
+        it.why_grpc ? "–" : duration(it.round_trip_ms),
+        ...carried(it),
+        "",
+        "",
+        "",
+        "",
+      ]),
+      ...all.map((link) => [
+        [
+          siteLink(link.zone),
+          " ",
+          linkState(link) && badge(linkState(link) === "silent" ? "bad" : "idle", linkState(link)),
+        ],
+        link.silent ? "–" : duration(link.round_trip_ms),
+        ...carrierTo(link.zone),
+        ...[link.waiting, link.unsettled, link.admitted, link.returned].map(count),
+      ]),
+    ],
   );
+}
+
+/** @type {(carrier: Carrier | undefined) => [name: Child, loss: Child]} */
+function carried(carrier) {
+  if (!carrier) return ["–", "–"];
+  return carrier.why_grpc
+    ? [["gRPC", html("small", {}, carrier.why_grpc)], "–"]
+    : ["QUIC", `${(100 * carrier.loss).toFixed(1)}%`];
 }
 
 /** @type {(zone: ZoneInfo) => Element} */

@@ -1,62 +1,96 @@
-// The work in progress at some sites: drains and unsettled transfers.
+// The work in progress at some sites: drains and unfinished moves.
 import { html } from "./dom.js";
-import { badge, count, duration, empty, panel, route, siteLink, sum, table } from "./parts.js";
+import { linkState } from "./health.js";
+import { badge, count, duration, empty, jobLink, panel, siteLink, sum, table } from "./parts.js";
 
 const MAX_ENDED_DRAINS = 5;
 const MAX_TRANSFERS = 50;
 
-/** @type {(sites: Reading[]) => Element} */
-export function drains(sites) {
+/** @type {(sites: Reading[], federation: Reading[]) => Element} */
+export function drains(sites, federation) {
+  const down = federation.filter((site) => !site.zone).map((site) => site.name);
   const all = sites
-    .flatMap((site) => site.zone?.drains.map((drain) => ({ zone: site.name, ...drain })) ?? [])
-    .sort((a, b) => Number(b.started_ms) - Number(a.started_ms));
-  const open = all.filter((drain) => ["RUNNING", "PAUSED"].includes(drain.state));
+    .flatMap((site) => site.drains.map((drain) => ({ site, ...drain })))
+    .sort((a, b) => Number(b.info.started_ms) - Number(a.info.started_ms));
+  const open = all.filter(({ info }) => ["RUNNING", "PAUSED"].includes(info.state));
   const shown = [...open, ...all.filter((it) => !open.includes(it)).slice(0, MAX_ENDED_DRAINS)];
   const note = `${count(open.length)} under way`;
-  return panel("drains", "Drains", note, shown.length ? shown.map(progress) : empty("No drains."));
+  return panel(
+    "drains",
+    "Drains",
+    note,
+    shown.length ? shown.map((it) => progress(it, down)) : empty("No drains."),
+  );
 }
 
-/** @type {(drain: Drain & {zone: string}) => Element} */
-function progress({ zone, plan, state, moved, total, left }) {
-  const tone =
-    state === "RUNNING" ? "busy" : Number(left) ? "warn" : state === "FINISHED" ? "good" : "idle";
+/** @type {(drain: Drain & {site: Reading}, down: string[]) => Element} */
+function progress({ site, info, left_jobs }, down) {
+  const { plan, moved, total, left } = info;
+  const [tone, word, why] = drainState(site, info, down);
   const pace = plan.per_minute ? `${count(plan.per_minute)} a minute` : "uncapped";
   return html(
     "article",
-    { class: "drain" },
+    { class: "drain", "data-key": `${site.name} ${plan.id}` },
     html(
       "p",
       {},
-      siteLink(zone),
-      html("bdi", {}, plan.reason || plan.id),
-      badge(tone, state.toLowerCase()),
+      siteLink(site.name),
+      html("code", {}, plan.id),
+      html("bdi", {}, plan.reason),
+      badge(tone, word),
     ),
     html("progress", { class: tone, value: moved, max: total }),
     html(
       "small",
       {},
       `${count(moved)} of ${count(total)} moved · ${pace}`,
+      why && ` · ${why}`,
       Number(left) > 0 && ` · ${count(left)} could not move`,
+      Number(left) > left_jobs.length && "; custody drain watch lists all",
+    ),
+    [...Map.groupBy(left_jobs, (it) => it.reason)].map(([reason, jobs]) =>
+      html(
+        "div",
+        { class: "left" },
+        html("small", {}, reason),
+        jobs.map((it) => jobLink(it.job)),
+      ),
     ),
   );
 }
 
+/** @type {(site: Reading, drain: Drain["info"], down: string[]) => [tone: string, word: string, why?: string]} */
+function drainState({ name, zone }, { state, plan, left }, down) {
+  if (state !== "RUNNING") {
+    return [Number(left) ? "warn" : state === "FINISHED" ? "good" : "idle", state.toLowerCase()];
+  }
+  if (!zone) return ["bad", "unknown", `as last seen, since ${name} does not answer`];
+  const obstacles = zone.links
+    .filter((link) => plan.to.length === 0 || plan.to.includes(link.zone))
+    .map((link) => {
+      const why = down.includes(link.zone) ? "down" : linkState(link);
+      return why && `${link.zone} is ${why}`;
+    });
+  return obstacles.includes("") ? ["busy", "running"] : ["warn", "stalled", obstacles.join(", ")];
+}
+
 /** @type {(sites: Reading[]) => Element} */
 export function transfers(sites) {
-  const total = sum(sites.map((site) => site.zone?.unsettled));
+  const waiting = sum(sites.flatMap((site) => site.zone?.links.map((it) => it.waiting) ?? []));
+  const total = waiting + sum(sites.map((site) => site.zone?.unsettled));
   const rows = sites
     .flatMap((site) => site.transfers.map((transfer) => ({ from: site.name, ...transfer })))
     .sort((a, b) => Number(b.age_ms) - Number(a.age_ms))
     .slice(0, MAX_TRANSFERS)
-    .map(({ job, from, to, age_ms, waiting_for }) => [
-      html("a", { href: route({ job }), dir: "auto" }, job),
+    .map(({ job, from, to, age_ms, waiting_for, unsealed }) => [
+      jobLink(job),
       `${from} → ${to}`,
       duration(age_ms),
-      waiting_for,
+      [waiting_for, unsealed && html("small", {}, "not sealed, so its job runs")],
     ]);
   return panel(
     "transfers",
-    "Unsettled transfers",
+    "Unfinished moves",
     total > rows.length && `${count(rows.length)} of ${count(total)}; custody transfers lists all`,
     rows.length
       ? table(["Job", "Route", ">Age", "Waiting for"], rows)

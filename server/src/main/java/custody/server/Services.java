@@ -1,6 +1,5 @@
 package custody.server;
 
-import io.grpc.ServiceDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -30,6 +29,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.stub.StreamObserver;
@@ -134,9 +134,10 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
   private <I extends MessageLite, O extends MessageLite> ServerServiceDefinition stream(
       MethodDescriptor<I, O> method, O heartbeat, Opener<I, O> opener) {
     // Reflection leaves out a service that has no schema.
-    var described = ServiceDescriptor.newBuilder(requireNonNull(method.getServiceName()))
-                .setSchemaDescriptor(method.getSchemaDescriptor())
-                .addMethod(method);
+    var described =
+        ServiceDescriptor.newBuilder(requireNonNull(method.getServiceName()))
+            .setSchemaDescriptor(method.getSchemaDescriptor())
+            .addMethod(method);
     var service =
         ServerServiceDefinition.builder(described.build())
             .addMethod(

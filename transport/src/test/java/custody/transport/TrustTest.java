@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import custody.api.Site;
 import custody.api.Caller;
 import custody.api.SessionGrpc;
+import custody.api.Site;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;

@@ -10,11 +10,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.logging.Level;
 import java.util.regex.Pattern;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -70,6 +72,18 @@ final class Browser implements AutoCloseable {
 
   void awaitText(String selector, String... phrases) {
     eventually(() -> assertThat(String.join("\n", texts(selector))).contains(phrases));
+  }
+
+  /** Lays the page out for a screen of this width. A window cannot be as narrow as a phone. */
+  void resize(int width) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", 1050, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  /** Where the first match is. */
+  Rectangle box(String selector) {
+    return driver.findElement(By.cssSelector(selector)).getRect();
   }
 
   void click(String linkText) {

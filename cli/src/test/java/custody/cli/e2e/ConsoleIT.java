@@ -58,8 +58,73 @@ class ConsoleIT {
     assertThat(browser.driver.getCurrentUrl()).doesNotContain("key");
     browser.driver.navigate().refresh();
     browser.awaitText(".sites", "z01");
+  }
+
+  @Test
+  void aStoppedConsoleShowsNothingOldAndItsNewLinkKeepsTheView() throws Exception {
+    create("z01", "bookmarked", Map.of());
+    browser.driver.get(URI.create(link).resolve("/#job=bookmarked").toString());
+    browser.awaitText("#notice", "Open the link");
+    browser.driver.get(link);
+    browser.awaitText(".verdict", "Verified");
+    browser.click("Custody");
+    browser.awaitText(".figures", "all are up");
+
     console.close();
     browser.awaitText("#notice", "The console has stopped");
+    assertThat(browser.texts(".figures, .sites")).isEmpty();
+    int port = URI.create(link).getPort();
+    try (var again = CLUSTER.custody().start("console", "--no-browser", "--port", port)) {
+      String newLink = Browser.linkOf(again);
+      browser.awaitText("#notice", "link is void");
+      browser.screenshot("void-link");
+      browser.driver.get(newLink + "&site=z02");
+      browser.awaitText("h1", "z02");
+      assertThat(browser.texts("#notice")).isEmpty();
+    }
+  }
+
+  @Test
+  void aDrainNamesWhatItLeftAndAFailedJobIsShownAsStatusShowsIt() throws Exception {
+    List.of("kept-1", "kept-2").forEach(job -> create("z03", job, Map.of("desk", "kept")));
+    CLUSTER.ok("job", "create", "garbled", "--zone=z03", "--kind=settlement", "--state=junk");
+    CLUSTER.ok("policy", "set", "z03", "--leave", "labels.desk != 'kept'");
+    try {
+      var plan = DrainPlan.newBuilder().setId("night-7").setReason("Storage maintenance");
+      await(client.zone("z03").startDrain(plan.putLabels("desk", "kept").build()));
+      browser.driver.get(link);
+      browser.awaitText(".drain", "night-7", "Storage maintenance", "2 could not move");
+      browser.awaitText(".drain .left", "kept-1", "kept-2", "leave");
+      browser.awaitText(".sites .badge.bad", "jobs failed");
+      String shown = browser.texts(".attention li").getFirst().replace("z03", "z03: ");
+      assertThat(CLUSTER.run("status").exits(1).out().replace("`", "")).contains(shown);
+      browser.screenshot("left-jobs");
+    } finally {
+      CLUSTER.ok("policy", "set", "z03", "--leave", "");
+      CLUSTER.ok("job", "retire", "garbled");
+    }
+  }
+
+  @Test
+  void aZoneThatDiesKeepsItsDrainAndStallsOneTowardsIt() throws Exception {
+    for (String zone : List.of("z01", "z02")) {
+      IntStream.range(0, 20).forEach(i -> create(zone, zone + "-slow-" + i, Map.of("desk", zone)));
+      var plan = DrainPlan.newBuilder().setId("slow-" + zone).putLabels("desk", zone);
+      plan.setPerMinute(1).addTo(zone.equals("z01") ? "z02" : "z03");
+      await(client.zone(zone).startDrain(plan.build()));
+    }
+    browser.driver.get(link);
+    browser.awaitText(".drains", "slow-z01", "slow-z02");
+    try (var processes = CLUSTER.processes()) {
+      List.of(1, 2).forEach(number -> processes.kill(Node.replica("z02", number)));
+      browser.awaitText(".attention", "it has no leader", "replica 2 is down", "Start it");
+      browser.awaitText("[data-key='z02 slow-z02']", "unknown", "z02 does not answer");
+      browser.awaitText("[data-key='z01 slow-z01']", "stalled", "z02 is down");
+      browser.screenshot("dead-zone");
+    } finally {
+      CLUSTER.ok("up");
+      List.of("z01", "z02").forEach(zone -> CLUSTER.ok("drain", "cancel", zone));
+    }
   }
 
   @Test
@@ -75,10 +140,19 @@ class ConsoleIT {
     browser.screenshot("overview");
 
     try (var processes = CLUSTER.processes()) {
+      browser.driver.executeScript("document.querySelector('.sites [data-key=z02] a').focus()");
       processes.kill(Node.replica("z02", 2));
-      browser.awaitText("main", "11 / 12", "degraded");
+      browser.awaitText("main", "11 / 12", "replica 2 is down", "one more failure stops it");
+      browser.awaitText(".sites tbody tr:first-child", "z02", "replica down");
+      assertThat(browser.driver.switchTo().activeElement().getText()).isEqualTo("z02");
+      browser.resize(390);
+      var state = browser.box(".sites .badge");
+      assertThat(state.x + state.width).isLessThan(390);
+      browser.screenshot("phone");
+      browser.resize(1440);
       browser.driver.get(URI.create(link).resolve("/#site=z02").toString());
       browser.awaitText(".replicas", "down", "leader");
+      browser.awaitText(".links", "sink", "z01", "Carrier", "Waiting");
       browser.screenshot("zone");
     } finally {
       CLUSTER.ok("up");
@@ -99,7 +173,7 @@ class ConsoleIT {
       var stuck = client.move(MARKUP, "z03", "");
       try {
         browser.awaitText(".transfers", MARKUP, "z01 → z03");
-        browser.awaitText(".sites", "no answer");
+        browser.awaitText(".sites", "no leader");
         browser.screenshot("silent-zone");
         browser.click(MARKUP);
         browser.awaitText(".verdict", "Incomplete", "z03");
@@ -132,6 +206,10 @@ class ConsoleIT {
     browser.awaitText(".timeline", "hop 100");
     assertThat(browser.texts(".timeline tbody tr")).hasSize(50);
     browser.screenshot("lineage");
+    browser.resize(1100);
+    assertThat(browser.box(".timeline td[data-name=Reason]:has(bdi:not(:empty))").width)
+        .isGreaterThan(300);
+    browser.screenshot("narrow-lineage");
     browser.click("First");
     browser.awaitText(".timeline tbody tr:last-child", "create", "z01/operator/operator");
     browser.click("Later");
