@@ -68,7 +68,8 @@ function start(run) {
 /** @param {T.Stop} order */
 function stop(order) {
   const run = runs.get(order.job);
-  report(order, 'STOPPED', run?.epoch === order.epoch ? run.confirmed : {});
+  const confirmed = run?.epoch === order.epoch ? run.confirmed : {};
+  report(order, 'STOPPED', { ...confirmed, token: order.token });
   if (run && run.epoch <= order.epoch) runs.delete(order.job);
 }
 
@@ -129,13 +130,15 @@ async function execute(run) {
 async function write(run, step) {
   const id = ++lastRequestId;
   const writes = [{ job: run.job, epoch: run.epoch, opening: run.opening, ...step }];
+  const arrivals = step.step === run.step + 1 && run.waitMs === 0;
   const shard = (crc32.buf(Buffer.from(run.job)) >>> 0) % shards.length;
   /** @type {Promise<T.Written>} */
   const reply = new Promise((resolve) => awaitingReply.set(id, resolve));
   /** @type {T.Written | undefined} */
   let written;
   while (!written && isLive(run)) {
-    shards[shard].send({ requests: [{ id, mark: marks[shard], write: { worker, writes } }] });
+    const request = { id, mark: marks[shard], write: { worker, arrivals, writes } };
+    shards[shard].send({ requests: [request] });
     written = await Promise.race([reply, sleep(REPEAT_MS, undefined)]);
   }
   awaitingReply.delete(id);

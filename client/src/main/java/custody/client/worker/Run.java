@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.api.JobReport;
 import custody.api.Start;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One job on this worker, from a Start until it is dropped. Answers find their run by identity, not
@@ -59,6 +60,11 @@ final class Run {
   boolean arriving = true;
 
   boolean hasPaid;
+
+  /** A step to write again, and how long to wait next time, while the sink lacks its epoch. */
+  Computed.@Nullable Stepped unsent;
+
+  long notYetWaitMs;
 
   /** Whether it has caught up with the ledger since its Start. */
   boolean ready;

@@ -47,6 +47,7 @@ public final class WorkerCore {
   /** A Start's wait is by the zone's clock. If that is wrong, the sink says so after this long. */
   static final long LONGEST_FIRST_WAIT_MS = 600_000;
 
+  private static final long LONGEST_NOT_YET_WAIT_MS = 800;
   private static final int PROTOCOL = 1;
   private static final Set<Written.Result> TAKEN =
       EnumSet.of(Written.Result.PAID, Written.Result.REPEATED);
@@ -130,10 +131,7 @@ public final class WorkerCore {
       return;
     }
     switch (computed) {
-      case Computed.Stepped stepped -> {
-        run.phase = Phase.PAYING;
-        sinkOf(run).add(run, stepped);
-      }
+      case Computed.Stepped stepped -> pay(run, stepped);
       case Computed.Interrupted(_, Task rest) -> tasks.add(rest);
       case Computed.Failed(_, String problem, String publicProblem) ->
           fail(run, problem, publicProblem);
@@ -242,7 +240,8 @@ public final class WorkerCore {
                   .formatted(step, written.getProblem(), USE_THE_OLD_CODE));
         }
       }
-      case EARLY, NOT_YET -> sleep(run, Math.max(1, written.getWaitMs()), nowMs);
+      case EARLY -> sleep(run, Math.max(1, written.getWaitMs()), nowMs);
+      case NOT_YET -> awaitEpoch(run, stepped, nowMs);
       case OUT_OF_ORDER ->
           fail(run, step + " cannot follow the sink's last step, " + written.getLastStep());
       case STALE -> {
@@ -256,6 +255,23 @@ public final class WorkerCore {
       case RESULT_UNSPECIFIED, UNRECOGNIZED ->
           fail(run, step + " got an unknown answer from the sink: upgrade this worker");
     }
+  }
+
+  /** R5: the sink has held the write for a while already, so the first repeat goes at once. */
+  private void awaitEpoch(Run run, Computed.Stepped stepped, long nowMs) {
+    if (run.notYetWaitMs == 0) {
+      pay(run, stepped);
+    } else {
+      run.unsent = stepped;
+      sleep(run, run.notYetWaitMs, nowMs);
+    }
+    run.notYetWaitMs = Math.clamp(2 * run.notYetWaitMs, Alarms.SLOT_MS, LONGEST_NOT_YET_WAIT_MS);
+  }
+
+  private void pay(Run run, Computed.Stepped stepped) {
+    run.phase = Phase.PAYING;
+    run.unsent = null;
+    sinkOf(run).add(run, stepped);
   }
 
   private void compareEachStep(Run run) {
@@ -326,6 +342,8 @@ public final class WorkerCore {
   private void wake(Run run, long nowMs) {
     if (run.phase == Phase.FINISHED) {
       finish(run, nowMs);
+    } else if (run.unsent != null) {
+      pay(run, run.unsent);
     } else {
       compute(run);
     }

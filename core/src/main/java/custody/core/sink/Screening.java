@@ -118,6 +118,11 @@ final class Screening {
     Result result = verdict.getResult();
     if (result == Result.REPEATED || result == Result.CONFLICT || result == Result.INVALID) {
       item.answer = verdict;
+    } else if (result == Result.NOT_YET
+        && Steps.isHashed(write)
+        && request.getWrite().getArrivals()) {
+      // It has been held in vain, and a zone that is cut off may have thousands more.
+      item.answer = verdict;
     } else if (result != Result.STALE && write.getStep() > job.getLastStep()) {
       // Entries in flight may yet open its epoch, or pay the step before it.
       String objection = objection(write);

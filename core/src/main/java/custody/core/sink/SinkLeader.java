@@ -27,6 +27,7 @@ public final class SinkLeader implements Leader {
   private final Proposals<Reply.Builder> proposals;
   private final Calendar calendar;
   private final Payers payers;
+  private final EarlyWrites early;
   private final Barriers barriers;
   private final Turns turns;
   private final MarkDesk marks;
@@ -41,6 +42,7 @@ public final class SinkLeader implements Leader {
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret);
     this.calendar = new Calendar(host, clocks);
     this.payers = new Payers(state.steps(), calendar, proposals, barriers);
+    this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     proposals.submit(learn(Shards.sinksIn(federation).getFirst()), _ -> barriers.release());
   }
@@ -64,14 +66,20 @@ public final class SinkLeader implements Leader {
       if (!SinkRequests.changesState(request)) {
         turns.read(caller, request, answer, () -> state.read(request));
       } else if (request.hasWrite()) {
-        payers.queue(caller.site(), request, answer);
+        early.hold(
+            request.getWrite(),
+            () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
       } else if (SinkRequests.isProbe(request, this::rosterNote)) {
         answer.send(dated(Reply.newBuilder().setAdvance(state.emptyReply(request.getAdvance()))));
       } else if (proposals.isBacklogged()) {
         throw Refused.overloaded("calls are waiting at the sink");
       } else {
         proposals.submit(
-            SinkRequests.command(caller.site(), request), applied -> answer.send(dated(applied)));
+            SinkRequests.command(caller.site(), request),
+            applied -> {
+              early.onAdvanced();
+              answer.send(dated(applied));
+            });
       }
     });
   }
@@ -106,6 +114,7 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void flush() {
+    early.flush();
     payers.flush();
     proposals.flush();
     barriers.flush();

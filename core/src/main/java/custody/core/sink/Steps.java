@@ -129,7 +129,7 @@ final class Steps {
         && !trust.isStranded(head);
   }
 
-  private boolean mayOpen(SinkJob job, long epoch) {
+  boolean mayOpen(SinkJob job, long epoch) {
     Head head = job.getHead();
     return epoch > head.getEpoch()
         && head.getType() != RecordType.RETIRE

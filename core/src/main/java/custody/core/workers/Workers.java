@@ -9,6 +9,7 @@ import custody.api.Inventory;
 import custody.api.JobInfo;
 import custody.api.JobReport;
 import custody.api.Order;
+import custody.api.RecordType;
 import custody.api.Start;
 import custody.api.Stop;
 import custody.api.WorkerInfo;
@@ -158,7 +159,7 @@ public final class Workers {
     String awaited =
         state.workers().having(info.getKind()).isEmpty()
             ? "no worker has the kind " + info.getKind()
-            : Confirmations.mayRun(row) ? "waiting for its worker" : "waiting for the sink";
+            : mayStart(row) ? "waiting for its worker" : "waiting for the sink";
     return info.setStatus(JobInfo.Status.WAITING).setProblem(awaited);
   }
 
@@ -286,9 +287,24 @@ public final class Workers {
       } else if (Confirmations.hasRoom(row)) {
         assign(job, row, false);
       }
-    } else if (placement == null && Confirmations.mayRun(row)) {
+    } else if (placement == null && mayStart(row)) {
       start(job, row);
     }
+  }
+
+  /**
+   * R5: either the sink has fenced every earlier epoch, or it has fenced all but the sender's,
+   * whose worker has stopped. A worker that knows no due times would take "not yet" for "stale".
+   */
+  private boolean mayStart(JobRow row) {
+    if (Confirmations.mayRun(row)) {
+      return true;
+    }
+    WorkerLink worker = pool.get(row.getWorker());
+    return row.getHead().getType() == RecordType.ADMIT
+        && row.getStay().getStoppedEpoch() == row.getHead().getEpoch() - 1
+        && worker != null
+        && worker.knowsDueTimes;
   }
 
   private JobRow row(String job) {

@@ -3,23 +3,28 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.CustodyRecord;
+import custody.api.RecordType;
 import custody.api.Start;
 import custody.promises.Promise;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** Watches each order to start a job, as it leaves a leader. */
+/** Watches each order to start a job, as it leaves a leader and as it is obeyed. */
 final class Runners {
   private record Epoch(String job, long number) {}
 
   private final Lineages lineages;
   private final Books books;
+  private final Trace trace;
   private final Map<Epoch, String> workers = new HashMap<>();
   private final Set<Epoch> ready = new HashSet<>();
 
-  Runners(Lineages lineages, Books books) {
+  Runners(Lineages lineages, Books books, Trace trace) {
+    this.trace = trace;
     this.lineages = lineages;
     this.books = books;
   }
@@ -37,15 +42,31 @@ final class Runners {
     ready.add(new Epoch(job, epoch));
   }
 
+  /** R5: of the workers that have a job, the sink has fenced all but one. */
+  void onObeyed(String job, Stream<SimulatedWorker> everyWorker) {
+    long ended = books.endedEpoch(job);
+    List<String> unfenced =
+        everyWorker.filter(worker -> worker.epochOf(job) > ended).map(worker -> worker.id).toList();
+    Promise.STARTS_AFTER_FENCE.require(
+        unfenced.size() <= 1 || !lineages.isHonest(),
+        "%s all run %s, and the sink has fenced none",
+        unfenced,
+        job);
+  }
+
   void onStart(String zone, String worker, Start start) {
     String job = start.getJob();
-    Promise.STARTS_AFTER_FENCE.require(
-        books.hasTaken(job, start.getOpening()),
-        "%s started epoch %d of %s before the sink had opened it",
-        zone,
-        start.getEpoch(),
-        job);
     CustodyRecord opening = requireNonNull(lineages.withHash(start.getOpening()));
+    if (!books.hasTaken(job, start.getOpening())) {
+      trace.reachIf(true, Rarity.STARTED_EARLY);
+      Promise.STARTS_AFTER_FENCE.require(
+          opening.getType() == RecordType.ADMIT
+              && (!lineages.isHonest() || books.endedEpoch(job) >= start.getEpoch() - 2),
+          "%s started epoch %d of %s before the sink had opened it, or the one before",
+          zone,
+          start.getEpoch(),
+          job);
+    }
     Promise.ONE_RUNNER.require(
         opening.getZone().equals(zone) && opening.getEpoch() == start.getEpoch(),
         "%s started epoch %d of %s, which it did not open",

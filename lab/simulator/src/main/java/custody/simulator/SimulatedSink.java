@@ -100,6 +100,8 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
       world.trace.reachIf(written.getResult() == Written.Result.STALE, Rarity.STALE_WRITE_REJECTED);
       world.trace.reachIf(written.getResult() == Written.Result.REPEATED, Rarity.WRITE_REPEATED);
       world.trace.reachIf(written.getResult() == Written.Result.EARLY, Rarity.WRITE_EARLY);
+      world.trace.reachIf(
+          written.getResult() == Written.Result.NOT_YET, Rarity.WRITE_BEFORE_ITS_EPOCH);
       world.trace.reachIf(written.getResult() == Written.Result.CONFLICT, Rarity.REPLAY_DIFFERED);
     }
   }

@@ -161,6 +161,17 @@ final class SimulatedWorker {
     }
   }
 
+  private void obey(WorkerOrders orders) {
+    core.onOrders(orders, clockMs());
+    for (Order order : orders.getOrdersList()) {
+      if (order.hasStart()) {
+        world.runners.onObeyed(
+            order.getStart().getJob(),
+            world.zones().stream().flatMap(each -> each.workers().stream()));
+      }
+    }
+  }
+
   private void write(int shard, Request request) {
     world
         .sinks
@@ -231,7 +242,7 @@ final class SimulatedWorker {
             () ->
                 loop.run(() -> {
                   world.trace.message(zone.name, id, orders);
-                  core.onOrders(orders, clockMs());
+                  obey(orders);
                 }));
       }
     }

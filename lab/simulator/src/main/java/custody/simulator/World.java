@@ -43,7 +43,7 @@ final class World {
     network = new Network(time, dice, trace);
     lineages = new Lineages(time, trace);
     books = new Books(lineages, timetable);
-    runners = new Runners(lineages, books);
+    runners = new Runners(lineages, books, trace);
     answers = new Answers(lineages, books);
     this.shards = shards;
     sinks =
