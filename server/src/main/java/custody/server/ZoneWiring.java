@@ -18,9 +18,12 @@ import custody.transport.Directory;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects one term's leader to the sink and to the other zones' leaders. Used on the loop. */
 final class ZoneWiring implements ZoneHost {
+  private static final Logger LOG = LoggerFactory.getLogger(ZoneLeader.class);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Host host;
@@ -72,6 +75,11 @@ final class ZoneWiring implements ZoneHost {
       stream.hurry();
     }
     return sent;
+  }
+
+  @Override
+  public void note(String text) {
+    LOG.info("{}", text);
   }
 
   @Override

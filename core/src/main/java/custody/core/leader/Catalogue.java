@@ -6,10 +6,16 @@ import custody.api.Certificate;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.JobInfo.Status;
-import custody.api.LinkInfo;
 import custody.api.Policy;
 import custody.api.TransferInfo;
 import custody.api.ZoneInfo;
+import custody.core.drains.Evictor;
+import custody.core.moves.MoveRequests;
+import custody.core.moves.Moves;
+import custody.core.moves.Outcomes;
+import custody.core.moves.Route;
+import custody.core.peers.Neighbour;
+import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
@@ -21,8 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the zone, its jobs and its transfers. */
-record Catalogue(
-    Term term, Links links, SinkLinks sink, Workers workers, Evictor evictor, Latencies latencies)
+record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers, Evictor evictor)
     implements LeaderView {
   @Override
   public JobInfo describe(String job, boolean ownSite) {
@@ -41,7 +46,7 @@ record Catalogue(
     return (switch (row.getStanding()) {
           case HELD -> workers.describe(row, info, ownSite);
           case SEALED -> {
-            boolean admitted = links.isAdmitted(head);
+            boolean admitted = moves.isAdmitted(head);
             yield info.setStatus(admitted && ended ? Status.DEPARTED : Status.SEALED)
                 .setDestination(head.getPeer());
           }
@@ -70,13 +75,13 @@ record Catalogue(
         .setTo(seal.getPeer())
         .setAgeMs(ageMs(transfer))
         .setReason(term.state().archive().record(transfer.getLeaf()).getReason())
-        .setWaitingFor(awaited(transfer))
+        .setWaitingFor(moves.awaited(transfer))
         .build();
   }
 
   @Override
   public @Nullable String objection(Head job, String to, Policy own) {
-    return new Destinations(term, links, sink).objection(job, to, own);
+    return moves.destinations().objection(job, to, own);
   }
 
   @Override
@@ -84,19 +89,13 @@ record Catalogue(
     term.certifier().whenCertified(action);
   }
 
-  private String awaited(Transfer transfer) {
-    Link link = links.of(transfer);
-    Outgoing outgoing = link.find(transfer);
-    Certificate certificate = term.certifier().newest();
-    if (outgoing == null || outgoing.verdict != null) {
-      return "this zone's log";
-    }
-    if (certificate == null || certificate.getSize() <= transfer.getLeaf()) {
-      return "this zone's signatures";
-    }
-    return (outgoing.reclaiming ? "an answer to the reclaim from " : "a verdict from ")
-        + link.zone()
-        + (link.neighbour().isSilent() ? ", which is silent" : "");
+  @Override
+  public String pageWaitingMoves(String after, int limit, Consumer<TransferInfo> visitor) {
+    return requests.pageWaiting(after, limit, visitor);
+  }
+
+  private SinkLinks sink() {
+    return moves.destinations().sink();
   }
 
   @Override
@@ -112,32 +111,34 @@ record Catalogue(
             .setUnsettled(state.otherZones().stream().mapToLong(state.transfers()::countTo).sum())
             .setOldestUnsettledMs(
                 state.otherZones().stream()
-                    .map(links::to)
-                    .mapToLong(Link::oldestAgeMs)
+                    .map(moves::route)
+                    .mapToLong(Route::oldestAgeMs)
                     .max()
                     .orElse(0))
             .setUnconfirmed(state.jobs().countUnconfirmed())
             .setUncertifiedMs(term.certifier().uncertifiedMs())
             .setClosed(state.isClosed())
-            .setSinkReachable(sink.isReachable())
+            .setSinkReachable(sink().isReachable())
             .setPolicy(state.policy())
             .setRoster(state.roster().note())
             .setTreeSize(state.archive().tree().size())
-            .setHandoffP50Ms(latencies.percentile(50))
-            .setHandoffP99Ms(latencies.percentile(99));
+            .setHandoffP50Ms(moves.handoffs().percentile(50))
+            .setHandoffP99Ms(moves.handoffs().percentile(99));
     workers.describe(info);
     state.otherZones().forEach(zone -> describeLink(zone, info));
     state.drains().recent().forEach(drain -> info.addDrains(drain.getInfo()));
-    sink.all().forEach(link -> info.addSinkMarks(state.sinkMarks().of(link.shard())));
+    sink().all().forEach(link -> info.addSinkMarks(state.sinkMarks().of(link.shard())));
     return info;
   }
 
   private void describeLink(String zone, ZoneInfo.Builder info) {
     PeerRow peer = term.state().peers().get(zone);
-    Neighbour neighbour = links.to(zone).neighbour();
-    boolean writtenOff = new Destinations(term, links, sink).isWrittenOff(zone);
+    Neighbour neighbour = moves.route(zone).neighbour();
+    boolean writtenOff = moves.destinations().isWrittenOff(zone);
     var link =
-        LinkInfo.newBuilder()
+        moves
+            .route(zone)
+            .describe()
             .setZone(zone)
             .setSilent(neighbour.isSilent())
             .setDialling(neighbour.isDialling() && !writtenOff)
@@ -145,10 +146,10 @@ record Catalogue(
             .setUnknownToSink(
                 !writtenOff
                     && !neighbour.isSilent()
-                    && sink.all().stream()
+                    && sink().all().stream()
                         .anyMatch(shard -> shard.lacks(zone) && !shard.accepts(zone)))
             .setClosed(peer.getAdvert().getClosed())
-            .setRoundTripMs(neighbour.roundTripMs())
+            .setRoundTripMs(neighbour.pulse().roundTripMs())
             .setUnsettled(term.state().transfers().countTo(zone))
             .setAdmitted(peer.getAdmitted())
             .setReturned(peer.getReturned());

@@ -11,12 +11,9 @@ import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.SetPolicyRequest;
 import custody.core.log.AdoptPolicy;
-import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.ReceiveJobs;
-import custody.core.log.SealJob;
-import custody.core.log.SealJobs;
 import custody.core.log.SettleJobs;
 import custody.core.rows.Transfer;
 import custody.core.workers.WorkerPool;
@@ -36,14 +33,6 @@ import org.jspecify.annotations.Nullable;
 public record Decisions(ZoneState zone, WorkerPool workers) {
   private static final int DEFAULT_EVICTIONS_PER_MINUTE = 6000;
 
-  /** The versions of the two policies that let a job go to some zone. */
-  public record Basis(long policyVersion, long peerPolicyVersion) {}
-
-  public Basis basis(String to) {
-    return new Basis(
-        zone.policy().getVersion(), zone.peers().get(to).getAdvert().getPolicy().getVersion());
-  }
-
   public Command.Builder create(CreateJob job, long allowedByVersion) {
     Head head = Head.newBuilder().setJob(job.getJob()).setKind(job.getKind()).build();
     return Command.newBuilder()
@@ -51,24 +40,6 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             job.toBuilder()
                 .setPolicyVersion(allowedByVersion)
                 .setWorker(workers.choose(head, job.getState().size())));
-  }
-
-  /** A run of one. */
-  public Command.Builder seal(SealJob.Builder move, Checkpoint checkpoint, Basis allowedBy) {
-    return Command.newBuilder()
-        .setSeal(
-            SealJobs.newBuilder()
-                .setTo(move.getTo())
-                .setRequestedBy(move.getRequestedBy())
-                .setReason(move.getReason())
-                .setRequestId(move.getRequestId())
-                .setDrain(move.getDrain())
-                .setStoppedMs(move.getStoppedMs())
-                .setPolicyVersion(allowedBy.policyVersion())
-                .setPeerPolicyVersion(allowedBy.peerPolicyVersion())
-                .addJobs(move.getJob())
-                .addEpochs(move.getEpoch())
-                .addCheckpoints(checkpoint));
   }
 
   /** Null if the envelopes are malformed. Each replica checks that they are certified. */

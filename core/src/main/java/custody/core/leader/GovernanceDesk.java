@@ -1,8 +1,8 @@
 package custody.core.leader;
 
-import custody.api.AbortReply;
-import custody.api.AbortRequest;
 import custody.api.Caller;
+import custody.api.CloseReply;
+import custody.api.CloseRequest;
 import custody.api.DrainInfo;
 import custody.api.Federation;
 import custody.api.Policy;
@@ -20,16 +20,15 @@ import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
+import custody.core.moves.Arrivals;
 import custody.core.queries.Queries;
-import custody.core.rows.Transfer;
 import custody.core.zone.Governance;
 import custody.core.zone.Rules;
 import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Answers operators' requests to change the zone itself, and to abort a transfer. */
-record GovernanceDesk(Term term, Links links, Queries queries, Arrivals arrivals) {
+/** Answers operators' requests to change the zone itself. */
+record GovernanceDesk(Term term, Queries queries, Arrivals arrivals) {
   private static final int MAX_SITE_BYTES = 64 << 10;
 
   /** Logs what the replica's configuration says and the log does not, and then opens the zone. */
@@ -183,16 +182,10 @@ record GovernanceDesk(Term term, Links links, Queries queries, Arrivals arrivals
         () -> Reply.newBuilder().setSetSite(SetSiteReply.getDefaultInstance()));
   }
 
-  void abort(AbortRequest request, Answer answer) {
-    String job = Inputs.name("the job's id", request.getJob());
+  void close(Answer answer) {
     term.commit(
-        Command.newBuilder().setReclaim(job),
+        Command.newBuilder().setClose(CloseRequest.getDefaultInstance()),
         answer,
-        () -> {
-          List<Transfer> transfers = term.state().transfers().of(job);
-          transfers.forEach(links::reclaim);
-          return Reply.newBuilder()
-              .setAbort(AbortReply.newBuilder().setReclaiming(!transfers.isEmpty()));
-        });
+        () -> Reply.newBuilder().setClose(CloseReply.getDefaultInstance()));
   }
 }

@@ -18,6 +18,7 @@ import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.RetireJob;
+import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;

@@ -1,15 +1,17 @@
 package custody.core.leader;
 
-import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.GetConsistencyRequest;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Ping;
 import custody.api.Pong;
-import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
+import custody.core.Refused;
+import custody.core.moves.Arrivals;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,8 +19,6 @@ import java.util.function.Consumer;
 
 /** Answers what other zones' leaders send. */
 final class Reception {
-  private static final int MAX_RELAYED_IN_FLIGHT = 40_000;
-
   private record Listener(Ping ping, Consumer<PeerAnswer> reply) {}
 
   private final Term term;
@@ -39,18 +39,15 @@ final class Reception {
     return arrivals;
   }
 
-  /** What cannot be taken now is dropped: the peer sends it again. */
   void onCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
     switch (call.getCallCase()) {
       case PING -> {
         var listener = new Listener(call.getPing(), reply);
         listeners.put(zone, listener);
         pong(listener);
-        if (call.getPing().getFence()) {
-          arrivals.fence(call.getPing(), reply);
-        }
       }
-      case ENVELOPES -> arrivals.receive(zone, call.getEnvelopes(), reply);
+      case ENVELOPES -> arrivals.receive(zone, call.getEnvelopes(), answerer(call, reply));
+      case FENCE -> arrivals.fence(answerer(call, reply));
       case RELAY -> {
         if (sink.has(call.getShard())) {
           relay(call.getRelay(), sink.get(call.getShard()), reply);
@@ -59,6 +56,11 @@ final class Reception {
       case WITNESS -> witness(zone, call.getWitness(), reply);
       case CALL_NOT_SET -> {}
     }
+  }
+
+  private static Arrivals.Answerer answerer(PeerCall call, Consumer<PeerAnswer> reply) {
+    long id = call.getId();
+    return answer -> reply.accept(answer.setId(id).build());
   }
 
   private void witness(String zone, GetConsistencyRequest asked, Consumer<PeerAnswer> reply) {
@@ -97,26 +99,17 @@ final class Reception {
 
   /** Only an advance is passed on: it carries its own proof, whoever brings it. */
   private static void relay(Request request, SinkLink to, Consumer<PeerAnswer> reply) {
-    if (!request.hasAdvance() || !to.isReachable() || to.inFlight() > MAX_RELAYED_IN_FLIGHT) {
-      return;
+    var answer =
+        new Answer(
+            request.getId(),
+            said ->
+                reply.accept(
+                    PeerAnswer.newBuilder().setRelayed(said).setShard(to.shard()).build()));
+    if (request.hasAdvance()) {
+      to.ask(
+          request,
+          said -> answer.send(said.toBuilder()),
+          () -> answer.send(Refused.unavailable("the relay cannot reach the sink").reply()));
     }
-    int records =
-        request.getAdvance().getBundlesList().stream().mapToInt(Bundle::getRecordsCount).sum();
-    to.call(
-        request.toBuilder(),
-        1 + records,
-        new SinkLink.Outcome() {
-          @Override
-          public void onReply(Reply answer, boolean relayed) {
-            reply.accept(
-                PeerAnswer.newBuilder()
-                    .setRelayed(answer.toBuilder().setId(request.getId()))
-                    .setShard(to.shard())
-                    .build());
-          }
-
-          @Override
-          public void onLost() {}
-        });
   }
 }

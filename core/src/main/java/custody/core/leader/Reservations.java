@@ -3,18 +3,18 @@ package custody.core.leader;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ReserveRequest;
-import java.util.ArrayDeque;
+import custody.core.peers.Outbox;
+import custody.core.peers.SinkLink;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.SequencedCollection;
 import java.util.function.Consumer;
 
 /** R8: has a shard name the one zone that may start each chain, and gives unused ids back. */
 final class Reservations {
   private static final int IDS_PER_CALL = 1000;
-  private static final int RETRY_MS = 100;
   private static final int SERIAL_BITS_PER_TERM = 36;
 
   /** How long to wait for another zone to use an id that it has reserved, or give it back. */
@@ -26,27 +26,25 @@ final class Reservations {
   private record Ask(String job, boolean release, long askedMs, Consumer<Owner> onOwner) {}
 
   private final Term term;
+  private final Outbox<Ask, Request, SinkLink.Said> outbox;
   private final SinkLink sink;
-  private final Queue<Ask> waiting = new ArrayDeque<>();
-  private final List<Ask> contested = new ArrayList<>();
 
   /** How many Creates of each id may yet be logged. */
   private final Map<String, Integer> inUse = new HashMap<>();
 
   private long serial;
-  private long retryAtMs = Long.MIN_VALUE;
-  private long pausedUntilMs = Long.MIN_VALUE;
 
   Reservations(Term term, SinkLink sink) {
     this.term = term;
     this.sink = sink;
+    this.outbox = new Outbox<>(term.host(), sink::direct, this::pack);
     this.serial = term.number() << SERIAL_BITS_PER_TERM;
   }
 
   /** Tells the listener whose the id is. The caller then owes a call of {@link #onUsed}. */
   void reserve(String job, Consumer<Owner> onOwner) {
     inUse.merge(job, 1, Integer::sum);
-    waiting.add(new Ask(job, false, term.nowMs(), onOwner));
+    outbox.add(new Ask(job, false, term.nowMs(), onOwner));
   }
 
   /** The Create has been applied or refused, or will not be proposed. */
@@ -56,27 +54,25 @@ final class Reservations {
 
   /** Runs the action once the id is free for other zones, or is in another Create's hands. */
   void release(String job, Runnable released) {
-    waiting.add(new Ask(job, true, term.nowMs(), _ -> released.run()));
+    outbox.add(new Ask(job, true, term.nowMs(), _ -> released.run()));
   }
 
   void flush() {
-    if (!contested.isEmpty() && term.nowMs() >= retryAtMs) {
-      retryAtMs = term.nowMs() + RETRY_MS;
-      waiting.addAll(contested);
-      contested.clear();
-    }
-    while (!waiting.isEmpty() && sink.isReachable() && term.nowMs() >= pausedUntilMs) {
-      var call = new Call();
-      while (!waiting.isEmpty() && call.asks.size() < IDS_PER_CALL) {
-        call.add(waiting.remove());
-      }
-      if (!sink.call(Request.newBuilder().setReserve(call.request.setSerial(++serial)), 1, call)) {
-        call.onLost();
-      }
+    if (sink.isReachable()) {
+      outbox.flush();
     }
   }
 
-  private final class Call implements SinkLink.Outcome {
+  private Outbox.Letter<Ask, Request, SinkLink.Said> pack(SequencedCollection<Ask> line) {
+    var call = new Call();
+    while (!line.isEmpty() && call.asks.size() < IDS_PER_CALL) {
+      call.add(line.removeFirst());
+    }
+    Request request = Request.newBuilder().setReserve(call.request.setSerial(++serial)).build();
+    return new Outbox.Letter<>(request, call.asks, said -> call.onReply(said.reply()));
+  }
+
+  private final class Call {
     final List<Ask> asks = new ArrayList<>();
     final ReserveRequest.Builder request = ReserveRequest.newBuilder();
 
@@ -90,22 +86,14 @@ final class Reservations {
       }
     }
 
-    @Override
-    public void onLost() {
-      waiting.addAll(asks);
-      pausedUntilMs = term.nowMs() + RETRY_MS;
-    }
-
-    @Override
-    public void onReply(Reply reply, boolean relayed) {
+    boolean onReply(Reply reply) {
       List<String> owners = reply.getReserve().getZonesList();
       if (!reply.hasReserve()
           || owners.size() != request.getJobsCount()
           || owners.size() != reply.getReserve().getCreatedCount()
           || owners.size() != reply.getReserve().getRetiredCount()
           || owners.contains("")) {
-        onLost();
-        return;
+        return false;
       }
       int next = 0;
       for (Ask ask : asks) {
@@ -121,6 +109,7 @@ final class Reservations {
           next++;
         }
       }
+      return true;
     }
 
     private void answer(Ask ask, Owner owner) {
@@ -128,7 +117,7 @@ final class Reservations {
       if (isSettled || term.nowMs() - ask.askedMs() > RIVAL_PATIENCE_MS) {
         ask.onOwner().accept(owner);
       } else {
-        contested.add(ask);
+        outbox.addLater(ask);
       }
     }
   }

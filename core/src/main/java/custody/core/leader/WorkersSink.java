@@ -4,9 +4,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import custody.api.GetHeadsRequest;
 import custody.api.Limits;
-import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow;
 import custody.core.workers.SinkView;
 import java.util.Collection;
@@ -38,17 +39,9 @@ record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
   }
 
   private static void ask(SinkLink link, List<String> page, Consumer<SinkJob> onAnswer) {
-    link.call(
-        Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addAllJobs(page)),
-        0,
-        new SinkLink.Outcome() {
-          @Override
-          public void onReply(Reply reply, boolean relayed) {
-            reply.getGetHeads().getJobsList().forEach(onAnswer);
-          }
-
-          @Override
-          public void onLost() {}
-        });
+    link.ask(
+        Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addAllJobs(page)).build(),
+        reply -> reply.getGetHeads().getJobsList().forEach(onAnswer),
+        () -> {});
   }
 }

@@ -16,6 +16,9 @@ public interface ZoneHost extends Host {
   /** Returns false if the message was dropped at once. */
   boolean toPeer(String zone, Lane lane, PeerCall call);
 
+  /** Leaves a line in the replica's log. */
+  void note(String text);
+
   /** Bytes that nobody can guess. */
   ByteString randomBytes(int count);
 

@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.Cosignature;
 import custody.api.Federation;
@@ -17,7 +18,16 @@ import custody.core.Committed;
 import custody.core.Inputs;
 import custody.core.Leader;
 import custody.core.Setting;
+import custody.core.drains.DrainDesk;
+import custody.core.drains.Evictor;
 import custody.core.log.Command;
+import custody.core.moves.Advancer;
+import custody.core.moves.Destinations;
+import custody.core.moves.MoveRequests;
+import custody.core.moves.Moves;
+import custody.core.peers.Neighbours;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
 import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
@@ -36,14 +46,14 @@ import java.util.function.Consumer;
  */
 public final class ZoneLeader implements Leader {
   private final Term term;
-  private final Links links;
+  private final Neighbours neighbours;
   private final SinkLinks sink;
   private final List<Advancer> advancers;
   private final Workers workers;
-  private final Sealer sealer;
+  private final Moves moves;
   private final Queries queries;
   private final Reception reception;
-  private final MoveDesk moves;
+  private final MoveRequests requests;
   private final JobDesk jobs;
   private final DrainDesk drains;
   private final Evictor evictor;
@@ -63,26 +73,25 @@ public final class ZoneLeader implements Leader {
       String foundingRoster,
       Map<Setting, Integer> settings,
       ZoneHost host) {
-    var latencies = new Latencies();
     term = new Term(number, state, host, settings);
-    links = new Links(term);
-    sink = new SinkLinks(term, links, Shards.of(federation));
+    neighbours = new Neighbours(term);
+    sink = new SinkLinks(term, neighbours, Shards.of(federation));
     workers =
         new Workers(number, term.pool(), new WorkersSink(term.jobs(), sink), host::randomBytes);
     advancers =
         sink.all().stream()
-            .map(link -> new Advancer(term, sink.shards(), link, this::onSinkAnswer))
+            .map(link -> new Advancer(term, sink.shards(), link, new SinkNews()))
             .toList();
-    var destinations = new Destinations(term, links, sink);
-    sealer = new Sealer(term, links, destinations, workers);
+    var destinations = new Destinations(term, neighbours, sink);
+    moves = new Moves(term, neighbours, destinations, workers);
+    requests = new MoveRequests(term, moves);
     evictor = new Evictor(term, destinations);
-    var catalogue = new Catalogue(term, links, sink, workers, evictor, latencies);
+    var catalogue = new Catalogue(term, moves, requests, workers, evictor);
     queries = new Queries(state, host, term.barriers(), catalogue);
     reception = new Reception(term, sink, queries);
-    moves = new MoveDesk(term, links, sink, sealer, latencies);
     jobs = new JobDesk(term, sink, catalogue);
-    drains = new DrainDesk(term, links, sealer, sink, queries);
-    governance = new GovernanceDesk(term, links, queries, reception.arrivals());
+    drains = new DrainDesk(term, moves, queries);
+    governance = new GovernanceDesk(term, queries, reception.arrivals());
     governance.found(
         federation,
         foundingRoster,
@@ -108,15 +117,16 @@ public final class ZoneLeader implements Leader {
 
   private void route(Caller caller, Request request, Answer answer) {
     switch (request.getCallCase()) {
-      case MOVE -> moves.move(caller, request.getMove(), answer);
+      case MOVE -> requests.move(caller, request.getMove(), answer);
       case CREATE_JOB -> jobs.create(caller, request.getCreateJob(), answer);
       case RETIRE_JOB -> jobs.retire(caller, request.getRetireJob(), answer);
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
       case UPDATE_DRAIN -> drains.update(request.getUpdateDrain(), answer);
       case WATCH_DRAIN -> drains.watch(request.getWatchDrain(), answer);
-      case ABORT -> governance.abort(request.getAbort(), answer);
+      case ABORT -> requests.abort(request.getAbort(), answer);
       case SET_POLICY -> governance.setPolicy(caller, request.getSetPolicy(), answer);
       case REOPEN -> governance.reopen(answer);
+      case CLOSE -> governance.close(answer);
       case SET_ROSTER -> governance.setRoster(request.getSetRoster(), answer);
       case SET_SITE -> governance.setSite(request.getSetSite(), answer);
       default -> queries.onRequest(caller, request, answer);
@@ -131,7 +141,7 @@ public final class ZoneLeader implements Leader {
   }
 
   public void onPeerConnected(String zone, Lane lane) {
-    links.to(zone).onConnected(lane);
+    neighbours.get(zone).onConnected(lane);
   }
 
   /** Does the work on a peer's answer that needs no state. Any thread may call this. */
@@ -144,23 +154,13 @@ public final class ZoneLeader implements Leader {
   }
 
   public void onPeerAnswer(String zone, Lane lane, Heard heard) {
-    Link link = links.to(zone);
     PeerAnswer answer = heard.answer();
-    switch (answer.getAnswerCase()) {
-      case PONG -> link.onPong(lane, answer.getPong());
-      case VERDICTS -> {
-        if (heard.verdicts() != null) {
-          link.onVerdicts(heard.verdicts());
-        }
-      }
-      case RELAYED -> {
-        if (sink.has(answer.getShard())) {
-          sink.get(answer.getShard()).onRelayed(answer.getRelayed());
-        }
-      }
-      case WITNESS -> link.neighbour().onConsistency(answer.getWitness());
-      case ANSWER_NOT_SET -> {}
+    if (heard.verdicts() != null) {
+      moves.onVerdicts(zone, heard.verdicts());
+    } else if (answer.hasRelayed() && sink.has(answer.getShard())) {
+      sink.get(answer.getShard()).onRelayed(answer.getRelayed());
     }
+    neighbours.get(zone).onAnswer(answer);
   }
 
   public void onSinkConnected(int shard) {
@@ -196,7 +196,7 @@ public final class ZoneLeader implements Leader {
   @Override
   public void apply(Committed entry) {
     var changed = new ArrayList<String>();
-    var settled = new ArrayList<String>();
+    var settled = new ArrayList<Transfer>();
     List<Applied> results =
         term.state()
             .apply(
@@ -209,23 +209,36 @@ public final class ZoneLeader implements Leader {
 
                   @Override
                   public void onSealed(Transfer transfer) {
-                    links.onSealed(transfer);
+                    moves.onSealed(transfer);
                   }
 
                   @Override
                   public void onSettled(Transfer transfer) {
-                    links.of(transfer).onSettled(transfer);
-                    settled.add(transfer.getSeal().getJob());
+                    settled.add(transfer);
                   }
                 });
     changed.forEach(job -> advancers.get(sink.shards().indexOf(job)).add(job));
     changed.forEach(workers::review);
     changed.forEach(term.jobs()::onChanged);
-    settled.forEach(term.jobs()::onChanged);
     changed.forEach(evictor::onChanged);
-    settled.forEach(evictor::onChanged);
+    settled.forEach(transfer -> evictor.onChanged(transfer.getSeal().getJob()));
     changed.forEach(queries::onChanged);
     term.proposals().onApplied(results);
+    moves.onApplied(settled);
+  }
+
+  private final class SinkNews implements Advancer.Listener {
+    @Override
+    public void onTaken(Advanced answer) {
+      moves.onTaken(answer);
+      onSinkAnswer(answer.getJob());
+    }
+
+    @Override
+    public void onRefused(String job) {
+      moves.onRefused(job);
+      onSinkAnswer(job);
+    }
   }
 
   private void onSinkAnswer(String job) {
@@ -241,11 +254,10 @@ public final class ZoneLeader implements Leader {
   public void tick() {
     if (open) {
       term.certifier().tick();
-      links.tick();
+      neighbours.tick();
       sink.all().forEach(SinkLink::tick);
       advancers.forEach(Advancer::tick);
       workers.tick();
-      sealer.tick();
       moves.tick();
       drains.tick();
       evictor.tick();
@@ -257,11 +269,10 @@ public final class ZoneLeader implements Leader {
   public void flush() {
     if (open) {
       term.certifier().flush();
-      links.flush();
+      moves.flush();
       advancers.forEach(Advancer::flush);
       reception.flush();
       jobs.flush();
-      sealer.flush();
       drains.flush();
       workers.flush();
     }
@@ -270,8 +281,8 @@ public final class ZoneLeader implements Leader {
     queries.flush();
   }
 
-  @Override
-  public boolean isRushing() {
-    return drains.isRushing();
+  /** Whether a paced drain is running, and so needs frequent ticks. */
+  public boolean isPacing() {
+    return drains.isPacing();
   }
 }

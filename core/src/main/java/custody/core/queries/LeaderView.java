@@ -17,6 +17,9 @@ public interface LeaderView {
 
   TransferInfo describe(Transfer transfer);
 
+  /** Visits a page of unsealed moves. Returns the job to go on after, or "" at the end. */
+  String pageWaitingMoves(String after, int limit, Consumer<TransferInfo> visitor);
+
   ZoneInfo.Builder zone();
 
   /** Why the job could not be sealed there now, if this zone had that policy. */

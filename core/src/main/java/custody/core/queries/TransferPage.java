@@ -9,9 +9,12 @@ import custody.core.Inputs;
 import custody.core.rows.Transfer;
 import custody.core.zone.ZoneState;
 
-/** One page of the zone's unsettled transfers, in order of job. */
+/** One page of the zone's unsettled transfers, and then of its waiting moves, in order of job. */
 final class TransferPage implements Work {
   private static final int TRANSFERS_PER_STEP = 32;
+
+  /** Begins a cursor among the waiting moves. No job's id begins so. */
+  private static final String WAITING = " ";
 
   private final ZoneState state;
   private final LeaderView leader;
@@ -37,8 +40,15 @@ final class TransferPage implements Work {
   @Override
   public boolean step() {
     int count = Math.min(TRANSFERS_PER_STEP, left);
-    left -= count;
-    after = state.transfers().page(after, count, this::add);
+    int before = page.getTransfersCount();
+    if (after.startsWith(WAITING)) {
+      String last = leader.pageWaitingMoves(after.substring(WAITING.length()), count, this::add);
+      after = last.isEmpty() ? "" : WAITING + last;
+    } else {
+      String last = state.transfers().page(after, count, this::add);
+      after = last.isEmpty() ? WAITING : last;
+    }
+    left -= after.equals(WAITING) ? page.getTransfersCount() - before : count;
     if (!after.isEmpty() && left > 0 && bytes < PAGE_BYTES) {
       return true;
     }
@@ -48,7 +58,12 @@ final class TransferPage implements Work {
 
   private void add(Transfer transfer) {
     if (to.isEmpty() || to.equals(transfer.getSeal().getPeer())) {
-      TransferInfo info = leader.describe(transfer);
+      add(leader.describe(transfer));
+    }
+  }
+
+  private void add(TransferInfo info) {
+    if (to.isEmpty() || to.equals(info.getTo())) {
       page.addTransfers(info);
       bytes += info.getSerializedSize();
     }

@@ -211,6 +211,11 @@ class QueriesTest {
     }
 
     @Override
+    public String pageWaitingMoves(String after, int limit, Consumer<TransferInfo> visitor) {
+      return "";
+    }
+
+    @Override
     public long wallMs() {
       return 0;
     }

@@ -11,8 +11,10 @@ import custody.core.leader.Lane;
 import custody.core.leader.ZoneHost;
 import custody.core.leader.ZoneLeader;
 import custody.core.zone.ZoneState;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -20,6 +22,8 @@ import java.util.stream.IntStream;
 final class ZoneTerm extends Term implements ZoneHost {
   /** The zones that the leader has asked to have dialled first. */
   final Set<String> hurried = new HashSet<>();
+
+  final List<String> notes = new ArrayList<>();
 
   private final SimulatedZone zone;
   private final ZoneLeader leader;
@@ -110,6 +114,11 @@ final class ZoneTerm extends Term implements ZoneHost {
   @Override
   public ByteString randomBytes(int count) {
     return zone.nextSalt(count);
+  }
+
+  @Override
+  public void note(String text) {
+    notes.add(text);
   }
 
   @Override

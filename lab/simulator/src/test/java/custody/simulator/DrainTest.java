@@ -1,7 +1,6 @@
 package custody.simulator;
 
 import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DrainInfo;
@@ -19,10 +18,6 @@ import org.junit.jupiter.api.Test;
 class DrainTest extends Script {
   private static DrainPlan.Builder plan(String id) {
     return DrainPlan.newBuilder().setId(id);
-  }
-
-  private static boolean isRushing(SimulatedZone zone) {
-    return requireNonNull(zone.leader()).leader().isRushing();
   }
 
   private static int held(SimulatedZone zone) {
@@ -50,15 +45,13 @@ class DrainTest extends Script {
   }
 
   @Test
-  void aBigDrainIsRushedAndItsSealsShareTheirProofs() {
+  void aBigDrainsSealsShareTheirProofs() {
     int jobs = createJobs(z1, "us", 4000, 600_000).size();
     Network.Tap envelopes = network.record(Packet::isEnvelope);
     z1.operator.drain(plan("night"));
 
-    until(() -> isRushing(z1));
     awaitEnd(z1, "night");
 
-    assertThat(isRushing(z1)).isFalse();
     assertThat(held(z2) - held(z3)).isBetween(-100, 100);
     int proofBytes =
         envelopes.packets().stream()

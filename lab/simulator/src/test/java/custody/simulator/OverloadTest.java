@@ -12,35 +12,42 @@ import custody.api.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest extends Script {
   @Test
   void aFloodIsRefusedPastTheLineAndTheRefusedJobsStayUntilAskedForAgain() {
-    List<Call> moves =
-        createJobs(z1, "us", 21_000, 600_000).stream()
-            .map(job -> z1.operator.move(job, job.hashCode() % 2 == 0 ? "z2" : "z3"))
-            .toList();
-
+    List<String> jobs = createJobs(z1, "us", 13_000, 600_000);
+    seconds(4);
+    List<Call> moves = jobs.stream().map(job -> z1.operator.move(job, "z2")).toList();
+    Call elsewhere = z1.operator.move(JOB, "z3");
+    assertThat(elsewhere.outcome()).isEqualTo(DONE);
     List<Call> refused = moves.stream().filter(move -> move.await().hasRefusal()).toList();
 
     assertThat(refused)
         .isNotEmpty()
         .allMatch(move -> move.await().getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED);
-    assertThat(z1.view().countHeld()).isEqualTo(refused.size() + 1);
+    assertThat(z1.view().countHeld()).isEqualTo(refused.size());
     assertThat(refused.stream().map(Call::again).toList()).allMatch(move -> move.outcome() == DONE);
   }
 
   @Test
-  void aFloodIsRefusedOnceItIsLateThoughEveryQueueHasRoom() {
-    List<String> jobs = createJobs(z1, "us", 21_000, 600_000);
-    z2.setQuorumDelay(1400);
-    List<Call> moves = moveToZ2WithinASecond(jobs);
+  void nothingMoreIsSealedToADestinationThatIsFarBehind() {
+    List<String> jobs = IntStream.range(0, 1000).mapToObj(i -> "queued-" + i).toList();
+    jobs.stream()
+        .map(job -> z1.operator.create(job, "eu", 600_000, PayingJob.FOR_EVER, 6000))
+        .toList()
+        .forEach(Call::await);
+    z2.setQuorumDelay(5000);
+    List<Call> moves = jobs.stream().map(job -> z1.operator.move(job, "z2")).toList();
+    seconds(2);
+    Call last = z1.operator.move(JOB, "z2");
+    seconds(1);
 
-    assertThat(z1.operator.move(JOB, "z2").await().getRefusal().getCode())
-        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
+    assertThat(lineage()).isEqualTo("z1 CREATE");
     z2.setQuorumDelay(2);
-    moveAndWait(z1, z3);
+    assertThat(last.outcome()).isEqualTo(DONE);
     assertThat(moves).allMatch(move -> move.outcome() == DONE);
   }
 

@@ -1,0 +1,374 @@
+package custody.core.drains;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.DrainedJob;
+import custody.api.Head;
+import custody.api.LeftJob;
+import custody.api.Limits;
+import custody.api.MoveReply;
+import custody.core.Setting;
+import custody.core.leader.JobView;
+import custody.core.leader.Term;
+import custody.core.log.Command;
+import custody.core.log.LeaveBehind;
+import custody.core.moves.Cause;
+import custody.core.moves.Destinations;
+import custody.core.moves.Loading;
+import custody.core.moves.Move;
+import custody.core.moves.Moves;
+import custody.core.moves.Outcomes;
+import custody.core.moves.Route;
+import custody.core.peers.Outbox;
+import custody.core.queries.Previews;
+import custody.core.rows.DrainRow;
+import custody.core.rows.JobRow;
+import custody.core.zone.Confirmations;
+import custody.core.zone.Drains;
+import custody.core.zone.Obstacle;
+import custody.core.zone.Routing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out one drain for one term: it goes through the zone's jobs, and feeds runs with those
+ * that it takes. All that it knows is rebuilt from the log (R4).
+ */
+final class Drain {
+  private static final int RETRY_MS = 250;
+
+  /** A paced drain that has fallen behind makes up no more than this. */
+  private static final int CATCH_UP_MS = 1000;
+
+  private enum Stage {
+    MOVING,
+    /** It has given up, and goes through the jobs once more to say why each is left. */
+    NAMING,
+    FINISHING,
+    FINISHED
+  }
+
+  /**
+   * A destination's Abort. It holds while that zone's advert is the one that the job was sent by.
+   */
+  private record Abort(String reason, long advertVersion) {}
+
+  private final Term term;
+  private final Moves moves;
+  private final Destinations zones;
+  private final DrainFeed feed;
+  private final String id;
+  private final long horizon;
+  private final Predicate<Head> selector;
+  private final Function<Head, @Nullable LeftJob> failures;
+  private final Spread spread;
+  private final Move.Listener onOwnEnd = this::onOwnEnd;
+  private final Deque<String> todo = new ArrayDeque<>();
+  private final List<String> later = new ArrayList<>();
+  private final Map<String, String> blocked = new LinkedHashMap<>();
+  private final Map<String, LeftJob> ruleFailed = new LinkedHashMap<>();
+  private final Map<String, Map<String, Abort>> aborts = new HashMap<>();
+  private Stage stage = Stage.MOVING;
+  private int underWay;
+  private double slotMs;
+  private long retriedMs;
+  private long progressMs;
+  private int refreshing;
+  private boolean lookedAgain;
+
+  Drain(Term term, Moves moves, DrainFeed feed, DrainRow drain) {
+    DrainPlan plan = drain.getInfo().getPlan();
+    this.term = term;
+    this.moves = moves;
+    this.zones = moves.destinations();
+    this.feed = feed;
+    this.id = plan.getId();
+    this.horizon = drain.getHorizon();
+    String reason = plan.getReason().isEmpty() ? "drain" : plan.getReason();
+    var cause = new Cause(drain.getInfo().getRequestedBy(), reason, id);
+    this.spread =
+        new Spread(
+            term.state().routing().destinations(plan).stream()
+                .map(to -> new Loading(term, moves, to, cause))
+                .toList());
+    this.slotMs = (double) term.nowMs();
+    this.retriedMs = term.nowMs();
+    this.progressMs = term.nowMs();
+    this.selector = term.state().routing().selector(plan);
+    this.failures = term.state().routing().failures(plan);
+    term.state().jobs().activeIds().forEach(todo::add);
+  }
+
+  /** An eviction that has been restarted needs a new one of these. */
+  boolean isOver() {
+    return stage == Stage.FINISHED || Drains.hasEnded(info());
+  }
+
+  boolean isPacing() {
+    return info().getState() == DrainInfo.State.RUNNING && info().getPlan().getPerMinute() != 0;
+  }
+
+  private DrainInfo info() {
+    return term.state().drains().get(id).getInfo();
+  }
+
+  void flush() {
+    DrainInfo drain = info();
+    long nowMs = term.nowMs();
+    if (drain.getState() != DrainInfo.State.RUNNING) {
+      progressMs = nowMs;
+      slotMs = (double) nowMs;
+    } else if (stage == Stage.MOVING) {
+      move(drain.getPlan().getPerMinute(), nowMs);
+    } else if (stage == Stage.NAMING) {
+      takeTurn(nowMs, this::name);
+      if (todo.isEmpty()) {
+        finish();
+      }
+    }
+  }
+
+  private void move(int perMinute, long nowMs) {
+    double gapMs = perMinute == 0 ? 0 : 60_000.0 / Integer.toUnsignedLong(perMinute);
+    slotMs = Math.clamp(slotMs, (double) nowMs - (perMinute == 0 ? 0 : CATCH_UP_MS), nowMs + gapMs);
+    if (nowMs - retriedMs >= RETRY_MS && todo.isEmpty()) {
+      retriedMs = nowMs;
+      todo.addAll(later);
+      later.clear();
+    }
+    takeTurn(nowMs, (job, row) -> slotMs <= nowMs && dealWith(job, row, gapMs));
+    spread.all().forEach(Loading::dispatch);
+    if (slotMs > nowMs && !todo.isEmpty()) {
+      progressMs = nowMs;
+    }
+    if (todo.isEmpty() && later.isEmpty() && underWay == 0 && refreshing == 0) {
+      conclude();
+    } else if (nowMs - progressMs > term.setting(Setting.DRAIN_PATIENCE_MS)) {
+      stage = Stage.NAMING;
+      todo.clear();
+      term.state().jobs().activeIds().filter(job -> !blocked.containsKey(job)).forEach(todo::add);
+    }
+  }
+
+  /** Gives the action each job that the drain takes, until it returns false or the turn is over. */
+  private void takeTurn(long startMs, BiPredicate<String, JobRow> action) {
+    while (!todo.isEmpty()) {
+      if (term.nowMs() >= startMs + Outbox.TURN_MS) {
+        term.host().askForTurn();
+        return;
+      }
+      String job = todo.element();
+      JobRow row = term.state().jobs().get(job);
+      if (!takes(row)) {
+        passOver(row);
+      } else if (!action.test(job, row)) {
+        return;
+      }
+      todo.remove();
+    }
+  }
+
+  private boolean takes(JobRow row) {
+    boolean inTime =
+        row.hasStay()
+            ? row.getStay().getArrival() < horizon
+            : row.getStanding() == JobRow.Standing.RETIRED;
+    return inTime && selector.test(row.getHead());
+  }
+
+  /** A job that the drain does not take is named if that is only because its rule failed. */
+  private void passOver(JobRow row) {
+    if (row.getStanding() == JobRow.Standing.HELD && row.getStay().getArrival() < horizon) {
+      Stream.ofNullable(failures.apply(row.getHead()))
+          .forEach(left -> ruleFailed.put(left.getJob(), left));
+    }
+  }
+
+  /** Returns false if the job should stay at the head of the line. */
+  private boolean dealWith(String job, JobRow row, double gapMs) {
+    switch (row.getStanding()) {
+      case SEALED, DEPARTED -> {
+        underWay++;
+        moves.follow(job, row.getHead().getEpoch(), row.getHead().getPeer(), this::onEnd);
+      }
+      case HELD -> {
+        if (!moves.isLeaving(job) && Confirmations.hasRoom(row)) {
+          return dispatch(job, row, gapMs);
+        }
+        later.add(job);
+      }
+      case RETIRED -> {
+        if (!JobView.hasEnded(term.jobs().get(job))) {
+          later.add(job);
+        }
+      }
+      case DISPUTED -> blocked.put(job, Outcomes.disputed().getDetail());
+      case STRANDED -> blocked.put(job, Outcomes.stranded().getDetail());
+      case STRANGER, UNRECOGNIZED -> {}
+    }
+    return true;
+  }
+
+  private boolean dispatch(String job, JobRow row, double gapMs) {
+    var move = new Move(row, id, (long) slotMs, Long.MAX_VALUE, onOwnEnd);
+    if (spread.offer(move, todo.size(), to -> mayGo(row, to))) {
+      underWay++;
+      slotMs += gapMs;
+      return true;
+    }
+    List<Route> allowed = routes().filter(to -> objection(row, to.zone()) == null).toList();
+    if (allowed.isEmpty()) {
+      blocked.put(
+          job, Previews.summarize(routes().map(to -> requireNonNull(objection(row, to.zone())))));
+      return true;
+    }
+    boolean isOnlyFull =
+        allowed.stream().anyMatch(to -> !isSilent(to) && zones.couldPay(job, to.zone()));
+    if (isOnlyFull || routes().allMatch(Drain::isSilent)) {
+      return false;
+    }
+    later.add(job);
+    return true;
+  }
+
+  private boolean mayGo(JobRow row, String to) {
+    return objection(row, to) == null && zones.couldPay(row.getHead().getJob(), to);
+  }
+
+  private Stream<Route> routes() {
+    return spread.all().stream().map(Loading::route);
+  }
+
+  private static boolean isSilent(Route route) {
+    return route.neighbour().isSilent();
+  }
+
+  private @Nullable String objection(JobRow row, String to) {
+    Obstacle obstacle = zones.obstacle(row.getHead(), to);
+    if (obstacle != null) {
+      return obstacle.detail();
+    }
+    Abort abort = aborts.getOrDefault(row.getHead().getJob(), Map.of()).get(to);
+    return abort != null && abort.advertVersion() == moves.route(to).neighbour().advertVersion()
+        ? abort.reason()
+        : null;
+  }
+
+  private void onOwnEnd(Move move, @Nullable MoveReply outcome) {
+    if (outcome != null && outcome.getOutcome() == MoveReply.Outcome.DONE) {
+      long wallMs = term.host().wallMs();
+      feed.add(
+          DrainedJob.newBuilder()
+              .setJob(move.job())
+              .setTo(outcome.getZone())
+              .setEpoch(outcome.getEpoch())
+              .setSlotMs(wallMs - (term.nowMs() - move.askedMs()))
+              .setDoneMs(wallMs)
+              .build());
+    }
+    onEnd(move, outcome);
+  }
+
+  private void onEnd(Move move, @Nullable MoveReply outcome) {
+    underWay--;
+    if (outcome == null) {
+      later.add(move.job());
+    } else if (outcome.getOutcome() == MoveReply.Outcome.DONE) {
+      progressMs = term.nowMs();
+      lookedAgain = false;
+    } else if (outcome.getOutcome() != MoveReply.Outcome.RETURNED) {
+      blocked.put(move.job(), outcome.getDetail());
+    } else {
+      if (!outcome.getDetail().equals(Routing.reclaimedMessage(term.state().name()))) {
+        aborts
+            .computeIfAbsent(move.job(), _ -> new HashMap<>())
+            .put(move.run().to(), new Abort(outcome.getDetail(), move.run().advertVersion()));
+      }
+      later.add(move.job());
+    }
+  }
+
+  /** Before a job is left behind, it gets one more look under the destinations' newest adverts. */
+  private void conclude() {
+    if (blocked.isEmpty() || lookedAgain) {
+      finish();
+      return;
+    }
+    lookedAgain = true;
+    refreshing = spread.all().size();
+    routes().forEach(route -> route.neighbour().afterRefresh(this::onRefreshed));
+  }
+
+  private void onRefreshed() {
+    if (--refreshing == 0) {
+      todo.addAll(blocked.keySet());
+      blocked.clear();
+    }
+  }
+
+  private boolean name(String job, JobRow logged) {
+    String reason = whyUnfinished(job, term.jobs().confirmed(job, logged));
+    if (reason != null) {
+      blocked.put(job, reason);
+    }
+    return true;
+  }
+
+  /** R6: a job has not left while its old epoch could pay. */
+  private @Nullable String whyUnfinished(String job, JobRow row) {
+    String unfenced =
+        JobView.hasEnded(row) ? null : "the sink has not ended its epoch, so it may still pay here";
+    return switch (row.getStanding()) {
+      case HELD -> whyHeld(job, row);
+      case SEALED ->
+          moves.isAdmitted(row.getHead())
+              ? unfenced
+              : "sealed to " + row.getHead().getPeer() + ", which has given no verdict";
+      case DEPARTED, RETIRED -> unfenced;
+      case DISPUTED -> Outcomes.disputed().getDetail();
+      case STRANDED -> Outcomes.stranded().getDetail();
+      case STRANGER, UNRECOGNIZED -> null;
+    };
+  }
+
+  private String whyHeld(String job, JobRow row) {
+    if (!zones.sink().of(job).isReachable()) {
+      return "the sink is not answering";
+    }
+    return routes()
+        .filter(to ->
+            !isSilent(to) && !zones.couldPay(job, to.zone()) && objection(row, to.zone()) == null)
+        .map(to -> Destinations.unknownToSink(to.zone()))
+        .findFirst()
+        .orElse("no destination that may admit it is answering");
+  }
+
+  private void finish() {
+    stage = Stage.FINISHING;
+    var batch = LeaveBehind.newBuilder().setDrain(id);
+    var left = new ArrayList<>(ruleFailed.values());
+    blocked.forEach(
+        (job, reason) -> left.add(LeftJob.newBuilder().setJob(job).setReason(reason).build()));
+    left.forEach(job -> {
+      if (batch.addJobs(job).getJobsCount() == Limits.PAGE_ITEMS) {
+        term.proposals().submit(Command.newBuilder().setLeaveBehind(batch));
+        batch.clearJobs();
+      }
+    });
+    term.proposals()
+        .submit(
+            Command.newBuilder().setLeaveBehind(batch.setLast(true)), _ -> stage = Stage.FINISHED);
+  }
+}

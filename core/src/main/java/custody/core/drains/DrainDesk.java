@@ -1,0 +1,177 @@
+package custody.core.drains;
+
+import custody.api.Caller;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.Reply;
+import custody.api.UpdateDrainRequest;
+import custody.api.WatchDrainRequest;
+import custody.core.Answer;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.leader.Term;
+import custody.core.log.Command;
+import custody.core.moves.Moves;
+import custody.core.queries.Previews;
+import custody.core.queries.Queries;
+import custody.core.rows.DrainRow;
+import custody.core.zone.Drains;
+import custody.core.zone.Governance;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Answers requests about drains, and runs each one that is unfinished. */
+public final class DrainDesk {
+  private static final int FEED_KEPT_MS = 30_000;
+
+  private final Term term;
+  private final Moves moves;
+  private final Queries queries;
+  private final Map<String, Drain> active = new TreeMap<>();
+  private final Map<String, DrainFeed> feeds = new TreeMap<>();
+
+  /** The plans that have been proposed and not yet applied. */
+  private final List<DrainPlan> starting = new ArrayList<>();
+
+  public DrainDesk(Term term, Moves moves, Queries queries) {
+    this.term = term;
+    this.moves = moves;
+    this.queries = queries;
+  }
+
+  public void start(Caller caller, DrainPlan plan, Answer answer) {
+    Previews.check(plan);
+    if (Governance.isEviction(Inputs.name("the drain's id", plan.getId()))) {
+      throw Refused.invalid(
+          "ids that begin with policy- are kept for a policy's evictions; choose another");
+    }
+    var drain = DrainInfo.newBuilder().setPlan(plan).setRequestedBy(caller.toString());
+    // Judged here, since a log of 0.2.0 may hold rival drains that were both started.
+    queries.count(caller, plan, answer, (total, to) -> startUnlessKnown(drain.setTotal(total), to));
+  }
+
+  private void startUnlessKnown(DrainInfo.Builder drain, Answer answer) {
+    DrainPlan plan = drain.getPlan();
+    DrainRow known = term.state().drains().find(plan.getId());
+    if (known != null) {
+      checkRepeats(plan, known);
+      answer.send(Reply.newBuilder().setStartDrain(known.getInfo()));
+      return;
+    }
+    Stream.concat(starting.stream(), term.state().drains().unfinished().map(DrainInfo::getPlan))
+        .forEach(other -> checkBeside(plan, other));
+    var noted =
+        new Answer(
+            answer.id(),
+            reply -> {
+              starting.remove(plan);
+              answer.caller().accept(reply);
+            });
+    term.commit(
+        Command.newBuilder().setStartDrain(drain),
+        noted,
+        () -> {
+          startDrains();
+          return Reply.newBuilder().setStartDrain(info(plan.getId()));
+        });
+    starting.add(plan);
+  }
+
+  private static void checkRepeats(DrainPlan plan, DrainRow known) {
+    DrainPlan now = known.getInfo().getPlan();
+    DrainPlan first =
+        known.hasFirstPerMinute()
+            ? now.toBuilder().setPerMinute(known.getFirstPerMinute()).build()
+            : now;
+    if (!Drains.isSamePlan(plan, now) && !Drains.isSamePlan(plan, first)) {
+      throw idIsUsed(plan);
+    }
+  }
+
+  private static void checkBeside(DrainPlan plan, DrainPlan other) {
+    if (plan.getId().equals(other.getId())) {
+      if (!Drains.isSamePlan(plan, other)) {
+        throw idIsUsed(plan);
+      }
+    } else if (Drains.selectAlike(plan, other)) {
+      throw Refused.notNow(
+          "drain "
+              + other.getId()
+              + " is already taking these jobs; watch it, change its pace, or cancel it first");
+    }
+  }
+
+  private static Refused idIsUsed(DrainPlan plan) {
+    return Refused.notNow(
+        "a drain with another plan has the id " + plan.getId() + "; give this one its own");
+  }
+
+  public void update(UpdateDrainRequest request, Answer answer) {
+    Inputs.name("the drain's id", request.getId());
+    if (request.getState() == DrainInfo.State.FINISHED
+        || request.getState() == DrainInfo.State.UNRECOGNIZED) {
+      throw Refused.invalid("a drain's state can be set only to RUNNING, PAUSED or CANCELLED");
+    }
+    DrainInfo eviction = term.state().drains().evictionFor(term.state().policy());
+    if (request.getState() == DrainInfo.State.CANCELLED
+        && eviction != null
+        && eviction.getPlan().getId().equals(request.getId())) {
+      throw Refused.notNow(
+          request.getId() + " enforces the stay rule; pause it, or change the rule");
+    }
+    term.commit(
+        Command.newBuilder().setUpdateDrain(request),
+        answer,
+        () -> {
+          moves.reclaimCancelled();
+          var drain = info(request.getId()).toBuilder();
+          return Reply.newBuilder()
+              .setUpdateDrain(drain.setSealed(moves.countSealed(request.getId())));
+        });
+  }
+
+  public void watch(WatchDrainRequest request, Answer answer) {
+    String id = Inputs.name("the drain's id", request.getId());
+    term.barriers()
+        .after(answer, () -> feed(info(id).getPlan().getId()).watch(request.getCursor(), answer));
+  }
+
+  public void tick() {
+    startDrains();
+  }
+
+  private void startDrains() {
+    active.values().removeIf(Drain::isOver);
+    for (DrainRow drain : term.state().drains().recent()) {
+      String id = drain.getInfo().getPlan().getId();
+      if (!Drains.hasEnded(drain.getInfo()) && !active.containsKey(id)) {
+        active.put(id, new Drain(term, moves, feed(id), drain));
+      }
+    }
+
+    feeds
+        .entrySet()
+        .removeIf(
+            feed -> !active.containsKey(feed.getKey()) && feed.getValue().idleMs() > FEED_KEPT_MS);
+  }
+
+  public void flush() {
+    active.values().forEach(Drain::flush);
+    feeds.values().forEach(DrainFeed::flush);
+  }
+
+  public boolean isPacing() {
+    return !active.isEmpty() && active.values().stream().anyMatch(Drain::isPacing);
+  }
+
+  private DrainFeed feed(String id) {
+    return feeds.computeIfAbsent(id, _ -> new DrainFeed(term, id));
+  }
+
+  private DrainInfo info(String id) {
+    return term.state().drains().get(id).getInfo();
+  }
+}

@@ -1,0 +1,61 @@
+package custody.core.drains;
+
+import custody.core.moves.Loading;
+import custody.core.moves.Move;
+import custody.core.moves.Run;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Shares a drain's jobs among its destinations, a stretch of neighbouring jobs at a time. */
+final class Spread {
+  /** Each destination gets at least this many stretches, which keeps a small drain even. */
+  private static final int LEAST_STRETCHES = 4;
+
+  private static final class Share {
+    final Loading loading;
+
+    /** How much of its fair part it has had. */
+    double filled;
+
+    Share(Loading loading) {
+      this.loading = loading;
+    }
+  }
+
+  private final List<Loading> all;
+
+  /** The one whose stretch it is comes first. */
+  private final List<Share> shares = new ArrayList<>();
+
+  private int taken;
+  private int leftInStretch;
+
+  Spread(List<Loading> all) {
+    this.all = all;
+    all.forEach(loading -> shares.add(new Share(loading)));
+  }
+
+  List<Loading> all() {
+    return all;
+  }
+
+  /** Gives the move to the emptiest destination that may have it and has room, if there is one. */
+  boolean offer(Move move, int jobsLeft, Predicate<String> mayGoTo) {
+    if (leftInStretch <= 0) {
+      shares.sort(Comparator.comparingDouble(share -> share.filled));
+      int stretches = Math.max(1, LEAST_STRETCHES * shares.size());
+      leftInStretch = Math.min(Math.min(taken, jobsLeft) / stretches, Run.MAX_JOBS);
+    }
+    for (Share share : shares) {
+      if (mayGoTo.test(share.loading.route().zone()) && share.loading.offer(move)) {
+        share.filled++;
+        taken++;
+        leftInStretch--;
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,189 @@
+package custody.core.moves;
+
+import custody.api.AdvanceReply;
+import custody.api.Bundle;
+import custody.api.Envelopes;
+import custody.api.Limits;
+import custody.api.PeerAnswer;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.core.leader.Term;
+import custody.core.log.Command;
+import custody.core.zone.Applied;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/** Takes peers' runs into the log, and answers each with its verdicts or with a refusal. */
+public final class Arrivals {
+  private static final int URGENT_BYTES = 96 << 10;
+  private static final int MAX_AWAITING_CERTIFICATE = 10_000;
+
+  /** Each Seal costs two rules' evaluation. A sender's calls hold about a thousand at most. */
+  private static final int MAX_SEALS = 2048;
+
+  private static final int MAX_HELD_BYTES = 32 << 20;
+  private static final int BYTES_BESIDE_HELD = 4 << 10;
+
+  private record Held(int bytes, Runnable action) {}
+
+  /** A peer's call, numbered in order of arrival. */
+  private record Call(long number, String zone, Envelopes envelopes, Answerer answerer) {}
+
+  private record Fenced(long number, Answerer answerer) {}
+
+  /** The way back to a peer. */
+  public interface Answerer {
+    void send(PeerAnswer.Builder answer);
+
+    default void refuse(Refused why) {
+      send(PeerAnswer.newBuilder().setRefusal(why.reply().getRefusal()));
+    }
+  }
+
+  private final Term term;
+  private final SequencedSet<Long> unanswered = new LinkedHashSet<>();
+  private final Queue<Fenced> fences = new ArrayDeque<>();
+  private long calls;
+  private final Queue<Held> held = new ArrayDeque<>();
+  private long heldBytes;
+  private boolean holding;
+
+  public Arrivals(Term term) {
+    this.term = term;
+  }
+
+  public void receive(String zone, Envelopes envelopes, Answerer answerer) {
+    if (envelopes.getSeals().getCertificate().getZone().equals(zone)
+        && envelopes.getSerializedSize() <= Limits.REQUEST_BYTES
+        && envelopes.getSeals().getRecordsCount() <= MAX_SEALS) {
+      unanswered.add(++calls);
+      take(new Call(calls, zone, envelopes, answerer));
+    } else {
+      answerer.refuse(malformed());
+    }
+  }
+
+  private void take(Call call) {
+    if (!inTurn(call.envelopes().getSerializedSize(), () -> propose(call))) {
+      refuse(call, busy());
+    }
+  }
+
+  /** Answers once every call that came before has been answered. */
+  public void fence(Answerer answerer) {
+    if (fences.size() < MAX_AWAITING_CERTIFICATE) {
+      fences.add(new Fenced(calls, answerer));
+      answerFences();
+    } else {
+      answerer.refuse(busy());
+    }
+  }
+
+  private void answerFences() {
+    while (!fences.isEmpty()
+        && (unanswered.isEmpty() || unanswered.getFirst() > fences.element().number())) {
+      fences.remove().answerer().send(PeerAnswer.newBuilder());
+    }
+  }
+
+  /**
+   * Runs a change of policy once every envelope that the old one judged is in the log, and holds
+   * back the rest until the change says to resume. So no state enters the log after a rule that
+   * refuses it.
+   */
+  public void whileHeld(Consumer<Runnable> change) {
+    Runnable hold =
+        () -> {
+          holding = true;
+          afterProposals(() -> change.accept(this::resume));
+        };
+    if (term.proposals().isBacklogged() || !inTurn(0, hold)) {
+      throw Refused.overloaded("commands are waiting");
+    }
+  }
+
+  private void resume() {
+    holding = false;
+    while (!holding && !held.isEmpty()) {
+      Held next = held.remove();
+      heldBytes -= next.bytes();
+      next.action().run();
+    }
+  }
+
+  /** Returns false if there is no room for it. */
+  private boolean inTurn(int bytes, Runnable action) {
+    if (!holding) {
+      action.run();
+    } else if (heldBytes < MAX_HELD_BYTES) {
+      held.add(new Held(bytes + BYTES_BESIDE_HELD, action));
+      heldBytes += bytes + BYTES_BESIDE_HELD;
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Runs the action once all that is now in either of the log's queues has been applied. */
+  private void afterProposals(Runnable action) {
+    var nothing = Command.newBuilder().setConfirm(AdvanceReply.getDefaultInstance());
+    term.proposals().submit(nothing, _ -> term.proposals().submitBulk(nothing, _ -> action.run()));
+  }
+
+  private void propose(Call call) {
+    Proposals<Applied> proposals = term.proposals();
+    boolean urgent = call.envelopes().getSerializedSize() <= URGENT_BYTES;
+    if (term.certifier().waiting() > MAX_AWAITING_CERTIFICATE
+        || (urgent ? proposals.isBacklogged() : proposals.isBulkBacklogged())) {
+      refuse(call, busy());
+      return;
+    }
+    Command.Builder command = term.decide().receive(call.envelopes());
+    if (command == null) {
+      refuse(call, malformed());
+    } else if (urgent) {
+      proposals.submit(command, applied -> onApplied(call, applied));
+    } else {
+      proposals.submitBulk(command, applied -> onApplied(call, applied));
+    }
+  }
+
+  private void onApplied(Call call, Applied applied) {
+    long[] leaves =
+        applied.leaves().stream().mapToLong(Long::longValue).sorted().distinct().toArray();
+    if (applied.isOutdated()) {
+      take(call);
+    } else if (leaves.length == 0) {
+      refuse(call, Objects.requireNonNullElseGet(applied.refusal(), Arrivals::malformed));
+    } else {
+      term.certifier()
+          .whenCertified(certificate -> {
+            Bundle verdicts = term.state().archive().prove(certificate, leaves);
+            call.answerer().send(PeerAnswer.newBuilder().setVerdicts(verdicts));
+            end(call);
+          });
+    }
+  }
+
+  private void refuse(Call call, Refused why) {
+    call.answerer().refuse(why);
+    end(call);
+  }
+
+  private void end(Call call) {
+    unanswered.remove(call.number());
+    answerFences();
+  }
+
+  private static Refused busy() {
+    return Refused.overloaded("envelopes are waiting");
+  }
+
+  private static Refused malformed() {
+    return Refused.invalid("these are not the caller's Seals to this zone, each with its parcel");
+  }
+}

@@ -1,0 +1,119 @@
+package custody.core.moves;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.api.Certificate;
+import custody.api.Envelopes;
+import custody.api.Parcel;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.core.leader.Term;
+import custody.core.peers.Outbox;
+import custody.core.rows.Stay;
+import custody.core.rows.Transfer;
+import custody.core.rows.Unconfirmed;
+import custody.core.zone.Archive;
+import custody.core.zone.Parcels;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SequencedCollection;
+import org.jspecify.annotations.Nullable;
+
+/** Packs sealed moves for one destination, once a certificate covers them. */
+record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, PeerCall, PeerAnswer> {
+  @Override
+  public Outbox.@Nullable Letter<Move, PeerCall, PeerAnswer> pack(SequencedCollection<Move> line) {
+    Certificate certificate = term.certifier().newest();
+    if (certificate == null) {
+      return null;
+    }
+    var earlier = new Places();
+    List<Move> moves = take(line, certificate, earlier);
+    if (moves.isEmpty()) {
+      return null;
+    }
+    moves.sort(Comparator.comparingLong(move -> transfer(move).getLeaf()));
+    var envelopes = Envelopes.newBuilder().setRoster(term.state().roster().note());
+    long[] leaves = new long[moves.size()];
+    for (int i = 0; i < leaves.length; i++) {
+      Move move = moves.get(i);
+      leaves[i] = transfer(move).getLeaf();
+      envelopes.addParcels(parcel(move));
+      move.run().onSent();
+    }
+    Archive archive = term.state().archive();
+    envelopes
+        .setSeals(archive.prove(certificate, leaves))
+        .addAllUnconfirmed(archive.prove(certificate, earlier.all));
+    // Verdicts are taken by what they say, whichever call they answer.
+    return new Outbox.Letter<>(
+        PeerCall.newBuilder().setEnvelopes(envelopes).build(),
+        moves,
+        _ -> moves.stream().noneMatch(Move::awaitsVerdict));
+  }
+
+  private List<Move> take(SequencedCollection<Move> line, Certificate certificate, Places earlier) {
+    var moves = new ArrayList<Move>();
+    int bytes = 0;
+    while (!line.isEmpty() && !earlier.areTooScattered()) {
+      Move move = line.getFirst();
+      if (move.awaitsVerdict()) {
+        if (transfer(move).getLeaf() >= certificate.getSize()
+            || !(moves.isEmpty() || fits(move, moves.getLast(), bytes))) {
+          break;
+        }
+        moves.add(move);
+        bytes += bytes(move);
+        addUnconfirmed(move, certificate, earlier);
+      }
+      line.removeFirst();
+    }
+    return moves;
+  }
+
+  /** Runs are kept whole, and a small state never waits for a big one to cross the link. */
+  private static boolean fits(Move move, Move last, int bytes) {
+    boolean isSmall = Traffic.isSmall(stateBytes(move));
+    if (isSmall != Traffic.isSmall(stateBytes(last)) || bytes + bytes(move) > Run.MAX_BYTES) {
+      return false;
+    }
+    return move.run().equals(last.run())
+        || (isSmall && bytes + move.run().bytes() <= Run.MAX_BYTES);
+  }
+
+  /** R10: the records before the Seal that the sink has yet to confirm travel with it. */
+  private void addUnconfirmed(Move move, Certificate certificate, Places earlier) {
+    for (Unconfirmed record : term.jobs().get(move.job).getUnconfirmedList()) {
+      if (record.getPosition() < transfer(move).getSeal().getPosition()
+          && Archive.covers(certificate, record.getPlace())) {
+        earlier.add(record.getPlace());
+      }
+    }
+  }
+
+  private Parcel parcel(Move move) {
+    Transfer transfer = transfer(move);
+    ByteString state = move.state;
+    move.state = null;
+    if (move.reclaiming || term.state().routing().isRefusedBy(zone, transfer.getSeal())) {
+      return Parcel.getDefaultInstance();
+    }
+    Stay stay = transfer.getStay();
+    return Parcels.of(stay, state != null ? state : term.state().jobs().state(stay));
+  }
+
+  private static int bytes(Move move) {
+    return Move.bytes(transfer(move).getSeal(), stateBytes(move))
+        + move.run().cause.reason().length();
+  }
+
+  private static int stateBytes(Move move) {
+    return move.reclaiming ? 0 : transfer(move).getStay().getStateBytes();
+  }
+
+  private static Transfer transfer(Move move) {
+    return requireNonNull(move.transfer);
+  }
+}

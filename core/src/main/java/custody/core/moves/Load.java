@@ -1,0 +1,26 @@
+package custody.core.moves;
+
+import java.util.Arrays;
+
+/** The bytes of some moves, by kind of traffic. */
+@SuppressWarnings("EnumOrdinal") // An EnumMap would box a number for each job.
+final class Load {
+  private final long[] bytes = new long[Traffic.values().length];
+
+  void add(Move move) {
+    bytes[move.run().traffic.ordinal()] += move.bytes;
+  }
+
+  void remove(Move move) {
+    bytes[move.run().traffic.ordinal()] -= move.bytes;
+  }
+
+  /** Whether that kind has less than its share of a limit. */
+  boolean isBelow(long limit, Traffic traffic) {
+    return bytes[traffic.ordinal()] < limit * traffic.share();
+  }
+
+  long total() {
+    return Arrays.stream(bytes).sum();
+  }
+}

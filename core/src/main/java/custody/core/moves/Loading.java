@@ -1,0 +1,67 @@
+package custody.core.moves;
+
+import custody.core.leader.Term;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Fills runs for one drain to one destination. Call {@link #dispatch} before the turn ends. */
+public final class Loading {
+  private final Term term;
+  private final Moves all;
+  private final Route route;
+  private final Cause cause;
+  private final List<Run> filling = new ArrayList<>(2);
+
+  public Loading(Term term, Moves all, String to, Cause cause) {
+    this.term = term;
+    this.all = all;
+    this.route = all.route(to);
+    this.cause = cause;
+  }
+
+  public Route route() {
+    return route;
+  }
+
+  /**
+   * Returns false if there is no room for the move. A run that has begun is filled whatever the
+   * window, or runs would shrink to the gaps that others leave.
+   */
+  public boolean offer(Move move) {
+    if (!route.isOpen()) {
+      return false;
+    }
+    Run run = runFor(move);
+    if (run == null) {
+      return false;
+    }
+    term.state().jobs().keepAtHand(move.job);
+    route.admit(run, move);
+    all.remember(move);
+    return true;
+  }
+
+  private @Nullable Run runFor(Move move) {
+    for (Run run : filling) {
+      if (run.hasSmallStates == Traffic.isSmall(move.stateBytes)) {
+        if (run.takes(move)) {
+          return run;
+        }
+        filling.remove(run);
+        all.start(run);
+        break;
+      }
+    }
+    if (!route.hasRoom(Traffic.DRAIN)) {
+      return null;
+    }
+    filling.add(new Run(term, route, cause, move.stateBytes));
+    return filling.getLast();
+  }
+
+  public void dispatch() {
+    filling.forEach(all::start);
+    filling.clear();
+  }
+}

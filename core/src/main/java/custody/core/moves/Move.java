@@ -1,0 +1,110 @@
+package custody.core.moves;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.api.Head;
+import custody.api.MoveReply;
+import custody.api.RecordType;
+import custody.core.rows.JobRow;
+import custody.core.rows.Transfer;
+import org.jspecify.annotations.Nullable;
+
+/** One job's place in a {@link Run}. */
+public final class Move {
+  /** What a Seal and its proof add to a state, roughly. */
+  private static final int BYTES_BESIDE_STATE = 250;
+
+  /** Hears once how a move ended. */
+  public interface Listener {
+    /** The outcome is null if the move ended with no Seal. */
+    void onEnd(Move move, @Nullable MoveReply outcome);
+  }
+
+  final String job;
+  final long epoch;
+  final String requestId;
+  final long askedMs;
+  final long deadlineMs;
+  final int stateBytes;
+  final int bytes;
+
+  /** Null once it has been told, or if nobody has asked. */
+  @Nullable Listener listener;
+
+  /** The job can come back, and leave again, before an earlier move is settled (R3). */
+  @Nullable Move earlier;
+
+  /** From the Seal until its settlement. */
+  @Nullable Transfer transfer;
+
+  /** The sealed state, while it is at hand. */
+  @Nullable ByteString state;
+
+  /** A certified verdict, which the log may not have yet. */
+  @Nullable RecordType verdict;
+
+  /** Whether the sink has ended the epoch. */
+  boolean fenced;
+
+  boolean reclaiming;
+  boolean answered;
+
+  /** Whether it counts towards its route's load. */
+  boolean weighs;
+
+  long verdictMs;
+  long fencedMs;
+  private @Nullable Run run;
+
+  /** A request's move may wait unsealed until its deadline. */
+  public Move(JobRow row, String requestId, long askedMs, long deadlineMs, Listener listener) {
+    this(row.getHead(), row.getStay().getStateBytes(), requestId, askedMs, deadlineMs);
+    this.listener = listener;
+  }
+
+  Move(Head head, int stateBytes, String requestId, long askedMs, long deadlineMs) {
+    this.job = head.getJob();
+    this.epoch = head.getEpoch();
+    this.requestId = requestId;
+    this.askedMs = askedMs;
+    this.deadlineMs = deadlineMs;
+    this.stateBytes = stateBytes;
+    this.bytes = bytes(head, stateBytes);
+  }
+
+  public static int bytes(Head job, int stateBytes) {
+    return BYTES_BESIDE_STATE + job.getLabels().length() + stateBytes;
+  }
+
+  public String job() {
+    return job;
+  }
+
+  public long askedMs() {
+    return askedMs;
+  }
+
+  public Run run() {
+    return requireNonNull(run);
+  }
+
+  void join(Run next) {
+    run = next;
+  }
+
+  boolean awaitsVerdict() {
+    return transfer != null && verdict == null;
+  }
+
+  void addListener(Listener next) {
+    Listener first = listener;
+    listener =
+        first == null
+            ? next
+            : (move, outcome) -> {
+              first.onEnd(move, outcome);
+              next.onEnd(move, outcome);
+            };
+  }
+}

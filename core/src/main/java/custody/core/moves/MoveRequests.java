@@ -1,0 +1,377 @@
+package custody.core.moves;
+
+import custody.api.AbortReply;
+import custody.api.AbortRequest;
+import custody.api.Caller;
+import custody.api.CustodyRecord;
+import custody.api.Head;
+import custody.api.MoveReply;
+import custody.api.MoveReply.Outcome;
+import custody.api.MoveRequest;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.TransferInfo;
+import custody.core.Answer;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.leader.JobView;
+import custody.core.leader.Term;
+import custody.core.log.Command;
+import custody.core.peers.Neighbour;
+import custody.core.rows.JobRow;
+import custody.core.zone.Obstacle;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers requests to move a job. A retry joins its first attempt, or gets its outcome (R4). */
+public final class MoveRequests {
+  private static final int DEFAULT_PATIENCE_MS = 120_000;
+  private static final int MAX_OPEN = 250_000;
+  private static final int MAX_COPIES = 1000;
+
+  private record Identity(String job, long epoch, String to, String requestId, String reason) {
+    static final Comparator<Identity> ORDER =
+        Comparator.comparing(Identity::job)
+            .thenComparingLong(Identity::epoch)
+            .thenComparing(Identity::to)
+            .thenComparing(Identity::requestId)
+            .thenComparing(Identity::reason);
+
+    /** Comes before every move of the job. */
+    static Identity before(String job) {
+      return new Identity(job, 0, "", "", "");
+    }
+  }
+
+  /** How current this leader's knowledge is. Only a refusal needs it to be. */
+  private enum Checked {
+    NOTHING,
+    LEADERSHIP,
+    ADVERT_TOO
+  }
+
+  /** A request and its copies. */
+  private final class Call implements Move.Listener {
+    final Identity identity;
+    final Caller caller;
+    final long askedMs = term.nowMs();
+    final long deadlineMs;
+    final List<Answer> answers = new ArrayList<>(1);
+
+    /** Its place in a run, from when it has one. */
+    @Nullable Move move;
+
+    /** Whether it waits for the destination to say if its policy or its closure still stands. */
+    boolean refreshing;
+
+    Call(Identity identity, Caller caller, long patienceMs) {
+      this.identity = identity;
+      this.caller = caller;
+      this.deadlineMs = askedMs + patienceMs;
+    }
+
+    boolean isWaiting() {
+      return refreshing || (move != null && move.run().phase() == Run.Phase.WAITING);
+    }
+
+    @Override
+    public void onEnd(Move ended, @Nullable MoveReply outcome) {
+      move = null;
+      if (outcome != null) {
+        answer(
+            this,
+            ended.run().isTimed()
+                ? outcome.toBuilder().setTimes(Handoffs.times(ended)).build()
+                : outcome);
+      } else if (!answers.isEmpty()) {
+        onUnsealed(this, ended);
+      }
+    }
+  }
+
+  private final Term term;
+  private final Moves moves;
+  private final Destinations destinations;
+  private final Outcomes outcomes;
+  private final NavigableMap<Identity, Call> open = new TreeMap<>(Identity.ORDER);
+
+  public MoveRequests(Term term, Moves moves) {
+    this.term = term;
+    this.moves = moves;
+    this.destinations = moves.destinations();
+    this.outcomes = new Outcomes(term);
+  }
+
+  public void move(Caller caller, MoveRequest request, Answer answer) {
+    Inputs.name("the job's id", request.getJob());
+    Inputs.name("the request id", request.getRequestId());
+    Inputs.reason(request.getReason());
+    if (request.getEpoch() < 1) {
+      throw Refused.invalid("a move must name the epoch to move; take it from GetJob");
+    }
+    if (term.state().trust().isZone(request.getTo())) {
+      accept(caller, request, answer);
+    } else {
+      term.barriers()
+          .after(
+              answer,
+              () -> {
+                term.state().routing().checkZone(request.getTo());
+                accept(caller, request, answer);
+              });
+    }
+  }
+
+  /** Ends the job's move if it is waiting, and otherwise asks its destination for it back. */
+  public void abort(AbortRequest request, Answer answer) {
+    String job = Inputs.name("the job's id", request.getJob());
+    term.commit(
+        Command.newBuilder().setReclaim(job),
+        answer,
+        () -> {
+          List<Call> waiting =
+              from(job)
+                  .takeWhile(call -> call.identity.job().equals(job))
+                  .filter(Call::isWaiting)
+                  .toList();
+          waiting.forEach(this::callOff);
+          var reply = AbortReply.newBuilder().setCalledOff(!waiting.isEmpty());
+          return Reply.newBuilder().setAbort(reply.setReclaiming(moves.reclaim(job)));
+        });
+  }
+
+  private void callOff(Call call) {
+    Move move = call.move;
+    answer(call, calledOff(call));
+    if (move != null) {
+      move.run().route.waiting().drop(move);
+    }
+  }
+
+  private MoveReply calledOff(Call call) {
+    JobRow row = term.state().jobs().get(call.identity.job());
+    return here(row, Outcome.GAVE_UP, "an operator aborted the move; the job has not moved");
+  }
+
+  /**
+   * Visits the waiting moves among a page of the open requests, in order of job. Returns the job to
+   * go on after, or "" at the end.
+   */
+  public String pageWaiting(String after, int limit, Consumer<TransferInfo> visitor) {
+    String last = "";
+    for (Call call : open.tailMap(Identity.before(after + '\0')).values()) {
+      if (limit-- <= 0 && !call.identity.job().equals(last)) {
+        return last;
+      }
+      last = call.identity.job();
+      if (call.isWaiting()) {
+        visitor.accept(describe(call));
+      }
+    }
+    return "";
+  }
+
+  private TransferInfo describe(Call call) {
+    return TransferInfo.newBuilder()
+        .setJob(call.identity.job())
+        .setEpoch(call.identity.epoch())
+        .setTo(call.identity.to())
+        .setAgeMs(term.nowMs() - call.askedMs)
+        .setReason(call.identity.reason())
+        .setUnsealed(true)
+        .setWaitingFor(
+            call.move == null
+                ? call.identity.to() + " to say whether it still refuses the job"
+                : call.move.run().route.waiting().reason(call.move.job))
+        .build();
+  }
+
+  private Stream<Call> from(String job) {
+    return open.tailMap(Identity.before(job)).values().stream();
+  }
+
+  private void accept(Caller caller, MoveRequest request, Answer answer) {
+    var identity =
+        new Identity(
+            request.getJob(),
+            request.getEpoch(),
+            request.getTo(),
+            request.getRequestId(),
+            request.getReason());
+    Call first = open.get(identity);
+    if (first != null) {
+      // The newest is refused, since the first did change something.
+      if (first.answers.size() >= MAX_COPIES) {
+        throw Refused.overloaded("copies of this move are waiting for its outcome, and it goes on");
+      }
+      first.answers.add(answer);
+      return;
+    }
+    // A move that may be sealed already is never told that it changed nothing.
+    if (isOverloaded(identity.to()) && !hasEnded(identity)) {
+      throw Refused.overloaded("moves are waiting");
+    }
+    long patienceMs =
+        request.getPatienceMs() == 0
+            ? DEFAULT_PATIENCE_MS
+            : Integer.toUnsignedLong(request.getPatienceMs());
+    var call = new Call(identity, caller, patienceMs);
+    call.answers.add(answer);
+    open.put(identity, call);
+    decide(call, Checked.NOTHING);
+  }
+
+  private boolean isOverloaded(String to) {
+    return moves.route(to).waiting().isFull()
+        || open.size() >= MAX_OPEN
+        || term.proposals().isBacklogged();
+  }
+
+  /** Looks in memory first, since a refusal must cost far less than a move. */
+  private boolean hasEnded(Identity move) {
+    return !JobView.holds(term.state().jobs().get(move.job()), move.epoch())
+        && outcomes.endOf(move.job(), move.epoch()) != null;
+  }
+
+  private void decide(Call call, Checked checked) {
+    if (call.answers.isEmpty()) {
+      return;
+    }
+    call.refreshing = false;
+    Identity move = call.identity;
+    JobRow row = term.state().jobs().get(move.job());
+    if (JobView.holds(row, move.epoch())) {
+      decideHeld(call, row, checked);
+      return;
+    }
+    CustodyRecord end = outcomes.endOf(move.job(), move.epoch());
+    if (end != null
+        && end.getType() == RecordType.SEAL
+        && end.getRequestId().equals(move.requestId())
+        && end.getPeer().equals(move.to())
+        && end.getReason().equals(move.reason())) {
+      moves.follow(move.job(), move.epoch(), move.to(), call);
+    } else if (row.getStanding() == JobRow.Standing.RETIRED) {
+      awaitRetirement(call);
+    } else {
+      MoveReply refusal = whyNotHeld(row);
+      // If another record ended the epoch, no later leader can say otherwise.
+      boolean isFinal = end != null && refusal.getOutcome() == Outcome.EPOCH_NOT_HELD;
+      refuse(call, isFinal ? Checked.LEADERSHIP : checked, refusal);
+    }
+  }
+
+  private void decideHeld(Call call, JobRow row, Checked checked) {
+    Identity move = call.identity;
+    Obstacle obstacle = destinations.obstacle(row.getHead(), move.to());
+    if (moves.isLeaving(move.job())) {
+      refuse(
+          call,
+          checked,
+          here(row, Outcome.IN_ANOTHER_MOVE, "another move of the job is under way"));
+    } else if (obstacle != null && obstacle.byAdvert() && checked != Checked.ADVERT_TOO) {
+      refreshAdvert(call, row, checked);
+    } else if (obstacle != null) {
+      refuse(call, checked, here(row, obstacle.outcome(), obstacle.detail()));
+    } else if (term.nowMs() >= call.deadlineMs) {
+      refuse(call, checked, gaveUp(move, row));
+    } else {
+      call.move = new Move(row, move.requestId(), call.askedMs, call.deadlineMs, call);
+      moves.request(move.to(), new Cause(call.caller.toString(), move.reason(), ""), call.move);
+    }
+  }
+
+  /** Running out of patience is noted at once, since a drain may take the job the next moment. */
+  private void onUnsealed(Call call, Move move) {
+    JobRow row = term.state().jobs().get(move.job);
+    if (JobView.holds(row, move.epoch) && (move.reclaiming || term.nowMs() >= call.deadlineMs)) {
+      MoveReply refusal = move.reclaiming ? calledOff(call) : gaveUp(call.identity, row);
+      term.barriers().after(() -> answer(call, refusal));
+    } else {
+      afterBarrier(call, Checked.LEADERSHIP);
+    }
+  }
+
+  private MoveReply gaveUp(Identity move, JobRow row) {
+    String awaited = moves.route(move.to()).waiting().reason(move.job());
+    return here(row, Outcome.GAVE_UP, "it was waiting for " + awaited + "; the job has not moved");
+  }
+
+  /** The destination may have reopened or changed its policy, so only its own word refuses. */
+  private void refreshAdvert(Call call, JobRow row, Checked checked) {
+    Neighbour neighbour = moves.route(call.identity.to()).neighbour();
+    long askedMs = term.nowMs();
+    if (askedMs >= call.deadlineMs && checked != Checked.NOTHING) {
+      answer(
+          call, here(row, Outcome.GAVE_UP, neighbour.zone() + " is silent; the job has not moved"));
+    } else {
+      call.refreshing = true;
+      neighbour.afterRefresh(() ->
+          afterBarrier(
+              call, neighbour.isFreshSince(askedMs) ? Checked.ADVERT_TOO : Checked.LEADERSHIP));
+    }
+  }
+
+  private MoveReply whyNotHeld(JobRow row) {
+    Head head = row.getHead();
+    var elsewhere = MoveReply.newBuilder().setZone(head.getPeer()).setEpoch(head.getEpoch() + 1);
+    return switch (row.getStanding()) {
+      case HELD -> here(row, Outcome.EPOCH_NOT_HELD, "the job is at epoch " + head.getEpoch());
+      case SEALED ->
+          moves.isAdmitted(head)
+              ? elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build()
+              : here(row, Outcome.IN_ANOTHER_MOVE, "the job is sealed to " + head.getPeer());
+      case DEPARTED -> elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build();
+      case DISPUTED -> Outcomes.disputed();
+      case STRANDED -> Outcomes.stranded();
+      case STRANGER, RETIRED, UNRECOGNIZED ->
+          MoveReply.newBuilder().setOutcome(Outcome.EPOCH_NOT_HELD).build();
+    };
+  }
+
+  private MoveReply here(JobRow row, Outcome outcome, String detail) {
+    return MoveReply.newBuilder()
+        .setOutcome(outcome)
+        .setZone(term.state().name())
+        .setEpoch(row.getHead().getEpoch())
+        .setDetail(detail)
+        .build();
+  }
+
+  private void awaitRetirement(Call call) {
+    term.jobs()
+        .awaitEnd(
+            call.identity.job(),
+            row ->
+                answer(
+                    call,
+                    row.getStanding() == JobRow.Standing.RETIRED
+                        ? here(row, Outcome.RETIRED, "")
+                        : Outcomes.disputed()));
+  }
+
+  /** A deposed leader might refuse a move that its successor has sealed. */
+  private void refuse(Call call, Checked checked, MoveReply refusal) {
+    if (checked == Checked.NOTHING) {
+      afterBarrier(call, Checked.LEADERSHIP);
+    } else {
+      answer(call, refusal);
+    }
+  }
+
+  private void afterBarrier(Call call, Checked checked) {
+    term.barriers().after(() -> decide(call, checked));
+  }
+
+  private void answer(Call call, MoveReply reply) {
+    open.remove(call.identity, call);
+    call.answers.forEach(answer -> answer.send(Reply.newBuilder().setMove(reply)));
+    call.answers.clear();
+  }
+}

@@ -1,0 +1,386 @@
+package custody.core.moves;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.Advanced;
+import custody.api.Certificate;
+import custody.api.DrainInfo;
+import custody.api.Head;
+import custody.api.MoveReply;
+import custody.api.RecordType;
+import custody.core.leader.Term;
+import custody.core.log.Command;
+import custody.core.peers.Neighbours;
+import custody.core.rows.DrainRow;
+import custody.core.rows.Transfer;
+import custody.core.workers.Workers;
+import custody.core.zone.Applied;
+import custody.lineage.HashedRecord;
+import custody.lineage.OpenBundle;
+import custody.lineage.Succession;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every move that is under way from this zone. It takes the two answers that a sealed move waits
+ * for, the destination's and the sink's, and says "done" when both are in (R6).
+ */
+public final class Moves {
+  /** The moves between their Stop and their Seal. */
+  final Load stopped = new Load();
+
+  private final Term term;
+  private final Neighbours neighbours;
+  private final Destinations destinations;
+  private final Workers workers;
+  private final Outcomes outcomes;
+  private final Handoffs handoffs;
+  private final Map<String, Route> routes = new TreeMap<>();
+  private final Set<Route> busy = new LinkedHashSet<>();
+
+  /** Each job's latest move, until it has been answered and settled. */
+  private final Map<String, Move> byJob = new HashMap<>();
+
+  /** The Seals in the entry that is being applied, until their runs have taken them. */
+  private final Queue<Transfer> sealed = new ArrayDeque<>();
+
+  /** The moves whose verdicts are in that entry. */
+  private final List<Move> settling = new ArrayList<>();
+
+  public Moves(Term term, Neighbours neighbours, Destinations destinations, Workers workers) {
+    this.term = term;
+    this.neighbours = neighbours;
+    this.destinations = destinations;
+    this.workers = workers;
+    this.outcomes = new Outcomes(term);
+    this.handoffs = new Handoffs(term);
+    term.state()
+        .transfers()
+        .all()
+        .sorted(Comparator.comparingLong(Transfer::getLeaf))
+        .forEach(this::resume);
+  }
+
+  /** R4. */
+  private void resume(Transfer transfer) {
+    Head seal = transfer.getSeal();
+    Cause cause = Cause.inherited(transfer.getDrain());
+    long sealedMs = term.nowMs() - Math.max(0, term.host().wallMs() - transfer.getSealedMs());
+    Move move = inherit(seal, transfer, cause, sealedMs);
+    move.reclaiming = transfer.getReclaim() || isCancelled(cause);
+    move.run().route.resume(move.run());
+    busy.add(move.run().route);
+  }
+
+  private Move inherit(Head seal, @Nullable Transfer transfer, Cause cause, long sealedMs) {
+    int stateBytes = transfer == null ? 0 : transfer.getStay().getStateBytes();
+    var move = new Move(seal, stateBytes, "", sealedMs, sealedMs);
+    move.transfer = transfer;
+    var run = new Run(term, route(seal.getPeer()), cause, stateBytes);
+    run.add(move);
+    run.inherit(sealedMs);
+    remember(move);
+    return move;
+  }
+
+  public Route route(String zone) {
+    return routes.computeIfAbsent(zone, _ -> new Route(term, this, neighbours.get(zone)));
+  }
+
+  public Destinations destinations() {
+    return destinations;
+  }
+
+  public Handoffs handoffs() {
+    return handoffs;
+  }
+
+  int sinkRoundTripMs() {
+    return destinations.sink().leastRoundTripMs();
+  }
+
+  /** Takes a requested move of a held job that {@linkplain #isLeaving is not leaving} already. */
+  void request(String to, Cause cause, Move move) {
+    remember(move);
+    Route route = route(to);
+    route.waiting().add(cause, move);
+    busy.add(route);
+  }
+
+  void remember(Move move) {
+    move.earlier = byJob.put(move.job, move);
+  }
+
+  void start(Run run) {
+    if (!run.moves.isEmpty()) {
+      busy.add(run.route);
+      run.start(workers, this);
+    }
+  }
+
+  /** Whether a move of the job is under way that has no Seal yet. */
+  public boolean isLeaving(String job) {
+    return unsealed(job) != null;
+  }
+
+  @Nullable Move unsealed(String job) {
+    Move move = byJob.get(job);
+    while (move != null && move.run().isSealed()) {
+      move = move.earlier;
+    }
+    return move;
+  }
+
+  /** The move that this zone's Seal of that epoch began, if it is still under way. */
+  private @Nullable Move sealed(String job, long epoch) {
+    Move move = byJob.get(job);
+    while (move != null
+        && (move.epoch != epoch || (move.transfer == null && !move.run().isSealed()))) {
+      move = move.earlier;
+    }
+    return move;
+  }
+
+  /** Tells the listener, now or later, the outcome of this zone's Seal of that epoch. */
+  public void follow(String job, long epoch, String to, Move.Listener listener) {
+    Move move = sealed(job, epoch);
+    if (move == null) {
+      Head seal = Head.newBuilder().setJob(job).setEpoch(epoch).setPeer(to).build();
+      move = inherit(seal, null, Cause.inherited(""), term.nowMs());
+    }
+    move.addListener(listener);
+    move.fenced |= term.jobs().endedEpoch(job, term.state().jobs().get(job)) >= epoch;
+    review(move);
+  }
+
+  /** Whether the transfer of this Seal is unsettled, though a certified Admit has been heard. */
+  public boolean isAdmitted(Head seal) {
+    Move move = sealed(seal.getJob(), seal.getEpoch());
+    return move != null && move.verdict == RecordType.ADMIT;
+  }
+
+  /** What an unsettled transfer waits for. */
+  public String awaited(Transfer transfer) {
+    Move move = sealed(transfer.getSeal().getJob(), transfer.getSeal().getEpoch());
+    Certificate certificate = term.certifier().newest();
+    if (move == null || !move.awaitsVerdict()) {
+      return "this zone's log";
+    } else if (certificate == null || certificate.getSize() <= transfer.getLeaf()) {
+      return "this zone's signatures";
+    }
+    return (move.reclaiming ? "an answer to the reclaim from " : "a verdict from ")
+        + move.run().to()
+        + (move.run().route.neighbour().isSilent() ? ", which is silent" : "");
+  }
+
+  /** Asks for the job back from wherever it is going. Returns whether it is going anywhere. */
+  boolean reclaim(String job) {
+    boolean any = false;
+    for (Move move = byJob.get(job); move != null; move = move.earlier) {
+      if (move.transfer != null) {
+        move.run().route.reclaim(move);
+        any = true;
+      } else if (!move.run().isSealed()) {
+        move.reclaiming = true;
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  boolean isCancelled(Cause cause) {
+    DrainRow drain = cause.isDrain() ? term.state().drains().find(cause.drain()) : null;
+    return drain != null && drain.getInfo().getState() == DrainInfo.State.CANCELLED;
+  }
+
+  /** Asks for the sealed jobs of cancelled drains back. */
+  public void reclaimCancelled() {
+    busy.forEach(Route::reclaimCancelled);
+  }
+
+  /** How many of a drain's jobs are sealed, with no verdict. */
+  public long countSealed(String drain) {
+    return busy.stream().mapToLong(route -> route.countSealed(drain)).sum();
+  }
+
+  /** Call it while the entry is being applied. */
+  public void onSealed(Transfer transfer) {
+    sealed.add(transfer);
+  }
+
+  List<Transfer> takeSealed(int count) {
+    return Stream.generate(sealed::remove).limit(count).toList();
+  }
+
+  /** A certified Admit is final, so its move is done without waiting for this zone's log. */
+  public void onVerdicts(String zone, OpenBundle verdicts) {
+    if (!term.state().trust().certifies(verdicts.bundle().getCertificate())) {
+      neighbours.get(zone).askForNews();
+      return;
+    }
+    var decided = new ArrayList<Move>(verdicts.records().size());
+    long nowMs = term.nowMs();
+    for (HashedRecord verdict : verdicts.records()) {
+      Move move = decidedBy(verdict);
+      if (move != null) {
+        move.verdict = verdict.record().getType();
+        move.verdictMs = nowMs;
+        move.run().route.release(move);
+        decided.add(move);
+        if (move.verdict == RecordType.ABORT) {
+          move.run().route.neighbour().onAbort(verdict.record().getPolicyVersion());
+        }
+      }
+    }
+    if (!decided.isEmpty()) {
+      settle(verdicts, decided);
+      decided.forEach(this::endIfDone);
+    }
+  }
+
+  private @Nullable Move decidedBy(HashedRecord verdict) {
+    for (Move move = byJob.get(verdict.record().getJob()); move != null; move = move.earlier) {
+      if (move.transfer != null
+          && move.verdict == null
+          && Succession.objection(move.transfer.getSeal(), verdict) == null) {
+        return move;
+      }
+    }
+    return null;
+  }
+
+  /** Only a job that comes back waits for its settlement. The rest ride on a later entry. */
+  private void settle(OpenBundle verdicts, List<Move> decided) {
+    Command.Builder command = term.decide().settle(verdicts);
+    Consumer<Applied> applied = _ -> settling.addAll(decided);
+    if (decided.stream().allMatch(move -> move.verdict == RecordType.ADMIT)) {
+      term.proposals().submitUnhurried(command, applied);
+    } else {
+      term.proposals().submit(command, applied);
+    }
+  }
+
+  /** The log refuses a verdict whose roster was replaced on the way. */
+  private void askAgainIfUnsettled(Move move) {
+    if (move.transfer != null) {
+      move.verdict = null;
+      move.run().route.askAgain(move);
+    }
+  }
+
+  /** The sink has taken some of the job's records. */
+  public void onTaken(Advanced answer) {
+    for (Move move = byJob.get(answer.getJob()); move != null; move = move.earlier) {
+      if (!move.fenced && answer.getEndedEpoch() >= move.epoch) {
+        move.fenced = true;
+        move.fencedMs = term.nowMs();
+        if (!endIfDone(move) && move.transfer == null) {
+          review(move);
+        }
+      }
+    }
+  }
+
+  /** The log has the sink's word that the job is forked or stranded. */
+  public void onRefused(String job) {
+    for (Move move = byJob.get(job); move != null; move = move.earlier) {
+      review(move);
+    }
+  }
+
+  /** Call it once an entry's proposers have had their results. */
+  public void onApplied(List<Transfer> settled) {
+    settled.forEach(this::onSettled);
+    settling.forEach(this::askAgainIfUnsettled);
+    settling.clear();
+  }
+
+  private void onSettled(Transfer transfer) {
+    Move move = requireNonNull(sealed(transfer.getSeal().getJob(), transfer.getSeal().getEpoch()));
+    move.transfer = null;
+    move.state = null;
+    move.run().route.release(move);
+    move.run().onSettled();
+    if (move.listener == null) {
+      forget(move);
+    } else {
+      review(move);
+    }
+  }
+
+  /** The usual end, which needs no row. */
+  private boolean endIfDone(Move move) {
+    boolean done = move.listener != null && move.fenced && move.verdict == RecordType.ADMIT;
+    if (done) {
+      end(move, Outcomes.done(move.run().to(), move.epoch));
+    }
+    return done;
+  }
+
+  private void review(Move move) {
+    if (move.listener != null && move.run().isSealed()) {
+      MoveReply outcome =
+          outcomes.of(move.job, move.epoch, move.run().to(), move.verdict == RecordType.ADMIT);
+      if (outcome != null) {
+        end(move, outcome);
+      }
+    }
+  }
+
+  /** With no outcome, the move has ended unsealed. */
+  void end(Move move, @Nullable MoveReply outcome) {
+    Move.Listener listener = requireNonNull(move.listener);
+    move.listener = null;
+    if (move.transfer == null) {
+      move.run().route.release(move);
+      forget(move);
+    }
+    if (!move.answered) {
+      move.answered = true;
+      move.run().onAnswered();
+      if (outcome != null
+          && outcome.getOutcome() == MoveReply.Outcome.DONE
+          && move.run().isTimed()) {
+        handoffs.onDone(move, term.nowMs());
+      }
+    }
+    listener.onEnd(move, outcome);
+  }
+
+  private void forget(Move move) {
+    Move later = requireNonNull(byJob.remove(move.job));
+    if (later.equals(move)) {
+      if (move.earlier != null) {
+        byJob.put(move.job, move.earlier);
+      }
+      return;
+    }
+    byJob.put(move.job, later);
+    while (!move.equals(later.earlier)) {
+      later = requireNonNull(later.earlier);
+    }
+    later.earlier = move.earlier;
+  }
+
+  public void tick() {
+    List.copyOf(busy).forEach(Route::tick);
+    busy.removeIf(Route::isIdle);
+  }
+
+  public void flush() {
+    if (!busy.isEmpty()) {
+      List.copyOf(busy).forEach(Route::flush);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package custody.core.moves;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.CustodyRecord;
+import custody.api.MoveReply;
+import custody.api.MoveReply.Outcome;
+import custody.core.leader.Term;
+import custody.core.rows.Episode;
+import custody.core.rows.JobRow;
+import custody.core.rows.Transfer;
+import org.jspecify.annotations.Nullable;
+
+/** Says how a sealed move ended, but not before the sink has ended the old epoch (R6). */
+public record Outcomes(Term term) {
+  /** The outcome of this zone's Seal of that epoch, or null if it has none yet. */
+  @Nullable MoveReply of(String job, long epoch, String to, boolean admitHeard) {
+    JobRow row = term.state().jobs().get(job);
+    if (row.getStanding() == JobRow.Standing.STRANDED && row.getHead().getEpoch() == epoch) {
+      return stranded();
+    }
+    boolean ended = term.jobs().endedEpoch(job, row) >= epoch;
+    if (row.getStanding() == JobRow.Standing.DISPUTED
+        && (!ended || row.getHead().getEpoch() == epoch)) {
+      return disputed();
+    }
+    if (!ended) {
+      return null;
+    }
+    Transfer transfer = term.state().transfers().get(job, epoch);
+    if (transfer != null) {
+      return admitHeard ? done(to, epoch) : null;
+    }
+    Episode ending = requireNonNull(term.state().archive().ending(job, epoch));
+    return switch (ending.getOutcome()) {
+      case ADMIT -> done(to, epoch);
+      case RETURN ->
+          MoveReply.newBuilder()
+              .setOutcome(Outcome.RETURNED)
+              .setZone(term.state().name())
+              .setEpoch(epoch + 1)
+              .setDetail(term.state().archive().record(ending.getRecords(1)).getReason())
+              .build();
+      case SEAL -> stranded();
+      default -> disputed();
+    };
+  }
+
+  /** The record by which this zone ended an epoch that it held, if it has. */
+  @Nullable CustodyRecord endOf(String job, long epoch) {
+    Transfer transfer = term.state().transfers().get(job, epoch);
+    if (transfer != null) {
+      return term.state().archive().record(transfer.getLeaf());
+    }
+    Episode ending = term.state().archive().ending(job, epoch);
+    return ending == null ? null : term.state().archive().record(ending.getRecords(0));
+  }
+
+  static MoveReply done(String to, long epoch) {
+    return MoveReply.newBuilder().setOutcome(Outcome.DONE).setZone(to).setEpoch(epoch + 1).build();
+  }
+
+  public static MoveReply stranded() {
+    return MoveReply.newBuilder()
+        .setOutcome(Outcome.STRANDED)
+        .setDetail("a written-off zone has a part in the job, so it never pays again")
+        .build();
+  }
+
+  public static MoveReply disputed() {
+    return MoveReply.newBuilder()
+        .setOutcome(Outcome.DISPUTED)
+        .setDetail("the sink has another branch of the job's chain")
+        .build();
+  }
+}

@@ -1,0 +1,228 @@
+package custody.core.moves;
+
+import custody.api.LinkInfo;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.core.Durations;
+import custody.core.Setting;
+import custody.core.leader.Lane;
+import custody.core.leader.Term;
+import custody.core.peers.Neighbour;
+import custody.core.peers.Outbox;
+import custody.core.peers.Pulse;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/** The runs to one destination: it starts them as there is room, and sends them until answered. */
+public final class Route {
+  /** Of drains' jobs, to all destinations, between their Stop and their Seal. */
+  private static final int STOPPED_BYTES = 3 << 20;
+
+  /** An answer this long after the round trip shows that the destination has more than enough. */
+  private static final int LATE_MS = 1000;
+
+  private final Term term;
+  private final Moves all;
+  private final Neighbour neighbour;
+  private final Window window = new Window();
+  private final Waiting waiting;
+  private final Durations handoffs = Handoffs.histogram();
+  private final Outbox<Move, PeerCall, PeerAnswer> express;
+  private final Outbox<Move, PeerCall, PeerAnswer> bulk;
+
+  /** The moves that have been stopped and have no verdict. */
+  private final Load load = new Load();
+
+  /** The runs that have unsettled transfers, oldest first, and those of them that are in time. */
+  private final SequencedSet<Run> unsettled = new LinkedHashSet<>();
+
+  private final SequencedSet<Run> inTime = new LinkedHashSet<>();
+  private int stoppedJobs;
+
+  Route(Term term, Moves all, Neighbour neighbour) {
+    this.term = term;
+    this.all = all;
+    this.neighbour = neighbour;
+    this.waiting = new Waiting(term, all, this);
+    var packer = new EnvelopePacker(term, neighbour.zone());
+    this.express = new Outbox<>(term.host(), () -> neighbour.channel(Lane.EXPRESS), packer);
+    this.bulk = new Outbox<>(term.host(), () -> neighbour.channel(Lane.BULK), packer);
+  }
+
+  public String zone() {
+    return neighbour.zone();
+  }
+
+  public Neighbour neighbour() {
+    return neighbour;
+  }
+
+  Waiting waiting() {
+    return waiting;
+  }
+
+  /** Whether another job may be sealed to it. */
+  public boolean isOpen() {
+    return !neighbour.isSilent() && !neighbour.hasUnheardPolicy() && vacancies() > 0;
+  }
+
+  int vacancies() {
+    return term.setting(Setting.MAX_UNSETTLED_PER_LINK)
+        - term.state().transfers().countTo(zone())
+        - stoppedJobs;
+  }
+
+  /**
+   * Whether another run may start. Small states wait only for a destination that has shown itself
+   * to be behind, so no burst of them meets a window that has yet to open.
+   */
+  boolean hasRoom(Traffic traffic) {
+    return all.stopped.isBelow(STOPPED_BYTES, traffic)
+        && (load.isBelow(window.bytes(), traffic) || (traffic == Traffic.SMALL && !isLate()));
+  }
+
+  private boolean isLate() {
+    Pulse pulse = neighbour.pulse();
+    return neighbour.channel(Lane.EXPRESS).oldestSentMs()
+        < pulse.heardMs() - pulse.leastRoundTripMs() - LATE_MS;
+  }
+
+  /** The bytes that are on their way, and that the destination's advert cannot yet show. */
+  public long bytesOnTheWay() {
+    return load.total();
+  }
+
+  boolean isWindowInUse() {
+    return 2 * bytesOnTheWay() >= window.bytes();
+  }
+
+  /** Takes a move into a run that is about to start. */
+  void admit(Run run, Move move) {
+    run.add(move);
+    stoppedJobs++;
+    all.stopped.add(move);
+    weigh(move);
+  }
+
+  private void weigh(Move move) {
+    move.weighs = true;
+    load.add(move);
+  }
+
+  /** The move has its verdict, or will never get one. */
+  void release(Move move) {
+    if (move.weighs) {
+      move.weighs = false;
+      load.remove(move);
+    }
+  }
+
+  void onSealed(Run run) {
+    stoppedJobs -= run.moves.size();
+    boolean cancelled = all.isCancelled(run.cause);
+    for (Move move : run.moves) {
+      all.stopped.remove(move);
+      move.reclaiming |= cancelled;
+      outbox(move).add(move);
+    }
+    track(run);
+  }
+
+  /** R4. New runs overtake these. */
+  void resume(Run run) {
+    for (Move move : run.moves) {
+      weigh(move);
+      outbox(move).addAgain(move);
+    }
+    track(run);
+  }
+
+  private void track(Run run) {
+    if (!run.isSettled()) {
+      unsettled.add(run);
+      inTime.add(run);
+    }
+  }
+
+  /** A handoff waits for the destination and the sink at once. */
+  void onDone(int bytes, long tookMs) {
+    window.onDone(
+        bytes, tookMs, Math.max(neighbour.pulse().leastRoundTripMs(), all.sinkRoundTripMs()));
+  }
+
+  void onSettled(Run run) {
+    unsettled.remove(run);
+    inTime.remove(run);
+  }
+
+  void askAgain(Move move) {
+    outbox(move).addLater(move);
+  }
+
+  /** R2: this only asks. The reclaim may overtake its envelope. */
+  void reclaim(Move move) {
+    move.reclaiming = true;
+    express.addAgain(move);
+  }
+
+  /** Behind a small envelope a reclaim would be only a copy, so it waits for that to be lost. */
+  private void giveUp(Run run) {
+    for (Move move : run.moves) {
+      if (!run.hasSmallStates && !move.reclaiming) {
+        reclaim(move);
+      }
+      move.reclaiming = true;
+    }
+  }
+
+  void reclaimCancelled() {
+    unsettled.stream().filter(run -> all.isCancelled(run.cause)).forEach(this::giveUp);
+  }
+
+  /** How many of a drain's jobs are stopped on their way here, with no verdict. */
+  long countSealed(String drain) {
+    return unsettled.stream()
+        .filter(run -> run.cause.drain().equals(drain))
+        .flatMap(run -> run.moves.stream())
+        .filter(Move::awaitsVerdict)
+        .count();
+  }
+
+  private Outbox<Move, PeerCall, PeerAnswer> outbox(Move move) {
+    return move.run().traffic.lane() == Lane.EXPRESS ? express : bulk;
+  }
+
+  public long oldestAgeMs() {
+    return unsettled.isEmpty() ? 0 : term.nowMs() - sealedMs(unsettled.getFirst());
+  }
+
+  private static long sealedMs(Run run) {
+    return run.enteredMs(Run.Phase.SIGNING);
+  }
+
+  Durations handoffs() {
+    return handoffs;
+  }
+
+  public LinkInfo.Builder describe() {
+    return LinkInfo.newBuilder().setWaiting(waiting.count()).setHandoff(handoffs.describe());
+  }
+
+  boolean isIdle() {
+    return unsettled.isEmpty() && stoppedJobs == 0 && waiting.count() == 0;
+  }
+
+  void tick() {
+    waiting.tick();
+    long reclaimBeforeMs = term.nowMs() - term.setting(Setting.RECLAIM_AFTER_MS);
+    while (!inTime.isEmpty() && sealedMs(inTime.getFirst()) < reclaimBeforeMs) {
+      giveUp(inTime.removeFirst());
+    }
+  }
+
+  void flush() {
+    waiting.flush();
+    express.flush();
+    bulk.flush();
+  }
+}

@@ -1,0 +1,250 @@
+package custody.core.moves;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import custody.core.leader.Term;
+import custody.core.log.Checkpoint;
+import custody.core.log.Command;
+import custody.core.log.SealJobs;
+import custody.core.rows.Transfer;
+import custody.core.workers.Workers;
+import custody.core.zone.Applied;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Jobs that go to one zone together: one Stop, one log command, one signature and one message. A
+ * lone move is a run of one. Each job still gets its own Seal and its own verdict.
+ */
+public final class Run {
+  public static final int MAX_JOBS = 512;
+  static final int MAX_BYTES = 256 << 10;
+
+  /** In order. A job that cannot go on drops out, and a run with no job left is done. */
+  enum Phase {
+    /** Unsealed, with its jobs running. */
+    WAITING,
+    /** The workers have been asked for the states (R7). */
+    STOPPING,
+    /** The Seals are on their way through the log. */
+    SEALING,
+    /** A quorum has yet to sign a tree that has them (R9). */
+    SIGNING,
+    /** Sent to the destination for its verdicts, and to the sink to end the epochs (R2, R6). */
+    IN_FLIGHT,
+    /** Everyone has been answered. Settlements follow, in later entries. */
+    DONE
+  }
+
+  final Route route;
+  final Cause cause;
+  final Traffic traffic;
+  final boolean hasSmallStates;
+  final List<Move> moves = new ArrayList<>(1);
+
+  private final Term term;
+  private final Map<Phase, Long> enteredMs = new EnumMap<>(Phase.class);
+  private Phase phase = Phase.WAITING;
+  private boolean timed;
+  private boolean filledWindow;
+  private long advertVersion;
+  private int bytes;
+  private int unapplied;
+  private int unanswered;
+  private int unsettled;
+
+  /** It takes jobs whose states are about this size. */
+  Run(Term term, Route route, Cause cause, int stateBytes) {
+    this.term = term;
+    this.route = route;
+    this.cause = cause;
+    this.traffic = Traffic.of(cause, stateBytes);
+    this.hasSmallStates = Traffic.isSmall(stateBytes);
+    enter(Phase.WAITING);
+  }
+
+  public String to() {
+    return route.zone();
+  }
+
+  /** The version of the destination's advert by which its jobs were sent. */
+  public long advertVersion() {
+    return advertVersion;
+  }
+
+  Phase phase() {
+    return phase;
+  }
+
+  boolean isSealed() {
+    return phase.compareTo(Phase.SEALING) > 0;
+  }
+
+  long enteredMs(Phase entered) {
+    return requireNonNull(enteredMs.get(entered));
+  }
+
+  /** Whether this leader started it and has sent it. */
+  boolean isTimed() {
+    return timed;
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  /** A big state that someone is waiting for travels alone. */
+  boolean takes(Move move) {
+    return moves.isEmpty()
+        || (moves.size() < MAX_JOBS
+            && bytes + weight(move) <= MAX_BYTES
+            && (hasSmallStates || cause.isDrain()));
+  }
+
+  void add(Move move) {
+    move.join(this);
+    moves.add(move);
+    bytes += weight(move);
+  }
+
+  private int weight(Move move) {
+    return move.bytes + cause.reason().length();
+  }
+
+  /** Empties a waiting run, so that its moves can be sorted anew. */
+  List<Move> takeAll() {
+    List<Move> all = List.copyOf(moves);
+    moves.clear();
+    bytes = 0;
+    return all;
+  }
+
+  /** Its jobs must have been checked against both zones' policies in this same turn. */
+  void start(Workers workers, Moves all) {
+    enter(Phase.STOPPING);
+    advertVersion = route.neighbour().advertVersion();
+    unanswered = moves.size();
+    var seals =
+        SealJobs.newBuilder()
+            .setTo(to())
+            .setRequestedBy(cause.requestedBy())
+            .setReason(cause.reason())
+            .setRequestId(cause.drain())
+            .setDrain(cause.drain())
+            .setStoppedMs(term.host().wallMs())
+            .setPolicyVersion(term.state().policy().getVersion())
+            .setPeerPolicyVersion(
+                term.state().peers().get(to()).getAdvert().getPolicy().getVersion())
+            .build();
+    workers.stop(
+        Lists.transform(moves, move -> move.job),
+        stopped -> seal(seals, stopped.checkpoints(), all, () -> workers.release(stopped)));
+  }
+
+  /** States may have grown since they were last stored, and then need several commands. */
+  private void seal(SealJobs shared, List<Checkpoint> checkpoints, Moves all, Runnable release) {
+    enter(Phase.SEALING);
+    for (int next = 0; next < moves.size(); ) {
+      int first = next;
+      SealJobs.Builder command = shared.toBuilder();
+      for (int size = 0; next < moves.size() && size < MAX_BYTES; next++) {
+        Move move = moves.get(next);
+        command.addJobs(move.job).addEpochs(move.epoch).addCheckpoints(checkpoints.get(next));
+        if (!cause.isDrain()) {
+          command.addRequestIds(move.requestId);
+        }
+        size += checkpoints.get(next).getState().size();
+      }
+      propose(command.build(), moves.subList(first, next), all, release);
+    }
+  }
+
+  private void propose(SealJobs command, List<Move> part, Moves all, Runnable release) {
+    unapplied++;
+    Consumer<Applied> onApplied =
+        applied -> {
+          onSealed(command, part, all.takeSealed(applied.leaves().size()));
+          if (--unapplied == 0) {
+            release.run();
+            send(all);
+          }
+        };
+    if (traffic == Traffic.SMALL && command.getSerializedSize() <= MAX_BYTES) {
+      term.proposals().submit(Command.newBuilder().setSeal(command), onApplied);
+    } else {
+      term.proposals().submitBulk(Command.newBuilder().setSeal(command), onApplied);
+    }
+  }
+
+  /** The log has left out any job that could no longer be sealed. */
+  private void onSealed(SealJobs command, List<Move> part, List<Transfer> transfers) {
+    for (int i = 0, next = 0; next < transfers.size(); i++) {
+      Move move = part.get(i);
+      Transfer transfer = transfers.get(next);
+      if (transfer.getSeal().getJob().equals(move.job)) {
+        next++;
+        unsettled++;
+        move.transfer = transfer;
+        Checkpoint handed = command.getCheckpoints(i);
+        if (handed.getStep() > 0 && handed.getStep() == transfer.getStay().getStep()) {
+          move.state = handed.getState();
+        }
+      }
+    }
+  }
+
+  private void send(Moves all) {
+    enter(Phase.SIGNING);
+    route.onSealed(this);
+    for (Move move : moves) {
+      if (move.transfer == null) {
+        all.end(move, null);
+      }
+    }
+  }
+
+  /** R4: takes over moves that were sealed before this leader's time. */
+  void inherit(long sealedMs) {
+    advertVersion = route.neighbour().advertVersion();
+    unsettled = (int) moves.stream().filter(move -> move.transfer != null).count();
+    phase = Phase.SIGNING;
+    enteredMs.put(phase, sealedMs);
+  }
+
+  void onSent() {
+    if (phase == Phase.SIGNING) {
+      enter(Phase.IN_FLIGHT);
+      timed = unanswered > 0;
+      filledWindow = timed && route.isWindowInUse();
+    }
+  }
+
+  /** Counts the first answer to each move of a run that this leader started. */
+  void onAnswered() {
+    if (unanswered > 0 && --unanswered == 0) {
+      if (filledWindow) {
+        route.onDone(bytes, term.nowMs() - enteredMs(Phase.IN_FLIGHT));
+      }
+      enter(Phase.DONE);
+    }
+  }
+
+  boolean isSettled() {
+    return unsettled == 0;
+  }
+
+  void onSettled() {
+    if (--unsettled == 0) {
+      route.onSettled(this);
+    }
+  }
+
+  private void enter(Phase next) {
+    phase = next;
+    enteredMs.put(next, term.nowMs());
+  }
+}

@@ -1,0 +1,182 @@
+package custody.core.moves;
+
+import custody.core.Setting;
+import custody.core.leader.JobView;
+import custody.core.leader.Term;
+import custody.core.rows.JobRow;
+import custody.core.zone.Confirmations;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The requested runs that have yet to start towards one destination. Their jobs are running. */
+final class Waiting {
+  /** About a second's work. A longer line would only delay the answer that the zone is full. */
+  static final int MAX_MOVES = 12_288;
+
+  /** Moves that wait out a cut or an election are no sign of overload. */
+  static final int MAX_MOVES_AFTER_FAULT = 50_000;
+
+  private static final int LOOK_EVERY_MS = 100;
+
+  private final Term term;
+  private final Moves all;
+  private final Route route;
+  private final Map<Traffic, Deque<Run>> lines = new EnumMap<>(Traffic.class);
+
+  /** Runs that the sink holds up, which must not hold up the rest. */
+  private final Deque<Run> forSink = new ArrayDeque<>();
+
+  private final Queue<Run> toLookAt = new ArrayDeque<>();
+  private long lookedMs = Long.MIN_VALUE / 2;
+  private int count;
+
+  Waiting(Term term, Moves all, Route route) {
+    this.term = term;
+    this.all = all;
+    this.route = route;
+  }
+
+  int count() {
+    return count;
+  }
+
+  boolean isFull() {
+    boolean isSteady =
+        !route.neighbour().isSilent()
+            && term.nowMs() - route.neighbour().pulse().heardSinceMs()
+                > term.setting(Setting.SILENT_AFTER_MS);
+    return count >= (isSteady ? MAX_MOVES : MAX_MOVES_AFTER_FAULT);
+  }
+
+  void add(Cause cause, Move move) {
+    if (count++ == 0 && route.neighbour().isSilent()) {
+      term.host().hurry(route.zone());
+    }
+    append(line(Traffic.of(cause, move.stateBytes)), cause, move);
+  }
+
+  private Deque<Run> line(Traffic traffic) {
+    return lines.computeIfAbsent(traffic, _ -> new ArrayDeque<>());
+  }
+
+  private void append(Deque<Run> line, Cause cause, Move move) {
+    Run last = line.peekLast();
+    if (last == null
+        || !last.cause.equals(cause)
+        || last.traffic != Traffic.of(cause, move.stateBytes)
+        || !last.takes(move)) {
+      last = new Run(term, route, cause, move.stateBytes);
+      line.add(last);
+    }
+    last.add(move);
+  }
+
+  /** Ends a move that is still in one of these runs. */
+  void drop(Move move) {
+    count--;
+    all.end(move, null);
+  }
+
+  /** What a waiting move waits for. */
+  String reason(String job) {
+    String zone = route.zone();
+    if (route.neighbour().isSilent()) {
+      return zone + ", which is silent";
+    }
+    String sink = awaitedFromSink(job, term.state().jobs().get(job));
+    if (sink != null) {
+      return sink;
+    } else if (route.neighbour().hasUnheardPolicy()) {
+      return zone + "'s new policy";
+    }
+    return "earlier moves to " + zone;
+  }
+
+  private @Nullable String awaitedFromSink(String job, JobRow row) {
+    if (!Confirmations.hasRoom(row) && !Confirmations.hasRoom(term.jobs().get(job))) {
+      return "the sink, which has not confirmed the job's last records";
+    }
+    return all.destinations().couldPay(job, route.zone())
+        ? null
+        : "the sink, which has not said that it knows " + route.zone();
+  }
+
+  void flush() {
+    if (count > 0) {
+      lines.forEach((traffic, line) -> {
+        while (!line.isEmpty() && route.isOpen() && route.hasRoom(traffic)) {
+          start(line.remove(), line);
+        }
+      });
+    }
+  }
+
+  private void start(Run run, Deque<Run> line) {
+    var rest =
+        new Run(term, route, run.cause, run.moves.isEmpty() ? 0 : run.moves.getFirst().stateBytes);
+    int vacancies = route.vacancies();
+    for (Move move : run.takeAll()) {
+      JobRow row = term.state().jobs().get(move.job);
+      if (hasEnded(move, row)) {
+        continue;
+      }
+      if (awaitedFromSink(move.job, row) != null) {
+        append(forSink, run.cause, move);
+      } else if (vacancies-- > 0) {
+        count--;
+        term.state().jobs().keepAtHand(move.job);
+        route.admit(run, move);
+      } else {
+        rest.add(move);
+      }
+    }
+    if (!rest.moves.isEmpty()) {
+      line.addFirst(rest);
+    }
+    all.start(run);
+  }
+
+  /** Ends the move if it has run out of time, or could no longer be sealed. */
+  private boolean hasEnded(Move move, JobRow row) {
+    if (move.listener != null
+        && (!JobView.holds(row, move.epoch)
+            || term.nowMs() >= move.deadlineMs
+            || all.destinations().obstacle(row.getHead(), route.zone()) != null)) {
+      drop(move);
+    }
+    return move.listener == null;
+  }
+
+  /** Looks over a run's worth of moves at a time, since the lines may be long. */
+  void tick() {
+    if (toLookAt.isEmpty() && term.nowMs() - lookedMs >= LOOK_EVERY_MS) {
+      lookedMs = term.nowMs();
+      for (Deque<Run> line : lines.values()) {
+        line.removeIf(run -> run.moves.isEmpty());
+        toLookAt.addAll(line);
+      }
+    }
+    for (int left = Run.MAX_JOBS; left > 0 && !toLookAt.isEmpty(); ) {
+      Run run = toLookAt.remove();
+      if (run.phase() == Run.Phase.WAITING) {
+        left -= run.moves.size();
+        run.takeAll().stream()
+            .filter(move -> !hasEnded(move, term.state().jobs().get(move.job)))
+            .forEach(run::add);
+      }
+    }
+    for (int left = Run.MAX_JOBS; left > 0 && hasRested(forSink.peek()); ) {
+      Run run = forSink.remove();
+      left -= run.moves.size();
+      line(run.traffic).add(run);
+    }
+  }
+
+  private boolean hasRested(@Nullable Run run) {
+    return run != null && term.nowMs() - run.enteredMs(Run.Phase.WAITING) >= LOOK_EVERY_MS;
+  }
+}

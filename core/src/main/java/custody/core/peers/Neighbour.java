@@ -1,0 +1,226 @@
+package custody.core.peers;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.Advert;
+import custody.api.Certificate;
+import custody.api.ConsistencyReply;
+import custody.api.Fence;
+import custody.api.GetConsistencyRequest;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Ping;
+import custody.api.Pong;
+import custody.core.Setting;
+import custody.core.leader.Lane;
+import custody.core.leader.Term;
+import custody.core.log.Command;
+import custody.core.rows.PeerRow;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+
+/** Keeps up with one other zone: whether it answers, what it advertises, and its checkpoints. */
+public final class Neighbour {
+  private static final int IDLE_PING_MS = 1000;
+  private static final int NEWS_PING_MS = 200;
+  private static final int REFRESH_PATIENCE_MS = 1500;
+
+  /** A site, a roster and three rules at their limits take about half of this. */
+  private static final int MAX_ADVERT_BYTES = 384 << 10;
+
+  private record Refresh(long askedMs, Runnable action) {}
+
+  private final Term term;
+  private final String zone;
+  private final Pulse pulse;
+  private final Map<Lane, Channel<PeerCall, PeerAnswer>> channels = new EnumMap<>(Lane.class);
+  private final Queue<Refresh> refreshes = new ArrayDeque<>();
+  private final long metMs;
+  private long pingedMs = Long.MIN_VALUE / 2;
+  private long witnessAtMs;
+  private long shardsReached;
+  private boolean hasAdvert;
+  private boolean learning;
+  private long refusedByVersion;
+  private long refusedMs;
+
+  Neighbour(Term term, String zone) {
+    this.term = term;
+    this.zone = zone;
+    this.pulse = new Pulse(term::nowMs, () -> term.setting(Setting.SILENT_AFTER_MS));
+    this.metMs = term.nowMs();
+    for (Lane lane : Lane.values()) {
+      channels.put(lane, new Channel<>(channels.size(), term::nowMs, wire(lane)));
+    }
+    // Spread out, so that the zones do not all ask at once.
+    int spread = (term.state().name() + zone).hashCode() * 7919;
+    witnessAtMs = term.nowMs() + Math.floorMod(spread, term.setting(Setting.WITNESS_EVERY_MS));
+  }
+
+  private Channel.Wire<PeerCall> wire(Lane lane) {
+    return new Channel.Wire<>() {
+      @Override
+      public boolean send(long id, PeerCall call) {
+        return term.host().toPeer(zone, lane, call.toBuilder().setId(id).build());
+      }
+
+      @Override
+      public boolean fence(long id) {
+        return send(id, PeerCall.newBuilder().setFence(Fence.getDefaultInstance()).build());
+      }
+    };
+  }
+
+  public String zone() {
+    return zone;
+  }
+
+  public Pulse pulse() {
+    return pulse;
+  }
+
+  public Channel<PeerCall, PeerAnswer> channel(Lane lane) {
+    return requireNonNull(channels.get(lane));
+  }
+
+  public boolean isSilent() {
+    hasAdvert = hasAdvert || advertVersion() > 0;
+    return pulse.isSilent() || !hasAdvert;
+  }
+
+  /** Whether it is too early for its silence to mean anything. */
+  public boolean isDialling() {
+    return isSilent() && term.nowMs() - metMs <= term.setting(Setting.SILENT_AFTER_MS);
+  }
+
+  /** Whether it has just been heard, and said that it reaches this shard of the sink. */
+  boolean canRelay(int shard) {
+    return (shardsReached & (1L << shard)) != 0 && pulse.silenceMs() < 2L * IDLE_PING_MS;
+  }
+
+  /** Runs the action once a ping sent from now on has brought the advert up to date, or is late. */
+  public void afterRefresh(Runnable action) {
+    refreshes.add(new Refresh(term.nowMs(), action));
+    ping(1);
+  }
+
+  /** Whether the logged advert is the one that it gave a ping sent at that time or later. */
+  public boolean isFreshSince(long timeMs) {
+    return pulse.echoedMs() >= timeMs && !learning;
+  }
+
+  /** It has used a roster that this zone does not know. */
+  public void askForNews() {
+    ping(NEWS_PING_MS);
+  }
+
+  public void onAbort(long policyVersion) {
+    refusedByVersion = Math.max(refusedByVersion, policyVersion);
+    refusedMs = term.nowMs();
+  }
+
+  /** Whether it has refused a job by a policy that this zone has yet to hear. */
+  public boolean hasUnheardPolicy() {
+    return refusedByVersion > 0
+        && refusedByVersion > row().getAdvert().getPolicy().getVersion()
+        && !isFreshSince(refusedMs);
+  }
+
+  public void onConnected(Lane lane) {
+    onHeard();
+    if (lane == Lane.EXPRESS) {
+      ping(0);
+    }
+    channel(lane).onReplaced();
+  }
+
+  public void onAnswer(PeerAnswer answer) {
+    onHeard();
+    if (answer.hasPong()) {
+      onPong(answer.getPong());
+    } else if (answer.hasWitness()) {
+      onConsistency(answer.getWitness());
+    } else {
+      channels.values().forEach(it -> it.onAnswer(answer.getId(), answer, answer.hasRefusal()));
+    }
+  }
+
+  private void onHeard() {
+    if (pulse.isSilent()) {
+      shardsReached = 0;
+    }
+    pulse.onHeard();
+  }
+
+  private void onPong(Pong pong) {
+    pulse.onEcho(pong.getSentMs());
+    shardsReached = pong.getShardsReachable();
+    Advert advert = pong.getAdvert();
+    if (!learning
+        && advert.getVersion() > advertVersion()
+        && advert.getSerializedSize() <= MAX_ADVERT_BYTES
+        && advert.getSite().getName().equals(zone)) {
+      learning = true;
+      term.proposals()
+          .submit(
+              Command.newBuilder().setLearnAdvert(advert),
+              _ -> {
+                learning = false;
+                endRefreshes();
+              });
+    }
+    endRefreshes();
+  }
+
+  private void onConsistency(ConsistencyReply reply) {
+    Certificate certificate = reply.getCertificate();
+    if (certificate.getZone().equals(zone)
+        && !certificate.getRoot().equals(row().getWitnessed().getRoot())) {
+      term.proposals().submitUnhurried(Command.newBuilder().setWitness(reply), _ -> {});
+    }
+  }
+
+  void tick(long nowMs) {
+    endRefreshes();
+    for (Channel<PeerCall, PeerAnswer> channel : channels.values()) {
+      channel.tick(pulse.roundTripMs());
+    }
+    if (nowMs - pingedMs >= NEWS_PING_MS) {
+      ping(hasUnheardPolicy() ? NEWS_PING_MS : IDLE_PING_MS);
+    }
+    if (nowMs >= witnessAtMs && !isSilent() && !row().hasAlarm()) {
+      witnessAtMs = nowMs + term.setting(Setting.WITNESS_EVERY_MS);
+      var ask = GetConsistencyRequest.newBuilder().setOldSize(row().getWitnessed().getSize());
+      term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setWitness(ask).build());
+    }
+  }
+
+  private void ping(int unlessWithinMs) {
+    if (term.nowMs() - pingedMs >= unlessWithinMs) {
+      pingedMs = term.nowMs();
+      var ping = Ping.newBuilder().setSentMs(pingedMs).setAdvertVersion(advertVersion());
+      term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setPing(ping).build());
+    }
+  }
+
+  private void endRefreshes() {
+    while (!refreshes.isEmpty() && isOver(refreshes.element())) {
+      refreshes.remove().action().run();
+    }
+  }
+
+  private boolean isOver(Refresh refresh) {
+    return isFreshSince(refresh.askedMs())
+        || term.nowMs() - refresh.askedMs() > REFRESH_PATIENCE_MS;
+  }
+
+  public long advertVersion() {
+    return row().getAdvert().getVersion();
+  }
+
+  private PeerRow row() {
+    return term.state().peers().get(zone);
+  }
+}

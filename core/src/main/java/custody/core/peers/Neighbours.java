@@ -1,0 +1,48 @@
+package custody.core.peers;
+
+import custody.core.leader.Term;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Every other zone. */
+public final class Neighbours {
+  private final Term term;
+  private final Map<String, Neighbour> byZone = new HashMap<>();
+  private final List<Neighbour> all = new ArrayList<>();
+  private int sitesKnown;
+
+  public Neighbours(Term term) {
+    this.term = term;
+  }
+
+  public Neighbour get(String zone) {
+    Neighbour neighbour = byZone.get(zone);
+    if (neighbour == null) {
+      neighbour = new Neighbour(term, zone);
+      byZone.put(zone, neighbour);
+      all.add(neighbour);
+    }
+    return neighbour;
+  }
+
+  /** The nearest zone that can pass a call on to this shard of the sink, if there is one. */
+  @Nullable Neighbour relay(int shard) {
+    return all.stream()
+        .filter(neighbour -> neighbour.canRelay(shard))
+        .min(Comparator.comparingInt(neighbour -> neighbour.pulse().roundTripMs()))
+        .orElse(null);
+  }
+
+  public void tick() {
+    if (sitesKnown != term.state().trust().sites().size()) {
+      sitesKnown = term.state().trust().sites().size();
+      term.state().otherZones().forEach(this::get);
+    }
+    long nowMs = term.nowMs();
+    List.copyOf(all).forEach(neighbour -> neighbour.tick(nowMs));
+  }
+}

@@ -1,0 +1,67 @@
+package custody.core.peers;
+
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+
+/** Whether another site answers, since when, and how fast. */
+public final class Pulse {
+  private final LongSupplier clockMs;
+  private final IntSupplier silentAfterMs;
+  private long heardMs = Long.MIN_VALUE / 2;
+  private long heardSinceMs = Long.MAX_VALUE;
+  private long echoedMs = Long.MIN_VALUE;
+  private int roundTripMs;
+  private int leastRoundTripMs = Integer.MAX_VALUE;
+
+  Pulse(LongSupplier clockMs, IntSupplier silentAfterMs) {
+    this.clockMs = clockMs;
+    this.silentAfterMs = silentAfterMs;
+  }
+
+  public boolean isSilent() {
+    return silenceMs() > silentAfterMs.getAsInt();
+  }
+
+  long silenceMs() {
+    return clockMs.getAsLong() - heardMs;
+  }
+
+  public long heardMs() {
+    return heardMs;
+  }
+
+  /** When its last silence ended. */
+  public long heardSinceMs() {
+    return heardSinceMs;
+  }
+
+  /** When the newest ping that it has answered was sent. */
+  long echoedMs() {
+    return echoedMs;
+  }
+
+  public int roundTripMs() {
+    return roundTripMs;
+  }
+
+  /** Since its last silence. Pings queue too, and a busy site must not pass for a distant one. */
+  public int leastRoundTripMs() {
+    return Math.min(leastRoundTripMs, roundTripMs);
+  }
+
+  void onHeard() {
+    if (isSilent()) {
+      heardSinceMs = clockMs.getAsLong();
+      leastRoundTripMs = Integer.MAX_VALUE;
+    }
+    heardMs = clockMs.getAsLong();
+  }
+
+  void onEcho(long sentMs) {
+    if (sentMs > echoedMs) {
+      echoedMs = sentMs;
+      roundTripMs = Math.clamp(clockMs.getAsLong() - sentMs, 0, Integer.MAX_VALUE);
+      leastRoundTripMs = Math.min(leastRoundTripMs, roundTripMs);
+    }
+  }
+}

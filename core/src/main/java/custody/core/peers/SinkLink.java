@@ -1,0 +1,215 @@
+package custody.core.peers;
+
+import custody.api.AdvanceRequest;
+import custody.api.PeerCall;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.ShardView;
+import custody.core.Lru;
+import custody.core.leader.Lane;
+import custody.core.leader.Term;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps up with one shard of the sink, and calls it directly or through a peer. */
+public final class SinkLink {
+  private static final int IDLE_PROBE_MS = 500;
+  private static final int UNREACHABLE_AFTER_MS = 1500;
+
+  /** The shard's reply, or what a peer says that it was. */
+  public record Said(Reply reply, boolean relayed) {}
+
+  private final Term term;
+  private final Neighbours neighbours;
+  private final int shard;
+  private final MarkKeeper marks;
+  private final Pulse pulse;
+  private final Channel<Request, Said> direct;
+  private final Channel<Request, Said> relayed;
+  private final Lru<Long, Long> probesSentMs = new Lru<>(64);
+
+  /** No channel has ids like these. */
+  private long lastProbeId = Channel.ID_STEP - 2;
+
+  private ShardView view = ShardView.getDefaultInstance();
+  private long viewedMs = Long.MIN_VALUE;
+  private @Nullable Neighbour relay;
+  private long probedMs = Long.MIN_VALUE / 2;
+  private long calendarMs;
+  private long calendarHeardMs;
+
+  SinkLink(Term term, Neighbours neighbours, int shard) {
+    this.shard = shard;
+    this.term = term;
+    this.neighbours = neighbours;
+    this.marks = new MarkKeeper(term, shard);
+    this.pulse = new Pulse(term::nowMs, () -> UNREACHABLE_AFTER_MS);
+    this.direct = new Channel<>(0, term::nowMs, wire(this::send));
+    this.relayed = new Channel<>(1, term::nowMs, wire(this::relay));
+    // A new leader tries the sink itself before it troubles a peer.
+    pulse.onHeard();
+  }
+
+  private Channel.Wire<Request> wire(Predicate<Request.Builder> sender) {
+    return new Channel.Wire<>() {
+      @Override
+      public boolean send(long id, Request call) {
+        return sender.test(call.toBuilder().setId(id));
+      }
+
+      @Override
+      public boolean fence(long id) {
+        return sender.test(
+            Request.newBuilder().setId(id).setAdvance(emptyAdvance().setFence(true)));
+      }
+    };
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public Pulse pulse() {
+    return pulse;
+  }
+
+  public boolean isReachable() {
+    return !pulse.isSilent();
+  }
+
+  /**
+   * R12: how long until a due time, by this zone's clock or the shard's, whichever is ahead. Too
+   * short a wait costs one refused write, and too long a one makes a payment late.
+   */
+  public long waitMs(long dueMs) {
+    long shardMs = calendarMs == 0 ? 0 : calendarMs + term.nowMs() - calendarHeardMs;
+    return Math.max(0, dueMs - Math.max(shardMs, term.host().wallMs()));
+  }
+
+  public List<String> writtenOff() {
+    return view.getWrittenOffList();
+  }
+
+  /** Whether it has been heard, and did not list the zone among those that can pay. */
+  public boolean lacks(String zone) {
+    return view.getVersion() > 0 && !view.getZonesList().contains(zone);
+  }
+
+  /** Whether it answers, and lets this zone's jobs pay. */
+  boolean serves() {
+    return isReachable() && view.getZonesList().contains(term.state().name());
+  }
+
+  /**
+   * Whether its jobs could pay in another zone. That zone's own word will do, so that a leader
+   * which is new, or cut off from the sink, can seal. A zone is written off while it is silent, so
+   * a view from before it was heard again says nothing.
+   */
+  public boolean accepts(String zone) {
+    Neighbour neighbour = neighbours.get(zone);
+    return neighbour.canRelay(shard)
+        ? !writtenOff().contains(zone)
+        : viewedMs >= neighbour.pulse().heardSinceMs() && !lacks(zone);
+  }
+
+  public AdvanceRequest.Builder emptyAdvance() {
+    return AdvanceRequest.newBuilder()
+        .setZone(term.state().name())
+        .setRoster(term.state().roster().note())
+        .setViewVersion(view.getVersion());
+  }
+
+  public Channel<Request, Said> direct() {
+    return direct;
+  }
+
+  /** R6: advances go through a peer while the sink cannot be reached. */
+  public Channel<Request, Said> forAdvances() {
+    return isReachable() ? direct : relayed;
+  }
+
+  /** Makes one call, which is not repeated. The listener hears its reply, or that it was lost. */
+  public void ask(Request request, Consumer<Reply> onReply, Runnable onLost) {
+    var outcome =
+        new Channel.Outcome<Said>() {
+          @Override
+          public void onAnswer(Said said) {
+            onReply.accept(said.reply());
+          }
+
+          @Override
+          public void onLost() {
+            onLost.run();
+          }
+        };
+    if (!isReachable() || !direct.isOpen() || !direct.send(request, outcome)) {
+      onLost.run();
+    }
+  }
+
+  /** R14: what was asked before may have been answered by a sink that has since been restored. */
+  public void onConnected() {
+    pulse.onHeard();
+    probedMs = Long.MIN_VALUE / 2;
+    direct.onReplaced();
+    relayed.onReplaced();
+  }
+
+  public void onReply(Reply reply) {
+    pulse.onHeard();
+    marks.onReply(reply);
+    hearCalendar(reply);
+    Long probeMs = probesSentMs.get(reply.getId());
+    if (probeMs == null) {
+      direct.onAnswer(reply.getId(), new Said(reply, false), reply.hasRefusal());
+      return;
+    }
+    pulse.onEcho(probeMs);
+    if (reply.getAdvance().getView().getVersion() > view.getVersion()) {
+      view = reply.getAdvance().getView();
+    }
+    if (reply.hasAdvance() && view.getVersion() > 0) {
+      viewedMs = Math.max(viewedMs, probeMs);
+    }
+  }
+
+  public void onRelayed(Reply reply) {
+    if (!isReachable()) {
+      hearCalendar(reply);
+      relayed.onAnswer(reply.getId(), new Said(reply, true), reply.hasRefusal());
+    }
+  }
+
+  private void hearCalendar(Reply reply) {
+    if (reply.getAdvance().getTimeMs() > 0) {
+      calendarMs = reply.getAdvance().getTimeMs();
+      calendarHeardMs = term.nowMs();
+    }
+  }
+
+  public void tick() {
+    (isReachable() ? relayed : direct).abandon();
+    forAdvances().tick(pulse.roundTripMs());
+    if (term.nowMs() - probedMs >= IDLE_PROBE_MS) {
+      probedMs = term.nowMs();
+      lastProbeId += Channel.ID_STEP;
+      probesSentMs.put(lastProbeId, probedMs);
+      send(Request.newBuilder().setId(lastProbeId).setAdvance(emptyAdvance()));
+    }
+  }
+
+  private boolean send(Request.Builder request) {
+    return term.host().toSink(shard, marks.showIn(request));
+  }
+
+  /** It keeps to one peer, since a fence through another says nothing of the calls before it. */
+  private boolean relay(Request.Builder request) {
+    if (relay == null || !relay.canRelay(shard)) {
+      relay = neighbours.relay(shard);
+    }
+    PeerCall call = PeerCall.newBuilder().setRelay(request).setShard(shard).build();
+    return relay != null && term.host().toPeer(relay.zone(), Lane.EXPRESS, call);
+  }
+}

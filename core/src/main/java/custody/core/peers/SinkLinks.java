@@ -1,0 +1,53 @@
+package custody.core.peers;
+
+import custody.api.Shards;
+import custody.core.leader.Term;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The link to each of the sink's shards. */
+public record SinkLinks(Shards shards, List<SinkLink> all) {
+  public SinkLinks(Term term, Neighbours neighbours, Shards shards) {
+    this(
+        shards,
+        IntStream.range(0, shards.count())
+            .mapToObj(i -> new SinkLink(term, neighbours, i))
+            .toList());
+  }
+
+  public SinkLink get(int shard) {
+    return all.get(shard);
+  }
+
+  public SinkLink of(String job) {
+    return all.get(shards.indexOf(job));
+  }
+
+  public long waitMs(String job, long dueMs) {
+    return get(shards.indexOf(job)).waitMs(dueMs);
+  }
+
+  /** A peer may name any number. */
+  public boolean has(int shard) {
+    return shard >= 0 && shard < all.size();
+  }
+
+  /** Whether every shard is. */
+  public boolean isReachable() {
+    return all.stream().allMatch(SinkLink::isReachable);
+  }
+
+  /** A bit for each shard that answers, and lets this zone's jobs pay. */
+  public long reachable() {
+    return all.stream().filter(SinkLink::serves).mapToLong(link -> 1L << link.shard()).sum();
+  }
+
+  /** To the farthest shard. */
+  public int leastRoundTripMs() {
+    int longest = 0;
+    for (SinkLink link : all) {
+      longest = Math.max(longest, link.pulse().leastRoundTripMs());
+    }
+    return longest;
+  }
+}

@@ -1,0 +1,124 @@
+package custody.core.peers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Parcel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChannelTest {
+  private static final int ROUND_TRIP_MS = 50;
+
+  private final List<Long> sent = new ArrayList<>();
+  private final List<Long> fences = new ArrayList<>();
+  private final List<String> heard = new ArrayList<>();
+  private long nowMs;
+  private final Channel<Parcel, String> channel =
+      new Channel<>(
+          1,
+          () -> nowMs,
+          new Channel.Wire<>() {
+            @Override
+            public boolean send(long id, Parcel call) {
+              return sent.add(id);
+            }
+
+            @Override
+            public boolean fence(long id) {
+              return fences.add(id);
+            }
+          });
+
+  private void send(String name, int bytes) {
+    channel.send(
+        Parcel.newBuilder().setState(ByteString.copyFrom(new byte[bytes])).build(),
+        new Channel.Outcome<>() {
+          @Override
+          public void onAnswer(String answer) {
+            heard.add(name + " " + answer);
+          }
+
+          @Override
+          public void onLost() {
+            heard.add(name + " lost");
+          }
+        });
+  }
+
+  private void pass(int ms) {
+    for (long endMs = nowMs + ms; nowMs < endMs; nowMs += 10) {
+      channel.tick(ROUND_TRIP_MS);
+    }
+  }
+
+  @Test
+  void latenessAloneLosesNothingAndANewStreamLosesAllThatIsUnanswered() {
+    send("a", 100);
+    send("b", 100);
+    pass(60_000);
+    channel.onAnswer(sent.get(1), "answered", false);
+    channel.onAnswer(sent.get(1), "again", false);
+    channel.onReplaced();
+
+    assertThat(heard).containsExactly("b answered", "a lost");
+  }
+
+  @Test
+  void aFenceSpeaksOnlyOfCallsThatHaveHadTimeToArrive() {
+    send("small", 100);
+    send("big", 1 << 20);
+    pass(1000);
+    channel.onAnswer(fences.getLast(), "", false);
+    pass(1000);
+
+    assertThat(heard).containsExactly("small lost");
+  }
+
+  @Test
+  void aBigCallIsNotDoubtedWhileThoseBeforeItAreStillCrossing() {
+    IntStream.range(0, 5).forEach(i -> send("big", 1 << 20));
+    for (long id : sent) {
+      pass(4500);
+      channel.onAnswer(id, "answered", false);
+    }
+
+    assertThat(fences).isEmpty();
+  }
+
+  @Test
+  void anAnswerThatTheFencesReplyOvertookStillCounts() {
+    send("a", 100);
+    pass(1000);
+    channel.onAnswer(fences.getLast(), "", false);
+    pass(Channel.GRACE_MS / 2);
+    channel.onAnswer(sent.getFirst(), "answered", false);
+    pass(1000);
+
+    assertThat(heard).containsExactly("a answered");
+  }
+
+  @Test
+  void neitherARefusedFenceNorAnotherChannelsLosesAnything() {
+    send("a", 100);
+    pass(1000);
+    channel.onAnswer(fences.getLast(), "", true);
+    channel.onAnswer(fences.getLast() - 2, "", false);
+    pass(1000);
+
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void itClosesWhenFullAndForAMomentAfterARefusal() {
+    send("a", Channel.MAX_BYTES);
+    assertThat(channel.isOpen()).isFalse();
+
+    channel.onAnswer(sent.getFirst(), "refused", true);
+    assertThat(channel.isOpen()).isFalse();
+    pass(Channel.GRACE_MS);
+    assertThat(channel.isOpen()).isTrue();
+  }
+}
