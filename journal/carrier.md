@@ -19,6 +19,19 @@ These came from a prototype of the transport alone, over 340 ms at 500 messages 
 
 Our own packet protection costs half the CPU, but we would then own replay protection and rekeying. QUIC stays.
 
+## Backlogs: our pace, or the library's
+
+Owning a rate rule is the price of datagrams, so we also built the alternative: one long-lived QUIC stream under quiche's own BBR (commit 2f1de38).
+`BacklogBenchmark` sends 30 MiB over real QUIC and a relay of 340 ms. One run each, in seconds:
+
+| | No loss, twice | 1% | 3% | 1%, after a 20 s cut |
+| --- | --- | --- | --- | --- |
+| One stream, the library's BBR | 4.7, 4.6 | 5.3 | 6.0 | 7.2 |
+| **Coded datagrams, our pace** | 2.3, 1.6 | 1.7 | 1.7 | 2.2 |
+
+We expected the stream to collapse under loss, as a stream for each message had. It did not. But it spends about ten round trips finding the rate,
+and a whole drain over long links has 4 s. States of 256 KiB need the pace anyway, so the library would have spared only the sharing among backlogs.
+
 ## Where it joins
 
 The carrier implements gRPC's own `ClientCall` and `ServerCall`. So the search for a leader, standbys, roles, protocol versions and
