@@ -21,12 +21,14 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for a socket to close.
 final class Connections implements AutoCloseable {
   private static final int EXPIRY_CHECK_SECONDS = 30;
+  private static final int LOSS_CHECK_SECONDS = 3;
 
   private final Credentials credentials;
   private final Directory directory;
   private final Set<Channel> open = ConcurrentHashMap.newKeySet();
   private final Runnable review = this::reviewAll;
   private final Future<?> timer;
+  private final Future<?> lossTimer;
 
   Connections(Credentials credentials, Directory directory) {
     this.credentials = credentials;
@@ -35,6 +37,9 @@ final class Connections implements AutoCloseable {
     timer =
         Network.LOOPS.scheduleWithFixedDelay(
             review, EXPIRY_CHECK_SECONDS, EXPIRY_CHECK_SECONDS, SECONDS);
+    lossTimer =
+        Network.LOOPS.scheduleWithFixedDelay(
+            () -> open.forEach(LossyTcp::adapt), LOSS_CHECK_SECONDS, LOSS_CHECK_SECONDS, SECONDS);
   }
 
   Channel add(Channel socket) {
@@ -64,6 +69,7 @@ final class Connections implements AutoCloseable {
   public void close() {
     directory.unwatch(review);
     timer.cancel(false);
+    lossTimer.cancel(false);
     open.stream().filter(Channel::isRegistered).forEach(Connections::drop);
   }
 
