@@ -1,6 +1,8 @@
 package custody.core;
 
+import com.google.protobuf.ByteString;
 import custody.core.log.Command;
+import custody.core.log.Piece;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,11 @@ public final class Proposals<R> {
   /** An entry this full takes no bulk command: the two together could pass the log's limit. */
   private static final int SHARED_BYTES = 2 << 20;
 
+  /** A bulk command with more states than this enters the log in pieces, one in each entry. */
+  private static final int WHOLE_BYTES = 512 << 10;
+
+  static final int PIECE_BYTES = 128 << 10;
+
   /** How long an unhurried command waits for an entry to ride in. */
   private static final int LINGER_MS = 200;
 
@@ -42,7 +49,7 @@ public final class Proposals<R> {
   }
 
   public void submit(Command.Builder command, Consumer<R> applied) {
-    ordered.add(command, applied);
+    ordered.add(command.build(), applied);
     dueMs = Long.MIN_VALUE;
   }
 
@@ -52,13 +59,32 @@ public final class Proposals<R> {
 
   /** Submits a command that nobody is waiting for. It keeps its place in the order. */
   public void submitUnhurried(Command.Builder command, Consumer<R> applied) {
-    ordered.add(command, applied);
+    ordered.add(command.build(), applied);
     dueMs = Math.min(dueMs, host.monotonicMs() + LINGER_MS);
   }
 
   /** Submits a command that the other kinds may overtake, so that a backlog delays only itself. */
   public void submitBulk(Command.Builder command, Consumer<R> applied) {
-    bulk.add(command, applied);
+    Command whole = command.build();
+    if (whole.getSerializedSize() <= WHOLE_BYTES || !carriesStates(whole)) {
+      bulk.add(whole, applied);
+      return;
+    }
+    ByteString bytes = whole.toByteString();
+    for (int number = 0, from = 0; from < bytes.size(); number++, from += PIECE_BYTES) {
+      int to = Math.min(bytes.size(), from + PIECE_BYTES);
+      boolean last = to == bytes.size();
+      var piece =
+          Piece.newBuilder().setNumber(number).setBytes(bytes.substring(from, to)).setLast(last);
+      bulk.add(Command.newBuilder().setPiece(piece).build(), last ? applied : _ -> {});
+    }
+  }
+
+  private static boolean carriesStates(Command command) {
+    return command.hasCreate()
+        || command.hasCheckpoint()
+        || command.hasSeal()
+        || command.hasReceive();
   }
 
   /** Whether so much is waiting that new work should be refused. */
@@ -106,8 +132,7 @@ public final class Proposals<R> {
     final Queue<Proposal<R>> waiting = new ArrayDeque<>();
     long bytes;
 
-    void add(Command.Builder builder, Consumer<R> applied) {
-      Command command = builder.build();
+    void add(Command command, Consumer<R> applied) {
       waiting.add(new Proposal<>(command, applied));
       bytes += command.getSerializedSize();
     }
@@ -120,6 +145,9 @@ public final class Proposals<R> {
         commands.add(next.command());
         proposed.add(next.applied());
         bytes -= next.command().getSerializedSize();
+        if (next.command().hasPiece()) {
+          break;
+        }
       }
       return before - bytes;
     }

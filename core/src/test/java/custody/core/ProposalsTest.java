@@ -1,9 +1,12 @@
 package custody.core;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.Limits;
 import custody.core.log.Command;
+import custody.core.log.CreateJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,6 +83,24 @@ class ProposalsTest {
     assertThat(host.proposed.get(ahead).getCommands(0).getReclaim()).isEqualTo("urgent");
     IntStream.rangeClosed(0, ahead).forEach(entry -> proposals.onApplied(List.of("" + entry)));
     assertThat(heard).startsWith("bulk:0").endsWith("urgent:" + ahead);
+  }
+
+  @Test
+  void anUrgentCommandWaitsBehindOnlyAFewPiecesOfABigState() {
+    var create = CreateJob.newBuilder().setState(ByteString.copyFrom(new byte[Limits.STATE_BYTES]));
+    proposals.submitBulk(Command.newBuilder().setCreate(create), heard::add);
+    proposals.flush();
+    proposals.submit(command("urgent"));
+    proposals.flush();
+    assertThat(host.proposed.getLast().getCommands(0).getReclaim()).isEqualTo("urgent");
+
+    for (int entry = 0; entry < host.proposed.size(); entry++) {
+      proposals.onApplied(nCopies(host.proposed.get(entry).getCommandsCount(), "" + entry));
+      proposals.flush();
+    }
+    assertThat(host.proposed)
+        .allMatch(entry -> entry.getSerializedSize() < Proposals.PIECE_BYTES + 100);
+    assertThat(heard).containsExactly("" + (host.proposed.size() - 1));
   }
 
   @Test

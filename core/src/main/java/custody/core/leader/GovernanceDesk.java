@@ -33,6 +33,9 @@ record GovernanceDesk(Term term, Queries queries, Arrivals arrivals) {
 
   /** Logs what the replica's configuration says and the log does not, and then opens the zone. */
   void found(Federation federation, String roster, Runnable open) {
+    if (term.state().pieces().isUnfinished()) {
+      term.proposals().submit(term.state().pieces().abandon());
+    }
     var commands = new ArrayList<Command.Builder>();
     term.state()
         .trust()

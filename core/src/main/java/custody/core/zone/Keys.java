@@ -24,6 +24,9 @@ final class Keys {
   /** By {@link Stay#getArrival}: the job's state. */
   static final char STATES = 's';
 
+  /** By number: a piece of the command that is entering the log. */
+  static final char PIECES = 'u';
+
   /** By job and epoch: Transfer, while unsettled. */
   static final char TRANSFERS = 't';
 
@@ -53,7 +56,7 @@ final class Keys {
   static final char SINK_MARKS = 'M';
 
   /** The tables that hold states, or the salts with which a small state could be guessed. */
-  static final List<Character> WITH_SECRETS = List.of(ACTIVE_JOBS, STATES, TRANSFERS);
+  static final List<Character> WITH_SECRETS = List.of(ACTIVE_JOBS, STATES, TRANSFERS, PIECES);
 
   private Keys() {}
 

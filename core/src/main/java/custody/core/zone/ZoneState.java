@@ -46,6 +46,7 @@ public final class ZoneState {
   private final Peers peers;
   private final Drains drains;
   private final Dates dates;
+  private final Pieces pieces;
   private final Routing routing = new Routing(this);
   private final Format1 format1 = new Format1(this);
   private boolean changed;
@@ -74,6 +75,7 @@ public final class ZoneState {
     peers = new Peers(store);
     drains = new Drains(store);
     dates = new Dates(store);
+    pieces = new Pieces(store);
     store.holdBack(this::writeRow);
     Keys.WITH_SECRETS.forEach(store::purgeDeletedFrom);
   }
@@ -97,6 +99,10 @@ public final class ZoneState {
     drains.flush();
     changed = true;
     return results;
+  }
+
+  public Pieces pieces() {
+    return pieces;
   }
 
   public Dates dates() {
@@ -140,6 +146,13 @@ public final class ZoneState {
                 .toList();
         return new Applied(
             null, new Receiver(this, scribe, carried).receive(seals, command.getReceive()));
+      }
+      case PIECE -> {
+        Command whole = pieces.add(command.getPiece());
+        if (whole != null) {
+          var alone = new Committed(Committed.entry(entry.timeMs(), List.of(whole)));
+          return apply(whole, alone, scribe);
+        }
       }
       case CREATE -> {
         return new Applied(null, holder.create(command.getCreate()));

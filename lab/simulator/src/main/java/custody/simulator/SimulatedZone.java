@@ -138,6 +138,10 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   @Override
   void beforeApply(Committed entry) {
     for (Command command : entry.commands()) {
+      Command whole = state.pieces().completedBy(command.getPiece());
+      if (whole != null) {
+        beforeApply(new Committed(Committed.entry(entry.timeMs(), List.of(whole))));
+      }
       if (command.hasCreate()) {
         world.books.onCreate(command.getCreate().getSalt(), command.getCreate().getState());
       }

@@ -36,6 +36,38 @@ class BigStateTest extends Script {
   }
 
   @Test
+  void aBigStateEntersTheLogInPiecesAndMovesWhicheverLeaderIsLostMeanwhile() {
+    z2.operator.create("big", "eu", 20_000, PayingJob.FOR_EVER, Limits.STATE_BYTES).await();
+    z2.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z3"));
+    for (int lost = 0; lost < 3; lost++) {
+      until(() -> hasPieces(z3));
+      z3.replaceLeader();
+    }
+
+    assertThat(awaitEnd(z2, "night").getDrain().getMoved()).isEqualTo(1);
+    assertThat(hasPieces(z3)).isFalse();
+  }
+
+  @Test
+  void theNextLeaderErasesPiecesThatWereAbandoned() {
+    z2.operator.create("big", "eu", 20_000, PayingJob.FOR_EVER, Limits.STATE_BYTES).await();
+    z2.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z3"));
+    until(() -> hasPieces(z3));
+    Network.Tap lost = network.hold(Packet::isEnvelope);
+    z3.replaceLeader();
+    assertThat(hasPieces(z3)).isTrue();
+
+    seconds(1);
+    assertThat(hasPieces(z3)).isFalse();
+    assertThat(z3.view().holds("big")).isFalse();
+    lost.remove();
+  }
+
+  private static boolean hasPieces(SimulatedZone zone) {
+    return zone.store().rows().values().stream().anyMatch(row -> row.size() / 1024 == 128);
+  }
+
+  @Test
   void neitherARequestNorAPeersAnswerThatIsTooBigForTheLogIsProposed() {
     String huge = "x".repeat(Limits.MESSAGE_BYTES - 100);
     assertThat(
