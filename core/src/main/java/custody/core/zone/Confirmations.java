@@ -42,6 +42,10 @@ public final class Confirmations {
 
   /** The row once the sink's answer is taken in. Answers may be late, repeated or out of order. */
   public static JobRow after(JobRow row, Advanced answer) {
+    return takeIn(row, answer).build();
+  }
+
+  static JobRow.Builder takeIn(JobRow row, Advanced answer) {
     var next =
         row.toBuilder()
             .setEndedEpoch(Math.max(row.getEndedEpoch(), answer.getEndedEpoch()))
@@ -52,12 +56,15 @@ public final class Confirmations {
       about++;
     }
     if (about == records.size()) {
-      return next.build();
+      return next;
     }
     long headPosition = row.hasHead() ? row.getHead().getPosition() : -1;
     switch (answer.getResult()) {
       case TAKEN -> {
-        next.clearUnconfirmed().addAllUnconfirmed(records.subList(about + 1, records.size()));
+        next.clearUnconfirmed();
+        if (about + 1 < records.size()) {
+          next.addAllUnconfirmed(records.subList(about + 1, records.size()));
+        }
         // Only its holder extends a chain, so this zone has lost records that it once wrote.
         if (row.getStanding() == Standing.HELD && answer.getHeadPosition() > headPosition) {
           next.setStanding(Standing.DISPUTED).clearUnconfirmed();
@@ -71,6 +78,6 @@ public final class Confirmations {
       }
       case BEHIND, STRANDED, RESULT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
-    return next.build();
+    return next;
   }
 }

@@ -191,19 +191,15 @@ public final class Drains {
   }
 
   /** R6: counts the job's admitted moves whose epochs the sink has ended. Returns its new row. */
-  JobRow countEnded(JobRow row) {
-    if (row.getUncountedCount() == 0) {
-      return row;
-    }
-    var next = row.toBuilder().clearUncounted();
-    for (UncountedMove move : row.getUncountedList()) {
+  JobRow countEnded(String job, JobRow.Builder row) {
+    for (int i = row.getUncountedCount() - 1; i >= 0; i--) {
+      UncountedMove move = row.getUncounted(i);
       if (move.getEpoch() <= row.getEndedEpoch()) {
-        moved.computeIfAbsent(move.getDrain(), _ -> new ArrayList<>()).add(row.getHead().getJob());
-      } else {
-        next.addUncounted(move);
+        moved.computeIfAbsent(move.getDrain(), _ -> new ArrayList<>()).add(job);
+        row.removeUncounted(i);
       }
     }
-    return next.build();
+    return row.build();
   }
 
   /** Stores the counts, once for each entry. */

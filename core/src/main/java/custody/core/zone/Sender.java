@@ -99,7 +99,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   /** A verdict with no unsettled transfer is a repeat, and changes nothing. */
   void settle(OpenBundle verdicts, Map<Integer, String> workers) {
     Archive.Copy copy = zone.archive().new Copy(verdicts);
-    var settled = new ArrayList<Transfer>();
+    int settled = 0;
     int admitted = 0;
     for (int offset = 0; offset < verdicts.records().size(); offset++) {
       HashedRecord verdict = verdicts.records().get(offset);
@@ -121,11 +121,10 @@ record Sender(ZoneState zone, Scribe scribe) {
       } else {
         continue;
       }
-      settled.add(transfer);
+      settled++;
     }
     zone.peers()
-        .countSettled(
-            verdicts.bundle().getCertificate().getZone(), admitted, settled.size() - admitted);
+        .countSettled(verdicts.bundle().getCertificate().getZone(), admitted, settled - admitted);
   }
 
   /**
@@ -171,7 +170,7 @@ record Sender(ZoneState zone, Scribe scribe) {
       next.addUncounted(
           UncountedMove.newBuilder().setDrain(transfer.getDrain()).setEpoch(seal.getEpoch()));
     }
-    zone.jobs().put(seal.getJob(), zone.drains().countEnded(next.build()));
+    zone.jobs().put(seal.getJob(), zone.drains().countEnded(seal.getJob(), next));
     close(transfer, RecordType.ADMIT, admit);
   }
 

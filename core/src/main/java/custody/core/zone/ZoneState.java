@@ -222,7 +222,8 @@ public final class ZoneState {
     if (answer.getResult() == Advanced.Result.STRANDED) {
       sender.strand(answer);
     } else if (job.getUnconfirmedCount() > 0) {
-      jobs.put(answer.getJob(), drains.countEnded(Confirmations.after(job, answer)));
+      JobRow next = drains.countEnded(answer.getJob(), Confirmations.takeIn(job, answer));
+      jobs.put(answer.getJob(), next);
     }
   }
 

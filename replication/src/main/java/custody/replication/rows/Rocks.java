@@ -39,8 +39,11 @@ import org.rocksdb.WriteOptions;
  * flush, each one whole. Thread-safe, even against {@link #close}.
  */
 final class Rocks implements AutoCloseable {
-  /** Less than a batch, so that each batch goes into an empty memtable and becomes one file. */
-  private static final long MEMTABLE_BYTES = 4 << 20;
+  /**
+   * Less than a batch, so that each batch goes into an empty memtable and becomes one file. But
+   * RocksDB pins a new file's filters only if the file is under one and a half times this.
+   */
+  private static final long MEMTABLE_BYTES = 8 << 20;
 
   /** RocksDB takes a newer format for damage, so its default must not decide what is written. */
   private static final int TABLE_FORMAT = 7;

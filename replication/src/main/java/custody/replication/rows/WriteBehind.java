@@ -32,7 +32,7 @@ public final class WriteBehind implements Database {
   /**
    * A batch this big fills an empty memtable in order, and most rewrites of a row fall within it.
    */
-  private static final int BATCH_BYTES = 12 << 20;
+  private static final int BATCH_BYTES = 9 << 20;
 
   private final Rocks rocks;
   private final Executor writer;
