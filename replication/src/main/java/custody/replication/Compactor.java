@@ -3,6 +3,7 @@ package custody.replication;
 import custody.replication.disk.SegmentLog;
 import custody.replication.rows.RowStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,15 +18,21 @@ final class Compactor {
   /** A start holds a stub of every entry after the rows, so their number is bounded too. */
   private static final long ROUND_ENTRIES = 32_768;
 
+  /** In a zone, far longer than a copy of its rows takes. */
+  private static final int PIN_PURGE_AGES = 24;
+
   private final SegmentLog log;
   private final RowStore rows;
   private final Applier<?> applier;
   private final Threads threads;
   private final Retention retention;
   private final LongSupplier spareThrough;
+  private final LongSupplier pinnedAfter;
   private final AtomicBoolean purging = new AtomicBoolean();
   private long beganNanos;
   private long flushedIndex;
+  private long pin = -1;
+  private long pinMovedNanos;
   private boolean busy;
 
   Compactor(
@@ -33,7 +40,8 @@ final class Compactor {
       Applier<?> applier,
       Threads threads,
       Retention retention,
-      LongSupplier spareThrough) {
+      LongSupplier spareThrough,
+      LongSupplier pinnedAfter) {
     log = storage.disk().log();
     rows = storage.rows();
     this.applier = applier;
@@ -41,6 +49,7 @@ final class Compactor {
     this.threads = threads;
     this.retention = retention;
     this.spareThrough = spareThrough;
+    this.pinnedAfter = pinnedAfter;
     // Replicas that start together must not all flush together, or a quorum's syncs stall at once.
     beganNanos =
         System.nanoTime() - ThreadLocalRandom.current().nextLong(retention.logAge().toNanos());
@@ -72,12 +81,23 @@ final class Compactor {
     log.onFlushed(flushedIndex);
     // The log holds erased values too, so it is kept no longer than the rows keep them.
     Instant oldest = Instant.now().minus(retention.purgeAge());
-    threads.background().execute(log.discard(spareThrough.getAsLong(), oldest));
+    threads.background().execute(log.discard(spareThrough.getAsLong(), pin(), oldest));
     flushedIndex = nowFlushed;
     busy = false;
     if (purging.compareAndSet(false, true)) {
       threads.background().execute(this::purgeIfDue);
     }
+  }
+
+  /** A member that makes no progress must not keep erased values on disk for ever. */
+  private long pin() {
+    long wanted = pinnedAfter.getAsLong();
+    if (wanted != pin) {
+      pin = wanted;
+      pinMovedNanos = System.nanoTime();
+    }
+    var still = Duration.ofNanos(System.nanoTime() - pinMovedNanos).dividedBy(PIN_PURGE_AGES);
+    return still.compareTo(retention.purgeAge()) < 0 ? pin : Long.MAX_VALUE;
   }
 
   private void purgeIfDue() {

@@ -8,8 +8,8 @@ import custody.replication.disk.CorruptionException;
 import custody.replication.disk.SegmentLog;
 import custody.replication.link.Mesh;
 import custody.replication.link.Peers;
-import custody.replication.proto.CopyRequest;
 import custody.replication.proto.FilePart;
+import custody.replication.proto.CopyRequest;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
@@ -64,6 +64,8 @@ final class RaftReplica<E> implements Replica {
   private final Threads threads;
   private final Applier<E> applier;
   private final RowCopier copier;
+  private final CopySender sender;
+  private final Scrubber scrubber;
   private final Compactor compactor;
   private final Mesh mesh;
   private final Raft raft;
@@ -91,7 +93,9 @@ final class RaftReplica<E> implements Replica {
               config.onFailure().accept(cause);
             });
     applier = new Applier<>(machine, log, storage.rows(), threads);
-    copier = new RowCopier(storage.rows(), applier, threads, peers, this::onAdopted);
+    sender = new CopySender(storage.rows(), threads);
+    scrubber = new Scrubber(storage.rows(), threads, retention.logAge());
+    copier = new RowCopier(storage, applier, threads, peers, this::onAdopted);
     mesh = new Mesh(self, peers, this::step, new Inputs());
     int electionTicks = (int) electionTimeout.dividedBy(Mesh.TICK);
     int suspendTicks = (int) SUSPEND_AFTER.dividedBy(Mesh.TICK);
@@ -104,7 +108,7 @@ final class RaftReplica<E> implements Replica {
             electionTicks,
             suspendTicks,
             new Random());
-    compactor = new Compactor(storage, applier, threads, retention, raft::spareThrough);
+    compactor = new Compactor(storage, applier, threads, retention, raft::spareThrough, raft::pinnedAfter);
     view = look();
     storage.rows().onDamage(this::onDamage);
   }
@@ -120,14 +124,14 @@ final class RaftReplica<E> implements Replica {
       @Override
       public void copy(CopyRequest request, StreamObserver<FilePart> parts) {
         if (admits(parts)) {
-          copier.serve((ServerCallStreamObserver<FilePart>) parts);
+          sender.serve(request, (ServerCallStreamObserver<FilePart>) parts);
         }
       }
 
       @Override
       public void scrub(ScrubRequest request, StreamObserver<ScrubReply> reply) {
         if (admits(reply)) {
-          copier.scrub();
+          scrubber.hurry();
           reply.onNext(ScrubReply.getDefaultInstance());
           reply.onCompleted();
         }
@@ -272,6 +276,8 @@ final class RaftReplica<E> implements Replica {
     }
     raft.tick();
     compactor.tick();
+    copier.tick();
+    scrubber.tick();
     publish();
   }
 

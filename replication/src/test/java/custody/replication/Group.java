@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.Durable;
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.netty.NettyChannelBuilder;
@@ -52,6 +53,9 @@ final class Group implements AutoCloseable {
 
   /** The notes that a leader has been seen to commit. */
   final List<String> committed = new ArrayList<>();
+
+  /** For the channels that are dialled from now on. */
+  final List<ClientInterceptor> interceptors = new CopyOnWriteArrayList<>();
 
   /** Of the replicas that start from now on. */
   String owner = "a root key";
@@ -260,6 +264,7 @@ final class Group implements AutoCloseable {
     return NettyChannelBuilder.forAddress("127.0.0.1", network.port(from, address))
         .usePlaintext()
         .directExecutor()
+        .intercept(interceptors)
         .build();
   }
 }

@@ -3,12 +3,14 @@ package custody.replication;
 import static custody.replication.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.replication.Group.Node;
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +72,25 @@ class StorageTest {
       group.start(damaged);
       group.awaitAgreement();
       assertThat(group.directory(damaged).resolve("damaged")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void damageInATableThatNobodyReadsIsFound(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 3, Group.BRIEF).startAll()) {
+      group.write(1, 20_000);
+      group.awaitAgreement();
+      awaitCompacted(group);
+      Path sound = group.directory(1).resolve("replica/rows");
+      Path damaged = group.directory(2).resolve("replica/rows");
+      flipABit(damaged, ".sst");
+      tables(sound).forEach(table -> assertThat(table.setLastModified(1)).isTrue());
+      tables(damaged).forEach(table -> assertThat(table.setLastModified(1)).isTrue());
+
+      await("the damage is found", () -> !group.failures.isEmpty());
+      assertThat(group.failures.removeFirst()).isInstanceOf(CorruptionException.class);
+      assertThat(group.node(2).waitingFor()).contains("failed");
+      await("the rest is checked", () -> tables(sound).allMatch(it -> it.lastModified() > 1));
     }
   }
 
@@ -210,6 +232,10 @@ class StorageTest {
     }
   }
 
+  private static Stream<File> tables(Path rows) {
+    return Stream.of(requireNonNull(rows.toFile().listFiles((_, name) -> name.endsWith(".sst"))));
+  }
+
   private static void flipABit(Path directory, String suffix) throws IOException {
     for (Path file : files(directory)) {
       byte[] bytes = Files.readAllBytes(file);
@@ -220,7 +246,7 @@ class StorageTest {
     }
   }
 
-  private static void awaitCompacted(Group group) {
+  static void awaitCompacted(Group group) {
     for (Node node : group.nodes()) {
       Path log = group.directory(node.number()).resolve("replica/log");
       await("the log is compacted", () -> !contains(log, "note-"));

@@ -82,6 +82,20 @@ class DrillIT {
   }
 
   @Test
+  void movesDoNotWaitForAnIllLeaderToRecover() throws IOException {
+    Report report = drill("lasting-illness");
+
+    assertThat(report.moves().done()).isEqualTo(2);
+    // The bound is what is left of each fault when its move is asked for.
+    assertThat(report.handoffMs().max()).isLessThan(18_000);
+    var handovers = new StringBuilder();
+    for (int replica = 1; replica <= 3; replica++) {
+      handovers.append(Files.readString(directory.resolve("out/logs/z03-replica-" + replica + ".log")));
+    }
+    assertThat(handovers).contains("since this replica is stalled");
+  }
+
+  @Test
   void aShardsFaultHoldsUpOnlyItsOwnJobs() {
     Report report = drill("one-shard-at-a-time");
 

@@ -9,8 +9,8 @@ import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.keys.SiteKeys;
-import custody.replication.proto.CopyRequest;
 import custody.replication.proto.FilePart;
+import custody.replication.proto.CopyRequest;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
@@ -133,7 +133,7 @@ class ReshapeIT {
       traffic.awaitMore();
 
       int stayed = leader.number() % 3 + 1;
-      assertThat(copy(stayed, 4).getName()).isNotEmpty();
+      assertThat(copy(stayed, 4).getListing().getFilesList()).isNotEmpty();
       assertThatThrownBy(() -> copy(leader.number(), 4)).hasMessageContaining("present member");
       assertThatThrownBy(() -> greet(leader.number(), stayed, 4))
           .hasMessageContaining("certificate is not that of replica " + stayed);

@@ -3,6 +3,8 @@ package custody.replication.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Streams;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -31,6 +33,21 @@ public final class DataDirectory implements AutoCloseable {
 
   public Path damaged() {
     return root.resolve("damaged");
+  }
+
+  /** A copy of the rows that is on its way in. It outlives the data that it is to replace. */
+  public Path incoming() {
+    return root.resolve("incoming");
+  }
+
+  public long freeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  /** About what deleting {@link #replica} would free. Files may come and go meanwhile. */
+  public long replicaBytes() {
+    var files = com.google.common.io.Files.fileTraverser().breadthFirst(replica().toFile());
+    return Streams.stream(files).mapToLong(File::length).sum();
   }
 
   Path state() {

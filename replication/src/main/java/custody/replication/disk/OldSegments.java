@@ -53,11 +53,12 @@ final class OldSegments {
   }
 
   /** The last entry of the segments that are spare, too old or over the budget; 0 if none is. */
-  long lastToGo(long spareThrough, Instant oldest, long budgetBytes) {
+  long lastToGo(long spareThrough, long pinnedAfter, Instant oldest, long roomBytes) {
     long last = 0;
     long bytes = bytes();
     for (Old old : byFirst.values()) {
-      if (old.last > spareThrough && old.written.isAfter(oldest) && bytes <= budgetBytes) {
+      boolean isKept = old.last > spareThrough && old.written.isAfter(oldest) && bytes <= roomBytes / 4;
+      if (isKept || (old.last > pinnedAfter && bytes <= roomBytes / 4 * 3)) {
         break;
       }
       last = old.last;

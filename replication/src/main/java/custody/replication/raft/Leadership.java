@@ -14,6 +14,7 @@ import io.microraft.QueryPolicy;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,9 @@ final class Leadership {
   /** For this long a leader that is leaving waits for an heir that has applied its log. */
   private static final int CHOOSY_TICKS = 2;
 
+  /** For this many election timeouts, a member that was copying may be restarting to go on. */
+  private static final int COPIER_PATIENCE = 150;
+
   final long term;
 
   /** The index of the term's first entry. Once it is committed, so is all that came before. */
@@ -41,6 +45,7 @@ final class Leadership {
   private final Map<Member, Feed> feeds = new HashMap<>();
   private final Suspensions suspensions;
   private final Heirs heirs;
+  private final Set<Member> copying = new HashSet<>();
   private @Nullable Member chosen;
   private @Nullable MemberChange change;
   private boolean reconfiguring;
@@ -104,6 +109,18 @@ final class Leadership {
   /** How much of the log every member had at the last tick. */
   long spareThrough() {
     return spareThrough;
+  }
+
+  long pinnedAfter() {
+    return Entries.all(node.membership()).stream()
+        .filter(it -> copying.contains(it) ? silence(it) < COPIER_PATIENCE : isInTouch(it))
+        .mapToLong(this::stored)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void onCopying(Member member) {
+    copying.add(member);
   }
 
   void propose(ByteString command) {

@@ -108,6 +108,12 @@ public final class Raft {
     return leadership == null ? spareThrough : leadership.spareThrough();
   }
 
+  /** A member that is catching up, by the log or by a copy, still needs the entries after this. */
+  public long pinnedAfter() {
+    Leadership leadership = leadership();
+    return leadership == null ? Long.MAX_VALUE : leadership.pinnedAfter();
+  }
+
   public void tick() {
     node.health.tick();
     timeout.tick(term());
@@ -204,7 +210,10 @@ public final class Raft {
         gate.onStanding(from, startId, message.getStanding());
       }
       case WAITING -> ifLeading(message.getTerm(), leadership -> leadership.onWaiting(from));
-      case COPYING -> onHeard(from);
+      case COPYING -> {
+        ifLeading(term(), leadership -> leadership.onCopying(from));
+        onHeard(from);
+      }
       case APPEND -> onAppend(from, message);
       case CANVASS -> passIf(gate.mayVoteFor(message.getCanvass().getLast()), from, message);
       case TAKE_OVER -> passIf(mayCampaign(), from, message);

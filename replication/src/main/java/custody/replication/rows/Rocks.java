@@ -30,6 +30,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -181,6 +182,23 @@ final class Rocks implements AutoCloseable {
 
   void verify() {
     run(db::verifyChecksum);
+  }
+
+  List<Path> tables() {
+    return call(db::getLiveFilesMetaData).stream()
+        .map(table -> directory.resolve(Path.of(table.fileName()).getFileName()))
+        .toList();
+  }
+
+  /** Checks every block of one table, which need no longer be in the database. */
+  void verify(Path table) {
+    run(() -> {
+      try (var options = new Options();
+          var reader = new SstFileReader(options)) {
+        reader.open(table.toAbsolutePath().toString());
+        reader.verifyChecksum();
+      }
+    });
   }
 
   @Override

@@ -5,16 +5,19 @@ import custody.replication.disk.Durable;
 import custody.replication.proto.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** The rows' directories: the live database, copies on their way out and one on its way in. */
 public final class RowStore implements AutoCloseable {
-  /** Bigger databases are checked as they are read, to keep restarts quick. */
+  /** Bigger databases are checked in the background, to keep restarts quick. */
   private static final long VERIFY_AT_START_BYTES = 256 << 20;
 
   private final Path live;
@@ -96,6 +99,35 @@ public final class RowStore implements AutoCloseable {
       }
     } finally {
       Durable.delete(links);
+    }
+  }
+
+  /** A table's time of modification says when it was last checked, so a restart loses nothing. */
+  public synchronized List<Path> tablesUncheckedSince(Instant time) {
+    return closed
+        ? List.of()
+        : rocks.tables().stream()
+            .filter(table -> table.toFile().lastModified() < time.toEpochMilli())
+            .toList();
+  }
+
+  /** Checks every byte of a table, unless compaction has removed it. Returns how many it read. */
+  public long check(Path table) throws IOException {
+    Rocks checking = rocks;
+    Path link = scratchName();
+    try {
+      Files.createLink(link, table);
+      checking.verify(link);
+      return Files.size(Files.setLastModifiedTime(link, FileTime.from(Instant.now())));
+    } catch (NoSuchFileException _) {
+      return 0;
+    } catch (RuntimeException e) {
+      if (isLive(checking)) {
+        throw e;
+      }
+      return 0;
+    } finally {
+      Files.deleteIfExists(link);
     }
   }
 

@@ -44,7 +44,7 @@ class SegmentLogTest {
           applied = log.positionAt(somewhere);
           log.release(somewhere);
           log.onFlushed(somewhere);
-          log.discard(somewhere - random.nextInt(60), Instant.EPOCH).run();
+          log.discard(somewhere - random.nextInt(60), Long.MAX_VALUE, Instant.EPOCH).run();
         }
         case 5 -> {
           model.subList((int) Math.max(log.synced(), applied.getIndex()), model.size()).clear();
@@ -148,11 +148,11 @@ class SegmentLogTest {
     }
     try (var log =
         new SegmentLog(directory, Position.newBuilder().setTerm(20).setIndex(20).build())) {
-      log.discard(5, Instant.EPOCH).run();
+      log.discard(5, Long.MAX_VALUE, Instant.EPOCH).run();
       assertThat(log.base()).isEqualTo(Position.newBuilder().setTerm(5).setIndex(5).build());
       assertThat(log.read(6)).isEqualTo(record(6, 6, 10));
       assertThat(directory.resolve(FIRST)).doesNotExist();
-      log.discard(5, Instant.MAX).run();
+      log.discard(5, Long.MAX_VALUE, Instant.MAX).run();
       assertThat(log.base().getIndex()).isEqualTo(20);
     }
   }
@@ -164,8 +164,10 @@ class SegmentLogTest {
       Files.write(Segment.file(directory, first), new byte[100]);
       old.add(first, first + 9);
     }
-    assertThat(old.lastToGo(0, Instant.EPOCH, 400)).isZero();
-    assertThat(old.lastToGo(0, Instant.EPOCH, 299)).isEqualTo(20);
+    assertThat(old.lastToGo(0, Long.MAX_VALUE, Instant.EPOCH, 4 * 400)).isZero();
+    assertThat(old.lastToGo(0, Long.MAX_VALUE, Instant.EPOCH, 4 * 299)).isEqualTo(20);
+    assertThat(old.lastToGo(0, 15, Instant.MAX, 400)).as("pinned").isEqualTo(10);
+    assertThat(old.lastToGo(0, 15, Instant.MAX, 396)).as("pinned, on a full disk").isEqualTo(20);
   }
 
   @Test

@@ -721,6 +721,25 @@ class RaftTest {
   }
 
   @Test
+  void aLeaderPinsItsLogForAReplicaThatIsCopyingThoughItRestarts() {
+    Run leader = world.awaitLeader();
+    int away = world.followers().getFirst().number;
+    world.crash(away);
+    world.write();
+    world.pass(4 * ELECTION_TICKS);
+    leader.compact();
+    assertThat(leader.raft.pinnedAfter()).isEqualTo(world.committed.size());
+    world.copiesFinish = false;
+    world.start(away);
+    world.pass(4 * ELECTION_TICKS);
+    world.crash(away);
+    world.pass(100 * ELECTION_TICKS);
+    assertThat(leader.raft.pinnedAfter()).isZero();
+    world.pass(100 * ELECTION_TICKS);
+    assertThat(leader.raft.pinnedAfter()).isEqualTo(world.committed.size());
+  }
+
+  @Test
   void aLeaderThatIsRemovedHandsOver() {
     Run leader = world.awaitLeader();
     var done = new CompletableFuture<Void>();
