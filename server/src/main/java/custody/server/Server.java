@@ -145,7 +145,8 @@ public final class Server implements AutoCloseable {
                   member.getAddress(),
                   credentials,
                   directory,
-                  new Services(site, seat, front::replicaInFull).all())
+                  new Services(site, seat, front::replicaInFull).all(),
+                  config.route())
               ::close);
       undo.push(HttpFront.start(member.getAddress(), credentials, directory, front)::close);
     } finally {

@@ -77,8 +77,18 @@ public final class Listener implements AutoCloseable {
       Credentials credentials,
       Directory directory,
       List<ServerServiceDefinition> services) {
+    return start(address, credentials, directory, services, Route.DIRECT);
+  }
+
+  /** Where the route relays UDP, datagrams arrive through the relay, and answers go back by it. */
+  public static Listener start(
+      String address,
+      Credentials credentials,
+      Directory directory,
+      List<ServerServiceDefinition> services,
+      Route route) {
     // The JVM allows as much memory for buffers as for its heap.
-    return start(address, credentials, directory, services, Runtime.getRuntime().maxMemory() / 3);
+    return start(address, credentials, directory, services, route, Runtime.getRuntime().maxMemory() / 3);
   }
 
   static Listener start(
@@ -86,6 +96,7 @@ public final class Listener implements AutoCloseable {
       Credentials credentials,
       Directory directory,
       List<ServerServiceDefinition> services,
+      Route route,
       long bufferBytes) {
     var guarded =
         services.stream()
@@ -128,6 +139,7 @@ public final class Listener implements AutoCloseable {
               : new QuicListener(
                   local,
                   Network.BUFFERS,
+                  RelayedDatagrams.on(route),
                   credentials.keyManager(),
                   directory.trust().ofClients(),
                   guarded,

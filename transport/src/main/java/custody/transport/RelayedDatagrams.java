@@ -1,6 +1,7 @@
 package custody.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.codec.MessageToMessageCodec;
@@ -28,6 +29,12 @@ public final class RelayedDatagrams extends MessageToMessageCodec<DatagramPacket
 
   public RelayedDatagrams(InetSocketAddress relay) {
     this.relay = relay;
+  }
+
+  /** What goes first in the pipeline of each UDP socket of a process that has this route. */
+  static List<ChannelHandler> on(Route route) {
+    InetSocketAddress relay = route.proxy();
+    return relay == null || !route.proxyUdp() ? List.of() : List.of(new RelayedDatagrams(relay));
   }
 
   /** Writes the header at the start of a datagram's readable bytes. */

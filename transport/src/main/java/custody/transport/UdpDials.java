@@ -72,9 +72,7 @@ final class UdpDials implements AutoCloseable {
     Far far = sites.computeIfAbsent(site, this::newFar);
     far.unansweredSince.putIfAbsent(address, System.nanoTime());
     if (socket == null) {
-      InetSocketAddress relay = route.proxy();
-      List<ChannelHandler> outer = relay == null ? List.of() : List.of(new RelayedDatagrams(relay));
-      socket = new QuicDialer(Network.BUFFERS, outer, connections::add);
+      socket = new QuicDialer(Network.BUFFERS, RelayedDatagrams.on(route), connections::add);
     }
     QuicConnection dialled =
         socket.dial(

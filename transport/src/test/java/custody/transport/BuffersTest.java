@@ -54,6 +54,7 @@ class BuffersTest {
             fixture.credentials("z01/replica-1"),
             fixture.directory,
             List.of(new HeldCreates().bindService(), new DeafSessions().bindService()),
+            Route.DIRECT,
             LIMIT_MIB << 20));
   }
 

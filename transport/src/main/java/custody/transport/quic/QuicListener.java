@@ -9,6 +9,7 @@ import io.grpc.ServerServiceDefinition;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.TrustManager;
 
@@ -43,6 +45,7 @@ public final class QuicListener implements AutoCloseable {
   public QuicListener(
       InetSocketAddress address,
       ByteBufAllocator buffers,
+      List<ChannelHandler> outer,
       KeyManager keys,
       TrustManager trust,
       List<ServerServiceDefinition> services,
@@ -65,7 +68,8 @@ public final class QuicListener implements AutoCloseable {
                     .build())
             .option(ChannelOption.ALLOCATOR, buffers)
             .handler(new Accept());
-    ChannelFuture bound = Udp.bind(address, buffers, codec.build()).awaitUninterruptibly();
+    var handlers = Stream.concat(outer.stream(), Stream.of(codec.build()));
+    ChannelFuture bound = Udp.bind(address, buffers, handlers.toArray(ChannelHandler[]::new)).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(bound.cause());
     }
