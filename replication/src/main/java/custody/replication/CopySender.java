@@ -3,8 +3,8 @@ package custody.replication;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.Durable;
-import custody.replication.proto.FilePart;
 import custody.replication.proto.CopyRequest;
+import custody.replication.proto.FilePart;
 import custody.replication.proto.Listing;
 import custody.replication.proto.RowFile;
 import custody.replication.rows.Listings;
@@ -82,7 +82,8 @@ final class CopySender {
   private void sendFile(Path file, ServerCallStreamObserver<FilePart> out, Semaphore ready)
       throws IOException, TimeoutException {
     try (var in = Files.newInputStream(file)) {
-      for (byte[] data; (data = in.readNBytes(PART_BYTES)).length > 0; ) {
+      for (long left = Files.size(file); left > 0; left -= PART_BYTES) {
+        byte[] data = in.readNBytes(PART_BYTES);
         while (!out.isReady()) {
           if (out.isCancelled()
               || threads.isStopped()

@@ -8,8 +8,8 @@ import custody.replication.disk.CorruptionException;
 import custody.replication.disk.SegmentLog;
 import custody.replication.link.Mesh;
 import custody.replication.link.Peers;
-import custody.replication.proto.FilePart;
 import custody.replication.proto.CopyRequest;
+import custody.replication.proto.FilePart;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
@@ -108,7 +108,8 @@ final class RaftReplica<E> implements Replica {
             electionTicks,
             suspendTicks,
             new Random());
-    compactor = new Compactor(storage, applier, threads, retention, raft::spareThrough, raft::pinnedAfter);
+    compactor =
+        new Compactor(storage, applier, threads, retention, raft::spareThrough, raft::pinnedAfter);
     view = look();
     storage.rows().onDamage(this::onDamage);
   }

@@ -4,8 +4,8 @@ import custody.replication.disk.CorruptionException;
 import custody.replication.disk.DataDirectory;
 import custody.replication.disk.Durable;
 import custody.replication.link.Peers;
-import custody.replication.proto.FilePart;
 import custody.replication.proto.CopyRequest;
+import custody.replication.proto.FilePart;
 import custody.replication.proto.Listing;
 import custody.replication.proto.Member;
 import custody.replication.proto.ReplicationGrpc;
@@ -41,7 +41,9 @@ final class RowCopier {
   private static final Logger LOG = LoggerFactory.getLogger(RowCopier.class);
   private static final Duration STALL = Duration.ofSeconds(30);
 
-  /** No two replicas make the same tables, so each file in hand is worth this wait for its source. */
+  /**
+   * No two replicas make the same tables, so each file in hand is worth this wait for its source.
+   */
   private static final Duration WAIT_PER_FILE = Duration.ofMillis(500);
 
   private static final Duration MAX_WAIT = Duration.ofMinutes(1);

@@ -65,7 +65,8 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
   private static Storage read(
       DataDirectory directory, ReplicaConfig config, StateMachine<?> machine) throws IOException {
     if (directory.isCondemned()) {
-      throw new CorruptionException("the last run found " + directory.replica() + " damaged, or outdated and in the way");
+      throw new CorruptionException(
+          "the last run found " + directory.replica() + " damaged, or outdated and in the way");
     }
     HardState state = Disk.load(directory);
     checkOwner(state.getOwner().isEmpty() || state.getOwner().equals(config.owner()), config);

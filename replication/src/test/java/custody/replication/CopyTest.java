@@ -161,11 +161,14 @@ class CopyTest {
     var changed = part.toBuilder();
     changed
         .getListingBuilder()
-        .addFiles(RowFile.newBuilder().setName("bulk").setSize(size).setId(ByteString.fromHex("01")));
+        .addFiles(
+            RowFile.newBuilder().setName("bulk").setSize(size).setId(ByteString.fromHex("01")));
     return changed.build();
   }
 
-  /** Sees the parts of every copy as they arrive, and cuts the copy off once its bytes are spent. */
+  /**
+   * Sees the parts of every copy as they arrive, and cuts the copy off once its bytes are spent.
+   */
   private static final class Tap implements ClientInterceptor {
     final AtomicLong bytesLeft = new AtomicLong(Long.MAX_VALUE);
     volatile UnaryOperator<FilePart> change = part -> part;

@@ -88,7 +88,8 @@ public final class Listener implements AutoCloseable {
       List<ServerServiceDefinition> services,
       Route route) {
     // The JVM allows as much memory for buffers as for its heap.
-    return start(address, credentials, directory, services, route, Runtime.getRuntime().maxMemory() / 3);
+    return start(
+        address, credentials, directory, services, route, Runtime.getRuntime().maxMemory() / 3);
   }
 
   static Listener start(

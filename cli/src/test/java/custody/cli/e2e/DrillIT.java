@@ -90,7 +90,8 @@ class DrillIT {
     assertThat(report.handoffMs().max()).isLessThan(18_000);
     var handovers = new StringBuilder();
     for (int replica = 1; replica <= 3; replica++) {
-      handovers.append(Files.readString(directory.resolve("out/logs/z03-replica-" + replica + ".log")));
+      handovers.append(
+          Files.readString(directory.resolve("out/logs/z03-replica-" + replica + ".log")));
     }
     assertThat(handovers).contains("since this replica is stalled");
   }

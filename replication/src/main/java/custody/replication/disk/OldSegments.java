@@ -57,7 +57,8 @@ final class OldSegments {
     long last = 0;
     long bytes = bytes();
     for (Old old : byFirst.values()) {
-      boolean isKept = old.last > spareThrough && old.written.isAfter(oldest) && bytes <= roomBytes / 4;
+      boolean isKept =
+          old.last > spareThrough && old.written.isAfter(oldest) && bytes <= roomBytes / 4;
       if (isKept || (old.last > pinnedAfter && bytes <= roomBytes / 4 * 3)) {
         break;
       }

@@ -69,7 +69,8 @@ public final class QuicListener implements AutoCloseable {
             .option(ChannelOption.ALLOCATOR, buffers)
             .handler(new Accept());
     var handlers = Stream.concat(outer.stream(), Stream.of(codec.build()));
-    ChannelFuture bound = Udp.bind(address, buffers, handlers.toArray(ChannelHandler[]::new)).awaitUninterruptibly();
+    ChannelFuture bound =
+        Udp.bind(address, buffers, handlers.toArray(ChannelHandler[]::new)).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(bound.cause());
     }
