@@ -24,6 +24,7 @@ import custody.cli.zone.DrainCommand;
 import custody.cli.zone.PolicyCommand;
 import custody.cli.zone.StatusCommand;
 import custody.cli.zone.TransfersCommand;
+import custody.cli.zone.ZoneCommand;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -56,6 +57,7 @@ public final class Main {
           JobCommand.class,
           MoveCommand.class,
           DrainCommand.class,
+          ZoneCommand.class,
           PolicyCommand.class,
           TransfersCommand.class,
           AbortCommand.class,

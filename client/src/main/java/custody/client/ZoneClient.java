@@ -2,9 +2,12 @@ package custody.client;
 
 import custody.api.AbortReply;
 import custody.api.AbortRequest;
+import custody.api.CloseReply;
+import custody.api.CloseRequest;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
+import custody.api.DrainedJob;
 import custody.api.GetDrainReply;
 import custody.api.GetDrainRequest;
 import custody.api.GetJobRequest;
@@ -70,7 +73,7 @@ public final class ZoneClient {
         ListJobsReply::getJobsList);
   }
 
-  /** The unsettled transfers to one zone, or to all if it is empty. */
+  /** The unsettled transfers and the waiting moves to one zone, or to all if it is empty. */
   public Stream<TransferInfo> transfers(String to) {
     var list = ListTransfersRequest.newBuilder().setTo(to);
     return Pages.of(
@@ -112,6 +115,16 @@ public final class ZoneClient {
         "", after -> drainPage(id, after), GetDrainReply::getNext, GetDrainReply::getLeftJobsList);
   }
 
+  /** The jobs that a drain has moved, and where each went. */
+  public Stream<DrainedJob> movedJobs(String id) {
+    var get = GetDrainRequest.newBuilder().setId(id);
+    return Pages.of(
+        0L,
+        from -> call(request().setGetDrain(get.setMovedFrom(from)), Reply::getGetDrain),
+        GetDrainReply::getNextMoved,
+        GetDrainReply::getMovedJobsList);
+  }
+
   public CompletableFuture<DrainInfo> updateDrain(UpdateDrainRequest change) {
     return call(request().setUpdateDrain(change), Reply::getUpdateDrain);
   }
@@ -120,6 +133,10 @@ public final class ZoneClient {
   public CompletableFuture<WatchDrainReply> watchDrain(String id, long cursor) {
     var watch = WatchDrainRequest.newBuilder().setId(id).setCursor(cursor);
     return call(request().setWatchDrain(watch), Reply::getWatchDrain);
+  }
+
+  public CompletableFuture<CloseReply> closeToArrivals() {
+    return call(request().setClose(CloseRequest.getDefaultInstance()), Reply::getClose);
   }
 
   public CompletableFuture<ReopenReply> reopen() {

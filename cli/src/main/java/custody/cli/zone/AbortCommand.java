@@ -17,9 +17,9 @@ import picocli.CommandLine.Parameters;
 /** {@code custody abort}. */
 @Command(
     name = "abort",
-    description = "Ask for an unsettled transfer back.",
+    description = "End a move that is waiting, or ask for a sealed job back.",
     footer =
-        "%nOnly the destination decides. The job comes back once that zone agrees, and stays there"
+        "%nOnce a job is sealed, only the destination decides. It comes back once that zone agrees, and stays there"
             + " if it was admitted first.")
 public final class AbortCommand implements Runnable {
   @Parameters(paramLabel = "JOB", description = "The job's id.")
@@ -28,7 +28,7 @@ public final class AbortCommand implements Runnable {
   @Option(
       names = "--from",
       paramLabel = "ZONE",
-      description = "The zone that sealed it. Default: wherever it is found.")
+      description = "The zone that it is leaving. Default: wherever it is found.")
   @Nullable String from;
 
   @Mixin Connection connection;
@@ -40,6 +40,10 @@ public final class AbortCommand implements Runnable {
       String sender =
           from == null ? await(client.locate(job)).getZone() : Sites.zone(client.directory(), from);
       AbortReply reply = await(client.zone(sender).abort(job));
+      if (reply.getCalledOff()) {
+        output.say(reply, "The move of %s has ended. It stays in %s.".formatted(job, sender));
+        return;
+      }
       if (!reply.getReclaiming()) {
         throw Failure.failed(
             "%s has no unsettled transfer from %s. See `custody transfers`", job, sender);

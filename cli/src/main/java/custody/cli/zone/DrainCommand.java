@@ -5,7 +5,6 @@ import static custody.client.CustodyClient.await;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
-import custody.api.ReopenReply;
 import custody.api.UpdateDrainRequest;
 import custody.cli.Connection;
 import custody.cli.Exit;
@@ -37,7 +36,7 @@ import picocli.CommandLine.Parameters;
     description = "Move a zone's jobs to other zones.",
     synopsisSubcommandLabel = "[COMMAND]",
     footer =
-        "%nWithout --label or --unless it takes every job, and closes the zone until `drain reopen`."
+        "%nWithout --label or --unless it takes every job, and closes the zone until `zone open`."
             + " The zone runs the drain, so it goes on if this command is interrupted.")
 public final class DrainCommand implements Callable<Integer> {
   @Parameters(arity = "0..1", paramLabel = "ZONE", description = "The zone to drain.")
@@ -180,6 +179,53 @@ public final class DrainCommand implements Callable<Integer> {
     }
   }
 
+  @Command(
+      name = "jobs",
+      description = "List where a drain's jobs went, in a form that `move --file` reads.")
+  void jobs(
+      @Parameters(paramLabel = "ID", description = "The drain.") String id,
+      @Option(
+              names = "--zone",
+              paramLabel = "ZONE",
+              description = "The zone that it drained. Default: look for it.")
+          @Nullable String zone,
+      @Option(
+              names = "--back",
+              description = "Give that zone as each job's destination, to undo the drain.")
+          boolean back,
+      @Mixin Connection connection,
+      @Mixin Listing listing) {
+    try (CustodyClient client = connection.open()) {
+      String from = zone == null ? zoneOf(client, id) : Sites.zone(client.directory(), zone);
+      listing.print(
+          "job to",
+          "It has moved no job.",
+          rows ->
+              client
+                  .zone(from)
+                  .movedJobs(id)
+                  .forEach(it -> rows.add(it.getJob(), back ? from : it.getTo())));
+    }
+  }
+
+  private static String zoneOf(CustodyClient client, String id) {
+    var found = new ArrayList<String>();
+    Sites.each(
+        Sites.zones(client.directory(), null),
+        name -> {
+          if (await(client.zone(name).info()).getDrainsList().stream()
+              .anyMatch(it -> it.getPlan().getId().equals(id))) {
+            found.add(name);
+          }
+        });
+    if (found.size() != 1) {
+      throw Failure.badInput(
+          "%s a recent drain %s. Pass --zone ZONE",
+          found.isEmpty() ? "no zone has" : "several zones have", id);
+    }
+    return found.getFirst();
+  }
+
   @Command(name = "watch", description = "Follow a drain to its end.")
   int watch(@Mixin ChosenDrain drain) {
     return drain.watch();
@@ -207,20 +253,20 @@ public final class DrainCommand implements Callable<Integer> {
     drain.update(UpdateDrainRequest.newBuilder().setPerMinute(checkPace(perMinute)));
   }
 
-  @Command(name = "cancel", description = "End a drain. The jobs that have moved stay moved.")
+  @Command(
+      name = "cancel",
+      description =
+          "End a drain, and ask for its sealed jobs back. Those that have moved stay moved.")
   void cancel(@Mixin ChosenDrain drain) {
     drain.update(UpdateDrainRequest.newBuilder().setState(DrainInfo.State.CANCELLED));
   }
 
-  @Command(name = "reopen", description = "Open a drained zone to arrivals again.")
+  @Command(name = "reopen", description = "The same as `zone open`.")
   void reopen(
       @Parameters(paramLabel = "ZONE", description = "The zone.") String zone,
       @Mixin Connection connection,
       @Mixin Output output) {
-    try (CustodyClient client = connection.open()) {
-      ReopenReply reply = await(client.zone(Sites.zone(client.directory(), zone)).reopen());
-      output.say(reply, zone + " is open.");
-    }
+    new ZoneCommand().open(zone, connection, output);
   }
 
   static List<DrainInfo> unfinished(ZoneClient zone) {

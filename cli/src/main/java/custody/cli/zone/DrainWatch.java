@@ -31,7 +31,13 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
   }
 
   void say(DrainInfo drain) {
-    output.say(drain, summary(drain));
+    boolean isAskingBack = drain.getState() == DrainInfo.State.CANCELLED && drain.getSealed() > 0;
+    output.say(
+        drain,
+        isAskingBack
+            ? "%s It is asking for %s back, which cannot pay until their destinations answer. See `custody transfers`."
+                .formatted(summary(drain), Text.count(drain.getSealed(), "sealed job"))
+            : summary(drain));
   }
 
   private DrainInfo awaitEnd(DrainInfo start) {

@@ -11,7 +11,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code custody transfers}. */
-@Command(name = "transfers", description = "List the moves that are sealed and not yet settled.")
+@Command(
+    name = "transfers",
+    description = "List the moves that are under way, and what each waits for.")
 public final class TransfersCommand implements Runnable {
   @Option(names = "--from", paramLabel = "ZONE", description = "Only those leaving this zone.")
   @Nullable String from;
@@ -28,7 +30,7 @@ public final class TransfersCommand implements Runnable {
       List<String> senders = Sites.zones(client.directory(), from);
       String receiver = to == null ? "" : Sites.zone(client.directory(), to);
       listing.print(
-          "job from to epoch age_ms reason waiting_for",
+          "job from to epoch age_ms reason waiting_for sealed",
           "No unsettled transfers.",
           rows ->
               Sites.each(
@@ -45,7 +47,8 @@ public final class TransfersCommand implements Runnable {
                                   it.getEpoch(),
                                   it.getAgeMs(),
                                   it.getReason(),
-                                  it.getWaitingFor()))));
+                                  it.getWaitingFor(),
+                                  !it.getUnsealed()))));
     }
   }
 }

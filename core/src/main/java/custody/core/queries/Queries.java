@@ -66,11 +66,15 @@ public final class Queries {
       case GET_DRAIN -> {
         GetDrainRequest asked = request.getGetDrain();
         String id = Inputs.name("the drain's id", asked.getId());
-        turns.read(
-            caller,
-            request,
-            answer,
-            () -> reply.setGetDrain(state.drains().describe(id, asked.getAfter())));
+        if (asked.hasMovedFrom()) {
+          call.work(to -> new MovedPage(state, id, asked.getMovedFrom(), to));
+        } else {
+          turns.read(
+              caller,
+              request,
+              answer,
+              () -> reply.setGetDrain(state.drains().describe(id, asked.getAfter())));
+        }
       }
       case LIST_JOBS ->
           call.work(to ->

@@ -1,0 +1,165 @@
+package custody.simulator;
+
+import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
+import static custody.api.MoveReply.Outcome.DONE;
+import static custody.api.MoveReply.Outcome.GAVE_UP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.CloseRequest;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.DrainedJob;
+import custody.api.GetDrainReply;
+import custody.api.GetDrainRequest;
+import custody.api.ListTransfersReply;
+import custody.api.ListTransfersRequest;
+import custody.api.MoveTimes;
+import custody.api.Policy;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.TransferInfo;
+import custody.api.ZoneInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Operators can see every move, and stop it. */
+class OperatingMovesTest extends Script {
+  private ListTransfersReply transfers(String after, int limit) {
+    var list = ListTransfersRequest.newBuilder().setAfter(after).setLimit(limit);
+    return z1.operator.call(Request.newBuilder().setListTransfers(list)).await().getListTransfers();
+  }
+
+  @Test
+  void aWaitingMoveIsListedWithItsReasonAndAbortEndsIt() {
+    network.cut("z1", "z2");
+    seconds(5);
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(1);
+
+    assertThat(transfers("", 0).getTransfersList())
+        .singleElement()
+        .matches(TransferInfo::getUnsealed)
+        .extracting(TransferInfo::getWaitingFor)
+        .isEqualTo("z2, which is silent");
+    assertThat(z1.operator.abort(JOB).await().getAbort().getCalledOff()).isTrue();
+    assertThat(move.outcome()).isEqualTo(GAVE_UP);
+    network.heal();
+    seconds(5);
+    assertThat(lineage()).isEqualTo("z1 CREATE");
+    assertThat(transfers("", 0).getTransfersList()).isEmpty();
+    moveAndWait(z1, z3);
+  }
+
+  @Test
+  void abortEndsAMoveThatWaitsToHearWhetherARuleStillStands() {
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    seconds(2);
+    network.cut("z1", "z2");
+    z2.operator.setPolicy(Policy.newBuilder()).await();
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(1);
+
+    assertThat(z1.operator.abort(JOB).await().getAbort().getCalledOff()).isTrue();
+    assertThat(move.outcome()).isEqualTo(GAVE_UP);
+    network.heal();
+    seconds(5);
+    assertThat(lineage()).isEqualTo("z1 CREATE");
+  }
+
+  @Test
+  void pagesListEachSealedAndEachWaitingMoveOnce() {
+    List<String> jobs = createJobs(z1, "eu", 10, 600_000);
+    network.cut("z1", "z2");
+    jobs.subList(5, 10).forEach(job -> z1.operator.move(job, "z2"));
+    seconds(5);
+    jobs.subList(0, 5).forEach(job -> z1.operator.move(job, "z2"));
+    seconds(1);
+
+    var listed = new ArrayList<TransferInfo>();
+    String after = "";
+    do {
+      ListTransfersReply page = transfers(after, 3);
+      assertThat(page.getTransfersCount()).isLessThanOrEqualTo(3);
+      listed.addAll(page.getTransfersList());
+      after = page.getNext();
+    } while (!after.isEmpty());
+
+    assertThat(listed).extracting(TransferInfo::getJob).containsExactlyInAnyOrderElementsOf(jobs);
+    assertThat(listed).filteredOn(TransferInfo::getUnsealed).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancellingADrainAsksForItsSealedJobsBack(boolean newLeader) {
+    var _ = createJobs(z1, "eu", 19, 1000);
+    network.cut("z1", "z2");
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2")).await();
+    seconds(5);
+
+    Reply cancelled = z1.operator.updateDrain("night", DrainInfo.State.CANCELLED).await();
+    assertThat(cancelled.getUpdateDrain().getSealed()).isEqualTo(20);
+    if (newLeader) {
+      z1.replaceLeader();
+    }
+    network.heal();
+    within(5000, () -> z1.view().countHeld() == 20);
+  }
+
+  @Test
+  void aLaterLeaderSaysWhereEachOfADrainsJobsWent() {
+    int count = createJobs(z1, "us", 1200, 600_000).size();
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").putLabels("region", "us"));
+    awaitEnd(z1, "night");
+    moveAndWait(z1, z2);
+    z1.replaceLeader();
+
+    var moved = new ArrayList<DrainedJob>();
+    var ask = GetDrainRequest.newBuilder().setId("night").setMovedFrom(0);
+    do {
+      GetDrainReply page =
+          z1.operator.call(Request.newBuilder().setGetDrain(ask)).await().getGetDrain();
+      moved.addAll(page.getMovedJobsList());
+      ask.setMovedFrom(page.getNextMoved());
+    } while (ask.getMovedFrom() != 0);
+
+    assertThat(moved)
+        .hasSize(count)
+        .doesNotHaveDuplicates()
+        .allMatch(it -> world.zone(it.getTo()).view().holds(it.getJob()));
+  }
+
+  @Test
+  void aClosedZoneKeepsItsJobsAndTakesNoMore() {
+    String kept = createJobs(z2, "eu", 1, 1000).getFirst();
+    z2.operator.call(Request.newBuilder().setClose(CloseRequest.getDefaultInstance())).await();
+    seconds(1);
+
+    assertThat(z1.operator.move(JOB, "z2").outcome()).isEqualTo(DESTINATION_CLOSED);
+    awaitPayment(kept);
+    z2.operator.reopen().await();
+    moveAndWait(z1, z2);
+  }
+
+  @Test
+  void aSlowMoveSaysWhereItsTimeWentAndIsNotRoundedAway() {
+    String quick = createJobs(z1, "eu", 1, 1000).getFirst();
+    assertThat(z1.operator.move(quick, "z3").outcome()).isEqualTo(DONE);
+    z2.setQuorumDelay(0);
+    network.setRoundTrip("z1", "z2", 2000);
+
+    MoveTimes times = z1.operator.move(JOB, "z2").await().getMove().getTimes();
+
+    assertThat(times.getVerdictMs()).isBetween(2000, 2100);
+    assertThat(times.getSinkMs() + times.getWaitingMs()).isLessThan(100);
+    ZoneInfo zone = z1.operator.getZone().await().getGetZone();
+    assertThat(zone.getHandoffP99Ms()).isGreaterThanOrEqualTo(2000);
+    assertThat(zone.getLinks(0).getHandoff().getSumMs()).isBetween(2000L, 2200L);
+    var notes = new ArrayList<String>();
+    z1.deliver(term -> notes.addAll(term.notes));
+    seconds(1);
+    assertThat(notes).singleElement().asString().contains("job to z2");
+  }
+}

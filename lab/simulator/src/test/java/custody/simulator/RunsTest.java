@@ -1,0 +1,117 @@
+package custody.simulator;
+
+import static custody.api.MoveReply.Outcome.DONE;
+import static custody.api.MoveReply.Outcome.RETIRED;
+import static custody.api.MoveReply.Outcome.RETURNED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainPlan;
+import custody.api.Envelopes;
+import custody.api.PeerCall;
+import custody.api.Policy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Jobs that share a run, and jobs that must not. */
+class RunsTest extends Script {
+  private List<String> createWithStates(String prefix, int count, int stateBytes) {
+    List<String> jobs = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+    jobs.forEach(
+        job -> z1.operator.create(job, "eu", 600_000, PayingJob.FOR_EVER, stateBytes).await());
+    return jobs;
+  }
+
+  private static Envelopes envelopes(Packet packet) {
+    return ((PeerCall) packet.body()).getEnvelopes();
+  }
+
+  private List<Call> queueBehindACut(List<String> jobs) {
+    network.cut("z1", "z2");
+    seconds(5);
+    List<Call> moves = jobs.stream().map(job -> z1.operator.move(job, "z2")).toList();
+    seconds(1);
+    return moves;
+  }
+
+  @Test
+  void movesThatWaitTogetherShareAMessageAndKeepTheirOwnRequestIds() {
+    List<String> jobs = createJobs(z1, "eu", 50, 600_000);
+    List<Call> moves = queueBehindACut(jobs);
+    Network.Tap sent = network.record(Packet::isEnvelope);
+    network.heal("z1", "z2");
+
+    assertThat(moves).allMatch(move -> move.outcome() == DONE);
+    assertThat(sent.packets()).hasSize(1);
+    assertThat(jobs)
+        .map(job -> world.lineages.of(job).get(1).getRequestId())
+        .doesNotHaveDuplicates();
+    z1.replaceLeader();
+    assertThat(moves).allMatch(move -> move.again().outcome() == DONE);
+  }
+
+  @Test
+  void eachJobOfARunHasItsOwnEnd() {
+    String admitted = createJobs(z1, "eu", 1, 1000).getFirst();
+    List<String> others = createJobs(z1, "us", 2, 1000);
+    List<Call> moves = queueBehindACut(List.of(others.getFirst(), admitted, others.getLast()));
+    Network.Tap held = network.hold(Packet::isEnvelope);
+    z1.operator.retire(others.getFirst());
+    network.heal("z1", "z2");
+    awaitPacket(held);
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("labels.region == 'eu'")).await();
+    held.deliver();
+
+    assertThat(moves).extracting(Call::outcome).containsExactly(RETIRED, DONE, RETURNED);
+  }
+
+  @Test
+  void noSmallStateSharesAMessageWithABigOne() {
+    List<String> jobs = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      jobs.addAll(createWithStates("small-" + i, 2, 500));
+      jobs.addAll(createWithStates("big-" + i, 1, 20_000));
+    }
+    Network.Tap sent = network.record(Packet::isEnvelope);
+    jobs.subList(0, 15).forEach(job -> z1.operator.move(job, "z2"));
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2"));
+    awaitEnd(z1, "night");
+
+    assertThat(z2.view().countHeld()).isEqualTo(31);
+    assertThat(sent.packets())
+        .map(packet ->
+            envelopes(packet).getParcelsList().stream()
+                .map(it -> it.getState().size() > 10_000)
+                .distinct()
+                .count())
+        .containsOnly(1L);
+  }
+
+  @Test
+  void aDrainOverASlowLinkStopsOneBigJobAtATime() {
+    int count = createWithStates("big-", 6, 1 << 20).size();
+    Network.Tap held = network.hold(Packet::isEnvelope);
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2"));
+
+    while (z2.view().countHeld() <= count) {
+      seconds(4);
+      assertThat(z1.view().countUnsettledTo("z2")).isBetween(1, 2);
+      held.deliver();
+      held = network.hold(Packet::isEnvelope);
+      world.time.runFor(300);
+    }
+  }
+
+  @Test
+  void aLongLineToACutZoneDelaysNoMoveToAnother() {
+    List<String> jobs = createJobs(z1, "us", 13_000, 600_000);
+    List<Call> moves = queueBehindACut(jobs);
+
+    Call healthy = z1.operator.move(JOB, "z3");
+    within(100, healthy::isAnswered);
+    assertThat(healthy.outcome()).isEqualTo(DONE);
+    network.heal();
+    assertThat(moves).allMatch(move -> move.outcome() == DONE);
+  }
+}
