@@ -9,6 +9,7 @@
 
   <modules>
     <module>api</module>
+    <module>job</module>
     <module>lineage</module>
     <module>transport</module>
     <module>keys</module>

@@ -80,6 +80,14 @@
         <directory>src/main/console/web</directory>
         <targetPath>custody/cli/console</targetPath>
       </resource>
+      <!-- The jars' own descriptions cite it, so Maven needs it to install them from a release. -->
+      <resource>
+        <directory>..</directory>
+        <includes>
+          <include>pom.xml</include>
+        </includes>
+        <targetPath>${project.build.directory}/lib</targetPath>
+      </resource>
     </resources>
     <plugins>
       <!-- target/lib holds plain jars, since the JDK's AOT cache covers no other kind. -->

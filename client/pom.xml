@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>custody</groupId>
+      <artifactId>custody-job</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>custody</groupId>
       <artifactId>custody-keys</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -14,6 +14,7 @@
       <outputDirectory>lib</outputDirectory>
       <includes>
         <include>*.jar</include>
+        <include>pom.xml</include>
         <include>native/*.so</include>
       </includes>
     </fileSet>

@@ -29,6 +29,7 @@ class TutorialIT {
               "--unset=CUSTODY_HOME",
               "PATH=" + Custody.in(directory).launcher().getParent() + ":" + System.getenv("PATH"),
               "JAVA_HOME=" + System.getProperty("java.home"),
+              "MAVEN_OPTS=-Dmaven.repo.local=" + repositoryWithoutCustody(directory),
               "CUSTODY_LIB=" + jars,
               "CUSTODY_JARS=" + jars,
               "bash",
@@ -53,5 +54,18 @@ class TutorialIT {
           .startsWith("loan-1", Integer.toString(step))
           .endsWith("100", "EUR", (1_000_000 - 100 * step) + " left");
     }
+  }
+
+  /** Shares the user's downloads, but neither sees nor replaces what they have installed. */
+  private static Path repositoryWithoutCustody(Path directory) throws IOException {
+    Path own = Files.createDirectory(directory.resolve("repository"));
+    try (var groups = Files.newDirectoryStream(Path.of(System.getProperty("localRepository")))) {
+      for (Path group : groups) {
+        if (!group.endsWith("custody")) {
+          Files.createSymbolicLink(own.resolve(group.getFileName()), group);
+        }
+      }
+    }
+    return own;
   }
 }

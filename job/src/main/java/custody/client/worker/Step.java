@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import custody.api.Effect;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.NullMarked;
 
 /** What one step of a {@link Job} pays, and what comes after it. */
+@NullMarked
 public sealed interface Step {
   /** The sink takes these all together, exactly once. */
   List<Effect> effects();

@@ -1,6 +1,7 @@
 package custody.client.worker;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.NullMarked;
 
 /**
  * A kind of job, as a deterministic step function.
@@ -9,6 +10,7 @@ import com.google.protobuf.ByteString;
  * many times in many zones. So all that a job knows must be in its state, and all that it does must
  * be in its effects: no fields that change, clocks, randomness or I/O.
  */
+@NullMarked
 public interface Job {
   /** The name by which jobs ask for this function when they are created. */
   String kind();
