@@ -72,6 +72,7 @@ final class ZoneMachine implements Machine {
   @Override
   public void load(Store store) {
     state = new ZoneState(name, store, PAST_JOBS_CACHE_BYTES);
+    state.routing().fitInHeap(Runtime.getRuntime().maxMemory());
     rollCall = new RollCall(state);
   }
 

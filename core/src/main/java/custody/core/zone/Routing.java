@@ -23,11 +23,24 @@ import org.jspecify.annotations.Nullable;
  * only the leader asks it about rules (R15).
  */
 public final class Routing {
+  /** The rest is for what a leader and a drain keep of each job, for queues and for garbage. */
+  private static final int HEAP_PER_JOB_BYTE = 4;
+
   private final ZoneState zone;
   private final Rules rules = new Rules();
+  private long heapBytes = Long.MAX_VALUE;
 
   Routing(ZoneState zone) {
     this.zone = zone;
+  }
+
+  /** The zone takes no more jobs than fit, since every replica would die of them, at every start. */
+  public void fitInHeap(long bytes) {
+    heapBytes = bytes;
+  }
+
+  public boolean isFull() {
+    return zone.jobs().activeBytes() > heapBytes / HEAP_PER_JOB_BYTE;
   }
 
   /** Why the job may not be sealed to a known zone, by this zone's policy and that one's advert. */
@@ -61,6 +74,8 @@ public final class Routing {
       return objection;
     } else if (reclaimed) {
       return reclaimedMessage(from);
+    } else if (isFull()) {
+      return zone.name() + " is full";
     }
     return zone.isClosed() ? closedMessage(zone.name()) : null;
   }
@@ -76,6 +91,10 @@ public final class Routing {
     if (zone.isClosed()) {
       throw Refused.notNow(
           closedMessage(zone.name()) + "; reopen it, or create the job in another zone");
+    }
+    if (isFull()) {
+      throw Refused.notNow(
+          zone.name() + " is full; create the job in another zone, or raise -Xmx for this one's replicas");
     }
     Head head = Head.newBuilder().setKind(job.getKind()).setLabels(job.getLabels()).build();
     String objection = rules.objectionToStay(zone.policy(), head, zone.name());
