@@ -3,6 +3,8 @@ package custody.cli.e2e;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ class TutorialIT {
     String tutorial = Files.readString(Custody.ROOT.resolve("docs/tutorial.md"));
     String script = BLOCK.matcher(tutorial).results().map(it -> it.group(1)).collect(joining());
     Path jars = Custody.ROOT.toRealPath().resolve("cli/target/lib");
+    Path repository = repositoryWithoutCustody(directory);
     Result result;
     try {
       result =
@@ -29,7 +32,7 @@ class TutorialIT {
               "--unset=CUSTODY_HOME",
               "PATH=" + Custody.in(directory).launcher().getParent() + ":" + System.getenv("PATH"),
               "JAVA_HOME=" + System.getProperty("java.home"),
-              "MAVEN_OPTS=-Dmaven.repo.local=" + repositoryWithoutCustody(directory),
+              "MAVEN_OPTS=-Dmaven.repo.local=" + repository,
               "CUSTODY_LIB=" + jars,
               "CUSTODY_JARS=" + jars,
               "bash",
@@ -37,6 +40,8 @@ class TutorialIT {
               "trap 'jobs -p | xargs -r kill 2>/dev/null || true' EXIT\n" + script);
     } finally {
       Custody.in(directory).run("down", "--home", "loans/.custody");
+      // It follows no link. JUnit would not either, but would warn of each.
+      MoreFiles.deleteRecursively(repository, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     assertThat(result.exits(0).out())

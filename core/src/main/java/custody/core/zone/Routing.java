@@ -34,7 +34,9 @@ public final class Routing {
     this.zone = zone;
   }
 
-  /** The zone takes no more jobs than fit, since every replica would die of them, at every start. */
+  /**
+   * The zone takes no more jobs than fit, since every replica would die of them, at every start.
+   */
   public void fitInHeap(long bytes) {
     heapBytes = bytes;
   }
@@ -94,7 +96,8 @@ public final class Routing {
     }
     if (isFull()) {
       throw Refused.notNow(
-          zone.name() + " is full; create the job in another zone, or raise -Xmx for this one's replicas");
+          zone.name()
+              + " is full; create the job in another zone, or raise -Xmx for this one's replicas");
     }
     Head head = Head.newBuilder().setKind(job.getKind()).setLabels(job.getLabels()).build();
     String objection = rules.objectionToStay(zone.policy(), head, zone.name());

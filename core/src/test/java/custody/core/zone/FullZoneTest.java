@@ -35,7 +35,8 @@ class FullZoneTest {
     String text = "x".repeat(128);
     int plain = fill(new ZoneState("z1", new MemoryStore()), Map.of());
 
-    assertThat(fill(new ZoneState("z1", new MemoryStore()), Map.of(text, text, "b", text, "c", text)))
+    assertThat(
+            fill(new ZoneState("z1", new MemoryStore()), Map.of(text, text, "b", text, "c", text)))
         .isLessThan(plain / 2);
   }
 
