@@ -1,5 +1,6 @@
 package custody.cli.e2e;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Site;
 import custody.drill.ClusterLayout;
 import custody.drill.ClusterPlan;
@@ -10,17 +11,19 @@ import custody.keys.SiteKeys;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Loads a sink of three processes a shard, with the launcher's flags, from stand-ins for the zones.
  * Takes the launcher, an empty directory, the numbers of shards, zones and jobs, and then rates in
- * payments a second, each of which it offers for 20 s.
+ * payments a second, each of which it offers for 20 s. The word "drain" in last place moves the
+ * first zone's jobs to the second.
  */
 final class SinkBenchmark {
   private static final int SECONDS = 20;
@@ -28,6 +31,8 @@ final class SinkBenchmark {
 
   /** As a worker does, each zone pays four times a second. */
   private static final int TICKS_PER_BATCH = 25;
+
+  private static final int RUNS_IN_FLIGHT = 32;
 
   private final ClusterPlan plan;
   private final List<Process> replicas = new ArrayList<>();
@@ -43,7 +48,13 @@ final class SinkBenchmark {
     var layout = new ClusterLayout(Path.of(args[1]));
     try {
       benchmark.start(args[0], layout, Integer.parseInt(args[4]));
-      Stream.of(args).skip(5).map(Integer::parseInt).forEach(benchmark::offer);
+      for (String load : List.of(args).subList(5, args.length)) {
+        if (load.equals("drain")) {
+          benchmark.drain(Integer.parseInt(args[4]) / plan.zones());
+        } else {
+          benchmark.offer(Integer.parseInt(load));
+        }
+      }
     } finally {
       benchmark.zones.forEach(StandInZone::close);
       benchmark.replicas.forEach(Process::destroyForcibly);
@@ -114,6 +125,29 @@ final class SinkBenchmark {
         replicas.stream().map(replica -> Footprint.rss(replica.toHandle()) >> 20).toList());
     System.out.println("  advance, ms: " + spread(advances));
     System.out.println("  first payment, ms: " + spread(firstPayments));
+  }
+
+  /** CPU is read again after a pause, so that work which was put off counts. */
+  private void drain(int jobs) {
+    var runs = zones.get(0).prepareDrain(zones.get(1));
+    var window = new Semaphore(RUNS_IN_FLIGHT);
+    var calls = new ArrayList<CompletableFuture<?>>();
+    long cpuUsBefore = cpuUs();
+    long beganNanos = System.nanoTime();
+    for (var run : runs) {
+      window.acquireUninterruptibly();
+      calls.add(run.get().whenComplete((_, _) -> window.release()));
+    }
+    calls.forEach(CompletableFuture::join);
+    double seconds = secondsSince(beganNanos);
+    long duringUs = cpuUs() - cpuUsBefore;
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+    System.out.printf(
+        "Drained %,d jobs in %.2f s, at %.1f us of CPU a move a replica, and %.1f by 5 s later%n",
+        jobs,
+        seconds,
+        (double) duringUs / jobs / plan.replicas(),
+        (double) (cpuUs() - cpuUsBefore) / jobs / plan.replicas());
   }
 
   private static CompletableFuture<Long> microsOf(CompletableFuture<?> call) {

@@ -1,7 +1,11 @@
 package custody.cli.e2e;
 
 import static com.google.common.base.Preconditions.checkState;
+import static custody.api.Advanced.Result.TAKEN;
+import static custody.drill.job.SettlementJob.KIND;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
@@ -34,18 +38,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Does to the sink what a zone and its worker would, at a small part of their cost. */
 final class StandInZone implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
-  private static final int CREATES_PER_CALL = 500;
+  private static final int JOBS_PER_CALL = 500;
   private static final int BATCH_PAYMENTS = 1000;
 
   /** About the megabyte that a worker leaves unanswered at each shard. */
@@ -138,13 +144,14 @@ final class StandInZone implements AutoCloseable {
 
     void createJobs() {
       CustodyClient.await(worker.connect(shard));
-      for (int from = 0; from < indexes.length; from += CREATES_PER_CALL) {
+      for (int from = 0; from < indexes.length; from += JOBS_PER_CALL) {
         int[] some =
-            Arrays.copyOfRange(indexes, from, Math.min(indexes.length, from + CREATES_PER_CALL));
+            Arrays.copyOfRange(indexes, from, Math.min(indexes.length, from + JOBS_PER_CALL));
         var reserve = ReserveRequest.newBuilder().setSerial(from + 1L);
         IntStream.of(some).forEach(index -> reserve.addJobs(job(index)));
         CustodyClient.await(call(leader, Request.newBuilder().setReserve(reserve)));
-        CustodyClient.await(advance(AdvanceRequest.newBuilder().addBundles(creations(some))));
+        List<HashedRecord> creates = IntStream.of(some).mapToObj(StandInZone.this::create).toList();
+        CustodyClient.await(advance(AdvanceRequest.newBuilder().addBundles(certified(creates))));
       }
     }
 
@@ -187,8 +194,13 @@ final class StandInZone implements AutoCloseable {
                   .forEach(it -> checkState(PAID.contains(it.getResult()), "not paid: %s", it)));
     }
 
-    CompletableFuture<Reply> advance(AdvanceRequest.Builder advance) {
-      return call(leader, Request.newBuilder().setAdvance(advance.setZone(name).setRoster(roster)));
+    CompletableFuture<?> advance(AdvanceRequest.Builder advance) {
+      return call(leader, Request.newBuilder().setAdvance(advance.setZone(name).setRoster(roster)))
+          .thenAccept(reply ->
+              reply
+                  .getAdvance()
+                  .getJobsList()
+                  .forEach(it -> checkState(it.getResult() == TAKEN, "not taken: %s", it)));
     }
 
     CompletableFuture<Reply> call(CustodyClient client, Request.Builder request) {
@@ -196,22 +208,71 @@ final class StandInZone implements AutoCloseable {
     }
   }
 
+  /**
+   * The calls that would move every job to another zone: for each run, this zone's advance of the
+   * Seals, and then that zone's of the Seals and Admits. Each completes once both are answered.
+   */
+  List<Supplier<CompletableFuture<?>>> prepareDrain(StandInZone to) {
+    var runs = new ArrayList<Supplier<CompletableFuture<?>>>();
+    for (int shard = 0; shard < lanes.size(); shard++) {
+      Lane sender = lanes.get(shard);
+      Lane receiver = to.lanes.get(shard);
+      for (List<Integer> run : Lists.partition(Ints.asList(sender.indexes), JOBS_PER_CALL)) {
+        List<HashedRecord> seals = run.stream().map(index -> seal(index, to.name)).toList();
+        var sealed = AdvanceRequest.newBuilder().addBundles(certified(seals));
+        var admitted =
+            sealed.clone().addBundles(to.certified(seals.stream().map(to::admit).toList()));
+        runs.add(() ->
+            CompletableFuture.allOf(sender.advance(sealed), receiver.advance(admitted)));
+      }
+    }
+    return runs;
+  }
+
+  private HashedRecord create(int index) {
+    var record = HashedRecord.of(record(RecordType.CREATE, job(index)).setKind(KIND).build());
+    record.hash().asReadOnlyByteBuffer().get(openings, index * Hashes.BYTES, Hashes.BYTES);
+    return record;
+  }
+
+  private HashedRecord seal(int index, String to) {
+    return HashedRecord.of(
+        record(RecordType.SEAL, job(index))
+            .setPosition(1)
+            .setPrevious(opening(index))
+            .setPeer(to)
+            .setKind(KIND)
+            .setStateHash(opening(index))
+            .setRequestedBy(name + "/operator/benchmark")
+            .setReason("drain")
+            .build());
+  }
+
+  private HashedRecord admit(HashedRecord seal) {
+    return HashedRecord.of(
+        record(RecordType.ADMIT, seal.record().getJob())
+            .setPosition(2)
+            .setEpoch(2)
+            .setPrevious(seal.hash())
+            .setPeer(seal.record().getZone())
+            .build());
+  }
+
+  private CustodyRecord.Builder record(RecordType type, String job) {
+    return CustodyRecord.newBuilder()
+        .setFormat(HashedRecord.FORMAT)
+        .setType(type)
+        .setJob(job)
+        .setEpoch(1)
+        .setZone(name)
+        .setTimeMs(System.currentTimeMillis());
+  }
+
   /** Each bundle is a whole tree of its own, since the sink does not compare certificates. */
-  private Bundle.Builder creations(int[] indexes) {
+  private Bundle.Builder certified(List<HashedRecord> records) {
     var tree = new MerkleTree(new MemoryTiles(), 0);
     var bundle = Bundle.newBuilder();
-    for (int index : indexes) {
-      var record =
-          HashedRecord.of(
-              CustodyRecord.newBuilder()
-                  .setFormat(HashedRecord.FORMAT)
-                  .setType(RecordType.CREATE)
-                  .setJob(job(index))
-                  .setEpoch(1)
-                  .setZone(name)
-                  .setKind(SettlementJob.KIND)
-                  .build());
-      record.hash().asReadOnlyByteBuffer().get(openings, index * Hashes.BYTES, Hashes.BYTES);
+    for (HashedRecord record : records) {
       bundle.addIndexes(tree.append(record.hash())).addRecords(record.bytes());
     }
     ByteString root = tree.root(tree.size());
