@@ -6,6 +6,7 @@ import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.core.log.Command;
 import custody.core.log.Entry;
+import custody.lineage.Hashes;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public final class Committed {
 
   private final Entry entry;
   private @Nullable ByteString bytes;
+  private @Nullable ByteString hash;
   private final IdentityHashMap<Bundle, OpenBundle> opened = new IdentityHashMap<>();
 
   private final List<OpenBundle> toCertify = new ArrayList<>();
@@ -60,6 +62,9 @@ public final class Committed {
     try {
       var committed = new Committed(Entry.parseFrom(bytes));
       committed.bytes = bytes;
+      if (committed.commands().stream().anyMatch(Command::hasSinkCall)) {
+        committed.hash = committed.hash();
+      }
       return committed;
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the log has an entry that cannot be read", e);
@@ -80,9 +85,9 @@ public final class Committed {
     }
   }
 
-  /** As the log holds it, and so the same at every replica, whichever release it runs. */
-  public ByteString bytes() {
-    return bytes == null ? entry.toByteString() : bytes;
+  /** Of its bytes in the log, and so the same at every replica, whichever release it runs. */
+  public ByteString hash() {
+    return hash != null ? hash : Hashes.sha256(bytes == null ? entry.toByteString() : bytes);
   }
 
   public int format() {

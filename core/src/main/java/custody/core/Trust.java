@@ -169,7 +169,7 @@ public final class Trust {
 
   /** Whether a written-off zone has a part in the job, which may since have been made anew. */
   public boolean isStranded(Head head) {
-    return Succession.involves(head, writtenOff);
+    return !writtenOff.isEmpty() && Succession.involves(head, writtenOff);
   }
 
   /** Takes a roster that the zone's root key signed, if it is newer, and says whether it was. */

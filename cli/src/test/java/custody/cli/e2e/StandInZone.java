@@ -222,8 +222,7 @@ final class StandInZone implements AutoCloseable {
         var sealed = AdvanceRequest.newBuilder().addBundles(certified(seals));
         var admitted =
             sealed.clone().addBundles(to.certified(seals.stream().map(to::admit).toList()));
-        runs.add(() ->
-            CompletableFuture.allOf(sender.advance(sealed), receiver.advance(admitted)));
+        runs.add(() -> CompletableFuture.allOf(sender.advance(sealed), receiver.advance(admitted)));
       }
     }
     return runs;

@@ -11,6 +11,7 @@ import custody.core.Key;
 import custody.core.Store;
 import custody.core.Trust;
 import custody.core.log.Command;
+import custody.core.log.CopiedHash;
 import custody.core.log.CopiedRows;
 import custody.core.log.LedgerMark;
 import custody.core.rows.TrustRow;
@@ -97,8 +98,9 @@ public final class LedgerCopy {
     for (SinkJob job : rows.getJobsList()) {
       ledger.putJob(job);
     }
-    rows.getHashesList()
-        .forEach(row -> ledger.addRecordHash(row.getJob(), row.getPosition(), row.getHash()));
+    for (CopiedHash row : rows.getHashesList()) {
+      Format1Ledger.putRecordHash(store, row.getJob(), row.getPosition(), row.getHash());
+    }
     if (rows.hasTotals()) {
       ledger.putTotals(rows.getTotals());
       copiedSites = rows.getSitesList();

@@ -1,12 +1,13 @@
 package custody.core.sink;
 
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import custody.api.Mark;
 import custody.core.Committed;
 import custody.core.Key;
+import custody.core.Pages;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.log.Command;
@@ -14,7 +15,6 @@ import custody.core.log.HistoryRow;
 import custody.core.log.JudgeMark;
 import custody.lineage.Hashes;
 import java.security.MessageDigest;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +28,18 @@ public final class History {
   /** Two histories differ by accident, not by an enemy's choice, and a tag is tried only online. */
   private static final int BYTES = 16;
 
-  private final Store store;
-  private final HistoryRow.Builder end;
+  private static final int IN_PAGE = 256;
+
+  private final HistoryRow.Builder end = HistoryRow.newBuilder();
+  private final HeldRow<HistoryRow> storedEnd;
+  private final Pages hashes;
+  private @Nullable HashFunction tagger;
   private @Nullable Mark newest;
 
   History(Store store) {
-    this.store = store;
-    end =
-        Objects.requireNonNullElse(
-            store.get(END, HistoryRow.parser()), HistoryRow.getDefaultInstance())
-            .toBuilder();
+    storedEnd = new HeldRow<>(store, END, end::build);
+    end.mergeFrom(storedEnd.read(HistoryRow.getDefaultInstance()));
+    hashes = new Pages(store, HASHES, IN_PAGE, end.getPosition());
   }
 
   boolean hasBegun() {
@@ -66,8 +68,8 @@ public final class History {
   }
 
   boolean contains(Mark mark) {
-    BytesValue hash = store.get(Key.of(HASHES, mark.getPosition()), BytesValue.parser());
-    return hash != null && hash.getValue().equals(mark.getHash());
+    long index = mark.getPosition() - 1;
+    return index >= 0 && index < end.getPosition() && hashes.get(index).equals(mark.getHash());
   }
 
   boolean gave(Mark mark) {
@@ -89,9 +91,9 @@ public final class History {
   void add(Committed entry) {
     if (hasBegun()) {
       end.setPosition(end.getPosition() + 1)
-          .setHash(Hashes.sha256(end.getHash().concat(entry.bytes())).substring(0, BYTES));
-      store.put(Key.of(HASHES, end.getPosition()), BytesValue.of(end.getHash()));
-      store.put(END, end.build());
+          .setHash(Hashes.sha256(end.getHash().concat(entry.hash())).substring(0, BYTES));
+      hashes.append(end.getHash());
+      storedEnd.onChanged();
       newest = null;
     }
   }
@@ -107,8 +109,11 @@ public final class History {
   }
 
   private ByteString tag(Mark mark) {
+    if (tagger == null) {
+      tagger = Hashing.hmacSha256(end.getKey().toByteArray());
+    }
     byte[] tag =
-        Hashing.hmacSha256(end.getKey().toByteArray())
+        tagger
             .newHasher()
             .putBytes(Longs.toByteArray(mark.getPosition()))
             .putBytes(mark.getHash().toByteArray())

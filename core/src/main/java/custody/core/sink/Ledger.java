@@ -6,7 +6,6 @@ import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.core.rows.TrustRow;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,21 +28,15 @@ public interface Ledger {
   void putJob(SinkJob job);
 
   /** The hash of a record at or before the job's head. */
-  ByteString recordHash(String job, long position);
+  ByteString recordHash(SinkJob job, long position);
 
-  void addRecordHash(String job, long position, ByteString hash);
+  /** Takes the job's `head_number`, and returns its next. */
+  long addRecordHash(String job, long position, ByteString hash, long previous);
 
-  /** The payment of a step at or before the job's last. */
-  Payment payment(String job, long step);
+  Payments payments();
 
   void addPayment(Payment payment);
 
   /** In the order of their ids' UTF-8 bytes. */
   List<SinkJob> jobsAfter(String id, int limit);
-
-  /** Visits the payments after a sequence number, in order, until the visitor returns false. */
-  void visitPayments(long afterSequence, Predicate<Payment> visitor);
-
-  /** The same for one job's payments. */
-  void visitPayments(String job, long afterStep, Predicate<Payment> visitor);
 }

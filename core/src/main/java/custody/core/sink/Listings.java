@@ -38,11 +38,7 @@ final class Listings {
   }
 
   static ListPaymentsReply.Builder payments(Ledger ledger, ListPaymentsRequest request) {
-    if (request.getAfter() < 0 || request.getAfter() == Long.MAX_VALUE) {
-      throw Refused.invalid("after is past every payment; use 0, or the next of an earlier page");
-    }
     int limit = Inputs.pageSize(request.getLimit());
-    String job = idOrEmpty("a job's id", request.getJob());
     var reply = ListPaymentsReply.newBuilder();
     var page =
         new Predicate<Payment>() {
@@ -57,16 +53,26 @@ final class Listings {
             }
             reply.addPayments(payment);
             bytes += payment.getSerializedSize();
-            last = job.isEmpty() ? payment.getSequence() : payment.getStep();
+            last = request.getJob().isEmpty() ? payment.getSequence() : payment.getStep();
             return true;
           }
         };
-    if (job.isEmpty()) {
-      ledger.visitPayments(request.getAfter(), page);
-    } else {
-      ledger.visitPayments(job, request.getAfter(), page);
-    }
+    visit(ledger, request, page);
     return reply;
+  }
+
+  static void visit(Ledger ledger, ListPaymentsRequest request, Predicate<Payment> visitor) {
+    if (request.getAfter() < 0 || request.getAfter() == Long.MAX_VALUE) {
+      throw Refused.invalid("after is past every payment; use 0, or the next of an earlier page");
+    }
+    if (idOrEmpty("a job's id", request.getJob()).isEmpty()) {
+      ledger.payments().visit(request.getAfter(), visitor);
+      return;
+    }
+    SinkJob job = ledger.job(request.getJob());
+    if (job != null) {
+      ledger.payments().visit(job, request.getAfter(), visitor);
+    }
   }
 
   private static String idOrEmpty(String field, String text) {

@@ -152,7 +152,7 @@ final class Screening {
    */
   private long guessDelayMs(SinkJob job, Write write) {
     long fromStep = Math.max(1, job.getLastStep() - PACE_STEPS + 1);
-    List<Payment> paid = steps.payments(job.getJob(), fromStep, PACE_STEPS);
+    List<Payment> paid = steps.payments(job, fromStep, PACE_STEPS);
     if (paid.size() == 1) {
       return Steps.delayMs(write);
     }

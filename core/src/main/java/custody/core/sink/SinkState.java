@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The sink's state machine: reserve, advance and write, as decided in the order of its log. */
 public final class SinkState {
+  private static final Comparator<HashedRecord> BY_POSITION =
+      Comparator.comparingLong(record -> record.record().getPosition());
+
   private final Shard shard;
   private final Ledger ledger;
   private final Trust trust;
@@ -182,7 +185,8 @@ public final class SinkState {
     if (request.getBundlesCount() == 0) {
       return emptyReply(request);
     }
-    var byJob = new LinkedHashMap<String, List<HashedRecord>>();
+    LinkedHashMap<String, List<HashedRecord>> byJob =
+        LinkedHashMap.newLinkedHashMap(request.getBundles(0).getRecordsCount());
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = entry.opened(bundle);
       if (open != null && trust.certifies(bundle.getCertificate())) {
@@ -201,11 +205,11 @@ public final class SinkState {
   }
 
   private Advanced.Builder advance(String id, List<HashedRecord> records) {
-    records.sort(Comparator.comparingLong(record -> record.record().getPosition()));
+    records.sort(BY_POSITION);
     SinkJob stored = Objects.requireNonNullElse(ledger.job(id), SinkJob.getDefaultInstance());
     Head head = stored.hasHead() ? stored.getHead() : null;
     var advanced = Advanced.newBuilder().setJob(id).setResult(Advanced.Result.TAKEN);
-    boolean extended = false;
+    long headNumber = stored.getHeadNumber();
     for (HashedRecord record : records) {
       long position = record.record().getPosition();
       advanced.setPosition(position).setHash(record.hash()).setResult(judge(stored, head, record));
@@ -214,8 +218,7 @@ public final class SinkState {
       }
       if (head == null || position > head.getPosition()) {
         head = Succession.headAfter(head, record);
-        ledger.addRecordHash(id, position, record.hash());
-        extended = true;
+        headNumber = ledger.addRecordHash(id, position, record.hash(), headNumber);
       }
     }
     if (advanced.getResult() == Advanced.Result.FORKED) {
@@ -225,8 +228,13 @@ public final class SinkState {
     }
     if (head != null) {
       advanced.setHeadPosition(head.getPosition()).setEndedEpoch(Succession.endedEpoch(head));
-      if (extended) {
-        ledger.putJob(stored.toBuilder().setHead(head).clearReserveSerial().build());
+      if (headNumber != stored.getHeadNumber()) {
+        ledger.putJob(
+            stored.toBuilder()
+                .setHead(head)
+                .setHeadNumber(headNumber)
+                .clearReserveSerial()
+                .build());
       }
     }
     return advanced.setLastStep(stored.getLastStep()).setDueMs(stored.getDueMs());
@@ -242,9 +250,7 @@ public final class SinkState {
     boolean fits;
     if (head != null && position < next) {
       ByteString known =
-          position == head.getPosition()
-              ? head.getHash()
-              : ledger.recordHash(job.getJob(), position);
+          position == head.getPosition() ? head.getHash() : ledger.recordHash(job, position);
       fits = known.equals(record.hash());
     } else {
       fits =

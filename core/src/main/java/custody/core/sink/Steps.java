@@ -112,10 +112,11 @@ final class Steps {
   }
 
   /** Up to so many of the job's payments, from a step on. */
-  List<Payment> payments(String job, long fromStep, int limit) {
+  List<Payment> payments(SinkJob job, long fromStep, int limit) {
     var payments = new ArrayList<Payment>();
-    ledger.visitPayments(
-        job, fromStep - 1, payment -> payments.add(payment) && payments.size() < limit);
+    ledger
+        .payments()
+        .visit(job, fromStep - 1, payment -> payments.add(payment) && payments.size() < limit);
     return payments;
   }
 
@@ -221,7 +222,7 @@ final class Steps {
     if (index < 0
         || index >= readAhead.size()
         || !readAhead.getFirst().getJob().equals(job.getJob())) {
-      readAhead = payments(job.getJob(), step, READ_AHEAD_STEPS);
+      readAhead = payments(job, step, READ_AHEAD_STEPS);
       index = 0;
     }
     return readAhead.get((int) index);

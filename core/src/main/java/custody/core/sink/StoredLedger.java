@@ -1,50 +1,47 @@
 package custody.core.sink;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
-import com.google.protobuf.UInt64Value;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
-import custody.core.CachedRows;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.rows.TrustRow;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ledger in the sink's own replicated rows. Payments are keyed by sequence, so they are only
- * ever appended and cost the same however many there are. Each links to its job's one before.
+ * The ledger in the sink's own replicated rows. With its parts it has the tables c, e, f, i, j, k,
+ * n, o, q, r and z. 0.2.0 also had h, m, p and s.
  */
 public class StoredLedger implements Ledger {
-  // History has the tables 'c' and 'e', and 0.2.0 had 'm' and 's'.
+  /** So small that any test makes it forget. */
+  public static final long TINY_CACHE_BYTES = 1 << 10;
+
   private static final char TRUST = 'f';
-  private static final char JOBS = 'j';
-  private static final char HASHES = 'h';
-  private static final char PAYMENTS = 'p';
-  private static final char MILESTONES = 'i';
   private static final ByteString TOTALS = Key.of('z');
 
-  /** Every so many steps of a job are indexed, which bounds a walk along the links. */
-  private static final int MILESTONE_STEPS = 64;
-
   private final Store store;
-  private final CachedRows jobs;
+  private final JobTable jobs;
+  private final RecordHashes hashes;
+  private final Payments payments;
   private final History history;
+  private final HeldRow<SinkInfo> storedTotals;
+  private SinkInfo totals = SinkInfo.getDefaultInstance();
 
   public StoredLedger(Store store) {
-    this(store, CachedRows.TINY_BYTES);
+    this(store, TINY_CACHE_BYTES);
   }
 
+  @SuppressWarnings("this-escape") // The store runs the writer only between entries.
   public StoredLedger(Store store, long cacheBytes) {
     this.store = store;
-    jobs = new CachedRows(store, cacheBytes);
+    storedTotals = new HeldRow<>(store, TOTALS, () -> totals);
+    totals = storedTotals.read(totals);
+    jobs = new JobTable(store, cacheBytes);
+    hashes = new RecordHashes(store);
+    payments = new Payments(store, totals.getPayments());
     history = new History(store);
   }
 
@@ -67,92 +64,47 @@ public class StoredLedger implements Ledger {
 
   @Override
   public SinkInfo totals() {
-    return Objects.requireNonNullElse(
-        store.get(TOTALS, SinkInfo.parser()), SinkInfo.getDefaultInstance());
+    return totals;
   }
 
   @Override
-  public void putTotals(SinkInfo totals) {
-    store.put(TOTALS, totals);
+  public void putTotals(SinkInfo newTotals) {
+    totals = newTotals;
+    storedTotals.onChanged();
   }
 
   @Override
   public @Nullable SinkJob job(String id) {
-    return jobs.get(Key.of(JOBS, id), SinkJob.parser());
+    return jobs.get(id);
   }
 
   @Override
   public void putJob(SinkJob job) {
-    jobs.put(Key.of(JOBS, job.getJob()), job);
+    jobs.put(job);
   }
 
   @Override
-  public ByteString recordHash(String job, long position) {
-    return requireNonNull(store.get(Key.of(HASHES, job, position), BytesValue.parser())).getValue();
+  public ByteString recordHash(SinkJob job, long position) {
+    return hashes.get(job, position);
   }
 
   @Override
-  public void addRecordHash(String job, long position, ByteString hash) {
-    store.put(Key.of(HASHES, job, position), BytesValue.of(hash));
+  public long addRecordHash(String job, long position, ByteString hash, long previous) {
+    return hashes.add(job, position, hash, previous);
   }
 
   @Override
-  public Payment payment(String job, long step) {
-    return upToMilestone(requireNonNull(job(job)), step).getFirst();
+  public Payments payments() {
+    return payments;
   }
 
   @Override
   public void addPayment(Payment payment) {
-    store.put(Key.of(PAYMENTS, payment.getSequence()), payment);
-    if (payment.getStep() % MILESTONE_STEPS == 0) {
-      store.put(
-          Key.of(MILESTONES, payment.getJob(), payment.getStep()),
-          UInt64Value.of(payment.getSequence()));
-    }
+    payments.add(payment);
   }
 
   @Override
   public List<SinkJob> jobsAfter(String id, int limit) {
-    var found = new ArrayList<SinkJob>();
-    store.page(Key.of(JOBS), Key.of(JOBS, id), limit, SinkJob.parser(), (_, job) -> found.add(job));
-    return found;
-  }
-
-  @Override
-  public void visitPayments(long afterSequence, Predicate<Payment> visitor) {
-    store.scan(
-        Key.of(PAYMENTS),
-        Key.of(PAYMENTS, afterSequence + 1),
-        Payment.parser(),
-        (_, payment) -> visitor.test(payment));
-  }
-
-  @Override
-  public void visitPayments(String id, long afterStep, Predicate<Payment> visitor) {
-    SinkJob job = job(id);
-    for (long visited = afterStep; job != null && visited < job.getLastStep(); ) {
-      for (Payment payment : upToMilestone(job, visited + 1)) {
-        if (!visitor.test(payment)) {
-          return;
-        }
-        visited++;
-      }
-    }
-  }
-
-  /** The job's payments from a step to the next that is indexed, or to its last. */
-  private List<Payment> upToMilestone(SinkJob job, long step) {
-    long end = Math.min(Math.ceilDiv(step, MILESTONE_STEPS) * MILESTONE_STEPS, job.getLastStep());
-    long sequence =
-        end == job.getLastStep()
-            ? job.getLastSequence()
-            : requireNonNull(store.get(Key.of(MILESTONES, job.getJob(), end), UInt64Value.parser()))
-                .getValue();
-    var payments = new ArrayList<Payment>();
-    for (long at = end; at >= step; at--) {
-      payments.add(requireNonNull(store.get(Key.of(PAYMENTS, sequence), Payment.parser())));
-      sequence = payments.getLast().getPreviousSequence();
-    }
-    return payments.reversed();
+    return jobs.after(id, limit);
   }
 }

@@ -76,7 +76,7 @@ final class DueTimesTest {
     sink.skewMs[replica] = skewMs;
     Written first = sink.write(step("a", 1, DAY_MS));
     assertThat(first.getDueMs() - START_MS).isBetween(DAY_MS, DAY_MS + Clocks.TOLERANCE_MS);
-    assertThat(sink.ledger.payment("a", 1).getTimeMs() - START_MS).isBetween(-1000L, 1000L);
+    assertThat(sink.payment("a", 1).getTimeMs() - START_MS).isBetween(-1000L, 1000L);
     sink.pass(DAY_MS - 1);
     assertThat(sink.write(step("a", 2, DAY_MS)).getResult()).isEqualTo(EARLY);
     sink.pass(1 + 2 * Clocks.TOLERANCE_MS);

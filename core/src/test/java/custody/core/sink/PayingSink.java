@@ -5,6 +5,7 @@ import custody.api.Caller;
 import custody.api.Effect;
 import custody.api.Federation;
 import custody.api.Head;
+import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
@@ -79,6 +80,10 @@ final class PayingSink implements Host, Clocks {
     var row = known == null ? SinkJob.newBuilder().setJob(job) : known.toBuilder();
     ledger.putJob(
         row.setHead(Head.newBuilder().setType(type).setEpoch(epoch).setZone(ZONE)).build());
+  }
+
+  Payment payment(String job, long step) {
+    return state.steps().payments(state.steps().job(job), step, 1).getFirst();
   }
 
   void open(String... jobs) {

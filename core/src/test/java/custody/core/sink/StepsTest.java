@@ -159,8 +159,8 @@ final class StepsTest {
     var _ = sink.state.apply(new Committed(entry.build()));
     var first = Payment.newBuilder().setJob("a").setEpoch(1).setZone("z01").setWorker("w");
     first.setStep(1).setSequence(1).setTimeMs(1234).addEffects(effect(1));
-    assertThat(sink.ledger.payment("a", 1)).isEqualTo(first.build());
-    assertThat(sink.ledger.payment("a", 2).getEffects(0).getAmount()).isEqualTo(-5);
+    assertThat(sink.payment("a", 1)).isEqualTo(first.build());
+    assertThat(sink.payment("a", 2).getEffects(0).getAmount()).isEqualTo(-5);
     assertThat(sink.write(step("a", 2, 0).setEffects(0, effect(-5))).getResult())
         .isEqualTo(REPEATED);
   }

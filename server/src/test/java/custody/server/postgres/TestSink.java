@@ -9,13 +9,13 @@ import custody.api.Federation;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Site;
-import custody.core.CachedRows;
 import custody.core.Committed;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.MemoryStore;
 import custody.core.log.Entry;
 import custody.core.sink.Shard;
+import custody.core.sink.StoredLedger;
 import custody.server.Siblings;
 import custody.server.SinkMachine;
 import custody.server.migration.MigratingSink;
@@ -90,7 +90,8 @@ final class TestSink implements AutoCloseable {
       var machine =
           new MigratingSink(
               new SinkMachine(
-                  Shard.WHOLE, federation, CachedRows.TINY_BYTES, url, new NoSiblings()));
+                  Shard.WHOLE, federation, StoredLedger.TINY_CACHE_BYTES, url, new NoSiblings()));
+      rows.writeHeldBack();
       machine.load(rows);
       leader = machine.lead(number, this, this::run);
     }

@@ -1,9 +1,10 @@
-package custody.core;
+package custody.core.sink;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import custody.core.Store;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

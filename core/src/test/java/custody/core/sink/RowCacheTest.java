@@ -1,4 +1,4 @@
-package custody.core;
+package custody.core.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,29 @@
+package custody.core.migration;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import custody.api.Payment;
+import custody.core.Key;
+import custody.core.Store;
+
+/** The rows that 0.2.0's sink wrote, one for each payment and record. They are read in place. */
+public final class Format1Ledger {
+  private static final char HASHES = 'h';
+  private static final char PAYMENTS = 'p';
+
+  private Format1Ledger() {}
+
+  public static Payment payment(Store store, long sequence) {
+    return requireNonNull(store.get(Key.of(PAYMENTS, sequence), Payment.parser()));
+  }
+
+  public static ByteString recordHash(Store store, String job, long position) {
+    return requireNonNull(store.get(Key.of(HASHES, job, position), BytesValue.parser())).getValue();
+  }
+
+  static void putRecordHash(Store store, String job, long position, ByteString hash) {
+    store.put(Key.of(HASHES, job, position), BytesValue.of(hash));
+  }
+}

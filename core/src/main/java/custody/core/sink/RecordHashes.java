@@ -1,0 +1,61 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
+import com.google.protobuf.UnsafeByteOperations;
+import custody.api.SinkJob;
+import custody.core.Key;
+import custody.core.Pages;
+import custody.core.Store;
+import custody.core.migration.Format1Ledger;
+import custody.lineage.Hashes;
+import java.nio.ByteBuffer;
+
+/**
+ * The hash of every record, in the order that they were taken and numbered from 1. Each is followed
+ * by the number of its job's one before, or by 0 if that is not here.
+ */
+final class RecordHashes {
+  private static final ByteString COUNT = Key.of('n');
+  private static final char PAGES = 'r';
+  private static final char MILESTONES = 'k';
+  private static final int IN_PAGE = 128;
+
+  private final Store store;
+  private final Pages pages;
+  private final Milestones milestones;
+  private final HeldRow<UInt64Value> storedCount;
+  private long count;
+
+  RecordHashes(Store store) {
+    this.store = store;
+    storedCount = new HeldRow<>(store, COUNT, () -> UInt64Value.of(count));
+    count = storedCount.read(UInt64Value.getDefaultInstance()).getValue();
+    pages = new Pages(store, PAGES, IN_PAGE, count);
+    milestones = new Milestones(store, MILESTONES);
+  }
+
+  /** Returns its number. */
+  long add(String job, long position, ByteString hash, long previous) {
+    var item = new byte[Hashes.BYTES + Long.BYTES];
+    hash.copyTo(item, 0);
+    ByteBuffer.wrap(item).putLong(Hashes.BYTES, previous);
+    pages.append(UnsafeByteOperations.unsafeWrap(item));
+    milestones.add(job, position + 1, ++count);
+    storedCount.onChanged();
+    return count;
+  }
+
+  /** Of a record at or before the job's head. */
+  ByteString get(SinkJob job, long position) {
+    long head = job.getHead().getPosition();
+    long at = Milestones.startFor(position + 1, head + 1) - 1;
+    long number = at == head ? job.getHeadNumber() : milestones.link(job.getJob(), at + 1);
+    for (; at > position && number != 0; at--) {
+      number = pages.get(number - 1).asReadOnlyByteBuffer().slice().getLong(Hashes.BYTES);
+    }
+    return number == 0
+        ? Format1Ledger.recordHash(store, job.getJob(), position)
+        : pages.get(number - 1).substring(0, Hashes.BYTES);
+  }
+}
