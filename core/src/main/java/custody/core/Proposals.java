@@ -32,7 +32,7 @@ public final class Proposals<R> {
   static final int PIECE_BYTES = 128 << 10;
 
   /** How long an unhurried command waits for an entry to ride in. */
-  private static final int LINGER_MS = 200;
+  private static final int LINGER_MS = 1000;
 
   private record Proposal<R>(Command command, Consumer<R> applied) {}
 

@@ -227,7 +227,7 @@ public final class Run {
   void onAnswered() {
     if (unanswered > 0 && --unanswered == 0) {
       if (filledWindow) {
-        route.onDone(bytes, term.nowMs() - enteredMs(Phase.IN_FLIGHT));
+        route.onDone(bytes, term.nowMs() - enteredMs(Phase.STOPPING));
       }
       enter(Phase.DONE);
     }

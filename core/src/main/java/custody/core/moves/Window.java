@@ -20,7 +20,7 @@ final class Window {
   }
 
   /**
-   * Takes the time from sending a run to its last "done". While runs are in time, the window
+   * Takes the time from a run's Stop to its last "done". While runs are in time, the window
    * doubles in each round trip. Otherwise it shrinks to what would have been in time.
    */
   void onDone(int runBytes, long tookMs, int roundTripMs) {

@@ -76,6 +76,10 @@ abstract class SimulatedSite<T extends Term> {
     atNextProposal = action;
   }
 
+  int countEntries() {
+    return log.size();
+  }
+
   void onProposal() {
     if (atNextProposal != null) {
       world.time.after(world.dice.between(0, 2 * quorumDelayMs), atNextProposal);

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs that share a run, and jobs that must not. */
 class RunsTest extends Script {
@@ -49,6 +51,25 @@ class RunsTest extends Script {
         .doesNotHaveDuplicates();
     z1.replaceLeader();
     assertThat(moves).allMatch(move -> move.again().outcome() == DONE);
+  }
+
+  /** Settlements, confirmations and marks ride on the entries that moves wait for. */
+  @ParameterizedTest
+  @ValueSource(ints = {80, 700})
+  void aLoneMoveCostsEachZoneOneEntryAndTwoMessages(int gapMs) {
+    List<String> jobs = createJobs(z1, "eu", 50, 600_000);
+    network.setRoundTrip("z1", "z2", 340);
+    seconds(3);
+    int before = z1.countEntries() + z2.countEntries();
+    Network.Tap all = network.record(packet -> packet.isEnvelope() || packet.isVerdict() || packet.isAdvance());
+    for (String job : jobs) {
+      z1.operator.move(job, "z2");
+      world.time.runFor(gapMs);
+    }
+    seconds(1);
+
+    assertThat(z1.countEntries() + z2.countEntries() - before).isLessThan(2 * jobs.size() + 5);
+    assertThat(all.packets()).hasSize(4 * jobs.size());
   }
 
   @Test
