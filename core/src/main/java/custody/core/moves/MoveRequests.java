@@ -228,9 +228,7 @@ public final class MoveRequests {
   }
 
   private boolean isOverloaded(String to) {
-    return moves.route(to).waiting().isFull()
-        || open.size() >= MAX_OPEN
-        || term.proposals().isBacklogged();
+    return moves.isFull(to) || open.size() >= MAX_OPEN || term.proposals().isBacklogged();
   }
 
   /** Looks in memory first, since a refusal must cost far less than a move. */

@@ -98,6 +98,11 @@ public final class Moves {
     return routes.computeIfAbsent(zone, _ -> new Route(term, this, neighbours.get(zone)));
   }
 
+  boolean isFull(String to) {
+    Route route = routes.get(to);
+    return route != null && route.waiting().isFull();
+  }
+
   public Destinations destinations() {
     return destinations;
   }

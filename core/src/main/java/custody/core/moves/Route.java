@@ -72,28 +72,30 @@ public final class Route {
         - stoppedJobs;
   }
 
-  /**
-   * Whether another run may start. Small states wait only for a destination that has shown itself
-   * to be behind, so no burst of them meets a window that has yet to open.
-   */
+  /** Whether another run may start. */
   boolean hasRoom(Traffic traffic) {
     return all.stopped.isBelow(STOPPED_BYTES, traffic)
-        && (load.isBelow(window.bytes(), traffic) || (traffic == Traffic.SMALL && !isLate()));
+        && (load.isBelow(window.bytes(), traffic) || isTrusted(traffic));
   }
 
-  private boolean isLate() {
+  /**
+   * Until the destination shows itself to be behind, no request waits for a window that has yet to
+   * open, or that a fault has shrunk.
+   */
+  private boolean isTrusted(Traffic traffic) {
     Pulse pulse = neighbour.pulse();
-    return neighbour.channel(Lane.EXPRESS).oldestSentMs()
-        < pulse.heardMs() - pulse.leastRoundTripMs() - LATE_MS;
-  }
-
-  /** The bytes that are on their way, and that the destination's advert cannot yet show. */
-  public long bytesOnTheWay() {
-    return load.total();
+    boolean isLate =
+        neighbour.channel(traffic.lane()).oldestSentMs()
+            < pulse.heardMs() - pulse.leastRoundTripMs() - LATE_MS;
+    return switch (traffic) {
+      case SMALL -> !isLate;
+      case MEDIUM, HUGE -> !isLate && load.isBelow(Window.FIRST_BYTES, traffic);
+      case DRAIN -> false;
+    };
   }
 
   boolean isWindowInUse() {
-    return 2 * bytesOnTheWay() >= window.bytes();
+    return 2 * load.total() >= window.bytes();
   }
 
   /** Takes a move into a run that is about to start. */

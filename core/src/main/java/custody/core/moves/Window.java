@@ -20,8 +20,8 @@ final class Window {
   }
 
   /**
-   * Takes the time from a run's Stop to its last "done". While runs are in time, the window
-   * doubles in each round trip. Otherwise it shrinks to what would have been in time.
+   * Takes the time from a run's Stop to its last "done". While runs are in time, the window doubles
+   * in each round trip. Otherwise it shrinks to what would have been in time.
    */
   void onDone(int runBytes, long tookMs, int roundTripMs) {
     long targetMs = (long) roundTripMs + QUEUE_MS;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DrainPlan;
 import custody.api.Envelopes;
+import custody.api.MoveReply;
 import custody.api.PeerCall;
 import custody.api.Policy;
 import java.util.ArrayList;
@@ -61,7 +62,8 @@ class RunsTest extends Script {
     network.setRoundTrip("z1", "z2", 340);
     seconds(3);
     int before = z1.countEntries() + z2.countEntries();
-    Network.Tap all = network.record(packet -> packet.isEnvelope() || packet.isVerdict() || packet.isAdvance());
+    Network.Tap all =
+        network.record(packet -> packet.isEnvelope() || packet.isVerdict() || packet.isAdvance());
     for (String job : jobs) {
       z1.operator.move(job, "z2");
       world.time.runFor(gapMs);
@@ -70,6 +72,30 @@ class RunsTest extends Script {
 
     assertThat(z1.countEntries() + z2.countEntries() - before).isLessThan(2 * jobs.size() + 5);
     assertThat(all.packets()).hasSize(4 * jobs.size());
+  }
+
+  @Test
+  void aMoveToWhereTheJobIsMakesNoLink() {
+    Network.Tap toItself = network.record(packet -> packet.goes("z1", "z1"));
+
+    assertThat(z1.operator.move(JOB, "z1").outcome()).isEqualTo(MoveReply.Outcome.ALREADY_THERE);
+    seconds(3);
+    assertThat(toItself.packets()).isEmpty();
+  }
+
+  @Test
+  void aCutLeavesNoShrunkWindowForLaterRequestsToWaitOn() {
+    List<String> before = createWithStates("before-", 15, 200_000);
+    List<String> after = createWithStates("after-", 15, 200_000);
+    network.setRoundTrip("z1", "z2", 340);
+    network.cut("z1", "z2");
+    List<Call> stalled = before.stream().map(job -> z1.operator.move(job, "z2")).toList();
+    seconds(30);
+    network.heal();
+    stalled.forEach(Call::await);
+
+    List<Call> burst = after.stream().map(job -> z1.operator.move(job, "z2")).toList();
+    assertThat(burst).allMatch(move -> move.await().getMove().getTimes().getWaitingMs() < 10);
   }
 
   @Test
