@@ -71,9 +71,10 @@ Each row is a case in `CodedLinkTest`, on a simulated link with a seeded clock.
 | Those links then took the overflow for their usual loss | Parity fed the overflow, up to 60% loss and 4 wire bytes a byte | Only samples near the usual loss teach it, and it stops at 10%: 5 to 6%, and 1.46 |
 | 39 backlogs began at 200 Mbit/s and doubled together | Twice the link's rate for over a second | Eight or more begin at 70 and grow by half, and a queue that is growing stops them: under 1%, in a run twice as long |
 | A queue that was already draining counted again | 66 to 72% of a link with a 300 ms queue | 77 to 81% |
+| All of the above passed in simulation, and then met real machines | Collections and a cold reader stall for 5 to 60 ms, and a default buffer holds 9. Each stall read as a queue or an overflow, each cut was held, and growth needed calm: the rate walked down to 20 Mbit/s, and p99 was 31 s. With stalls added, the simulation gave 6 to 19 s | A queue must stand for 100 ms. A run of losses counts only if it takes four fifths. Only a finding that repeats is held. Simulated p99 is then 0.6 to 0.8 s, as it is with no rate rule at all |
 
-A lone backlog uses 74 to 81% of 2, 10 and 100 Mbit/s, headers and parity not counted as use.
+A lone backlog uses 75 to 82% of 2, 10 and 100 Mbit/s, headers and parity not counted as use.
 
-**Missed.** When 39 peers begin to send to one behind 100 Mbit/s in the same instant, 1.2 to 1.8% of small messages are late, all in the
+**Missed.** When 39 peers begin to send to one behind 100 Mbit/s in the same instant, 1.8 to 1.9% of small messages are late, all in the
 first 2.5 s: each sender's first flight is blind. One link over 340 ms carries at most about 380 Mbit/s, since the flight must stay under
 QUIC's fixed window.

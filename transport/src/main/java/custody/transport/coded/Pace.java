@@ -37,6 +37,7 @@ final class Pace {
   private double measuredRate;
   private boolean wasRaised = true;
   private int warnings;
+  private long queuedUs;
   private long trustUs = LEAST_TRUST_US;
   private long holdUntil;
   private long forgetAt;
@@ -98,7 +99,7 @@ final class Pace {
     double usualLoss = losses.share();
     boolean isLossy = lost > (0.08 + 1.5 * usualLoss) * sent;
     // An overflow makes many gaps. A burst makes one, and so does a stall.
-    boolean overflowed = isLossy && latest.gapsSince(sampleStart) >= 8;
+    boolean overflowed = isLossy && latest.gapsSince(sampleStart) >= 8 + 2 * usualLoss * sent;
     boolean lostARun = isLossy && lost >= 64;
     if (!overflowed && !lostARun && (isLossy || sentUs < SAMPLE_US || sent < SAMPLE_DATAGRAMS)) {
       return;
@@ -107,17 +108,16 @@ final class Pace {
     double stretch = (latest.arrivedAt() - sampleStart.arrivedAt()) / (sentUs + 1.0);
     double arrived = (latest.bytes() - sampleStart.bytes()) / sentBytes / (1 - usualLoss);
     boolean wasFull = sentBytes > 0.7 * sentUs * rate / crowd;
-    // A queue that stands after we have slowed down for it is somebody else's.
-    boolean stands = sampleQueueUs > QUEUE_US && stretch > (warnings < 3 ? 0.95 : 1.1);
-    boolean queued = wasFull && (stands || (queueUs > QUEUE_US / 2 && stretch > 1.15));
+    // A stall delays some reports, and a queue all of them. One that outlasts our cuts is not ours.
+    queuedUs = wasFull && sampleQueueUs > QUEUE_US ? queuedUs + sentUs : 0;
+    boolean stands = queuedUs > 2 * SAMPLE_US && stretch > (warnings < 3 ? 0.95 : 1.1);
+    boolean grows = wasFull && queueUs > QUEUE_US / 2 && stretch > 1.15;
+    boolean queued = crowd < MANY ? stands : grows || (queuedUs > 0 && warnings < 3);
     // A trickle of small messages is not what fills a link, and must not yield to what does.
     boolean mayBeOurs =
         2 * (latest.sent().pacedBytes() - sampleStart.sent().pacedBytes()) > sentBytes;
-    if (mayBeOurs && (overflowed || queued || (lostARun && warnings > 0))) {
-      slowDown(rate * Math.min(1, arrived) / Math.max(1, stretch), now);
-    } else if (mayBeOurs && lostARun) {
-      warnings++;
-      setRate(rate / 2, now);
+    if (mayBeOurs && (overflowed || queued || (lostARun && arrived < 0.2))) {
+      slowDown(rate * Math.min(1, arrived) / Math.max(1, stretch), crowd, now);
     } else if (!isLossy) {
       // Parity for what an overflow loses would only add to it.
       losses.learn(sent, lost, latest.gapsSince(sampleStart));
@@ -126,23 +126,23 @@ final class Pace {
     startSample(latest);
   }
 
-  private void slowDown(double carried, long now) {
+  private void slowDown(double carried, int crowd, long now) {
+    // A stall passes, but a narrow link gives the same finding again. Each probe of it costs its
+    // other users, so the finding is then trusted for longer.
+    boolean repeats = crowd >= MANY || Math.abs(carried - measuredRate) < 0.2 * measuredRate;
     if (wasRaised) {
-      // Each probe of a narrow link costs its other users, so a finding that repeats is trusted.
-      boolean repeats = Math.abs(carried - measuredRate) < 0.3 * measuredRate;
-      trustUs = repeats ? Math.min(4 * trustUs, MOST_TRUST_US) : LEAST_TRUST_US;
+      trustUs = repeats && crowd < MANY ? Math.min(4 * trustUs, MOST_TRUST_US) : LEAST_TRUST_US;
     }
-    // A stalled peer looks like a narrow link, so a first warning at most halves the rate.
     setRate(Math.max(SHARE * carried, warnings++ == 0 ? rate / 2 : 0), now);
     measuredRate = carried;
-    holdUntil = now + Math.min(trustUs / 2, MOST_HOLD_US);
-    forgetAt = now + 2 * trustUs;
-    step = 0.05;
+    holdUntil = repeats ? now + Math.min(trustUs / 2, MOST_HOLD_US) : now;
+    forgetAt = now + (repeats ? 2 : 1) * trustUs;
+    step = repeats ? 0.05 : 0.3;
     wasRaised = false;
   }
 
   private void onClear(boolean wasFull, boolean hasNoQueue, int crowd, long now) {
-    if (hasNoQueue) {
+    if (sampleQueueUs < QUEUE_US) {
       warnings = 0;
     }
     if (wasFull) {
@@ -158,6 +158,7 @@ final class Pace {
   private void setRate(double wanted, long now) {
     rate = Math.clamp(wanted, LEAST_RATE, MOST_RATE);
     changedAt = now;
+    queuedUs = 0;
   }
 
   private void startSample(Progress start) {

@@ -61,20 +61,20 @@ class CodedLinkTest {
     assertThat(big.percentileMs(90)).isLessThan(170 + 60);
   }
 
-  @Test
-  void aStalledReceiverIsNotTakenForANarrowLink() {
-    out.mbit = 1000;
-    out.queueUs = 2 * MS;
-    Flow mix = near.sendFor(20 * SECOND, 250, wan::mix);
-    for (int second = 0; second < 10; second++) {
-      out.stalledUntil = wan.now + 100 * MS;
-      wan.run(SECOND);
-    }
-    wan.run(4 * SECOND);
+  @ParameterizedTest
+  @CsvSource({"1000,200", "200,60", "60,40"})
+  void aReceiverThatStallsIsNotTakenForANarrowLink(int meanGapMs, int longestMs) {
+    lose(0.01, 1);
+    out.stallFor(60 * SECOND, meanGapMs * MS, longestMs * MS);
+    back.stallFor(60 * SECOND, meanGapMs * MS, longestMs * MS);
+    Flow mix = near.sendFor(60 * SECOND, 250, wan::mix);
+    wan.run(60 * SECOND);
     Flow after = near.sendFor(5 * SECOND, 50, wan::mix);
-    wan.run(10 * SECOND);
+    wan.run(100 * SECOND);
 
-    assertThat(mix.percentileMs(100)).isLessThan(1500);
+    // A stall that overflows the buffer costs a round trip, and several in a row cost more.
+    assertThat(mix.percentileMs(99)).isLessThan(170 + 2 * 340);
+    assertThat(mix.percentileMs(100)).isLessThan(3000);
     assertThat(after.percentileMs(99)).isLessThan(170 + 50);
   }
 

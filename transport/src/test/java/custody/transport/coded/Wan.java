@@ -65,10 +65,11 @@ final class Wan {
     int burst = 1;
     long jitterUs;
     long cutUntil;
-    long stalledUntil;
     long bytes;
     private double freeAt;
     private int losing;
+    private long stalledUntil;
+    private int buffered;
 
     void carry(int size, long delayUs, Runnable arrive) {
       bytes += size;
@@ -78,8 +79,26 @@ final class Wan {
       if (losing > 0) {
         losing--;
       } else if (now >= cutUntil && freeAt - now <= queueUs) {
-        freeAt = Math.max(freeAt, (double) Math.max(now, stalledUntil)) + size * 8 / mbit;
-        after((long) freeAt - now + delayUs + random.nextLong(jitterUs + 1), arrive);
+        freeAt = Math.max(freeAt, (double) now) + size * 8 / mbit;
+        after((long) freeAt - now + delayUs + random.nextLong(jitterUs + 1), () -> deliver(arrive));
+      }
+    }
+
+    /** The reader stalls now and then, as for a collection, behind a default socket buffer. */
+    void stallFor(long us, long meanGapUs, long longestUs) {
+      for (double at = 0; at < us; at += random.nextExponential() * meanGapUs) {
+        after(
+            (long) at,
+            () -> stalledUntil = Math.max(stalledUntil, now + random.nextLong(longestUs)));
+      }
+    }
+
+    private void deliver(Runnable arrive) {
+      if (now >= stalledUntil) {
+        buffered = 0;
+        arrive.run();
+      } else if (++buffered <= 180) {
+        after(stalledUntil - now, arrive);
       }
     }
   }
