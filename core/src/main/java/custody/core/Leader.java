@@ -26,6 +26,11 @@ public interface Leader {
     return false;
   }
 
+  /** Whether it starts work by the clock. If not, ticks may come further apart while it is idle. */
+  default boolean isPacing() {
+    return false;
+  }
+
   /** Called once it is deposed, for a leader that holds more than memory. */
   default void close() {}
 }

@@ -17,19 +17,19 @@ import org.jspecify.annotations.Nullable;
 public final class NoteSigner {
   private final VerifierKey verifierKey;
   private final PrivateKey privateKey;
-  private final Supplier<Provider> provider;
+  private final @Nullable Provider provider;
   private @Nullable Signature signer;
 
   public NoteSigner(String name, PrivateKey privateKey, PublicKey publicKey) {
-    this(VerifierKey.of(name, publicKey), privateKey, Ed25519::provider);
+    this(VerifierKey.of(name, publicKey), privateKey, null);
   }
 
   /** For a key that only its provider can use, such as one in a PKCS#11 token. */
   public NoteSigner(String name, PrivateKey privateKey, PublicKey publicKey, Provider provider) {
-    this(VerifierKey.of(name, publicKey), privateKey, () -> provider);
+    this(VerifierKey.of(name, publicKey), privateKey, provider);
   }
 
-  private NoteSigner(VerifierKey verifierKey, PrivateKey privateKey, Supplier<Provider> provider) {
+  private NoteSigner(VerifierKey verifierKey, PrivateKey privateKey, @Nullable Provider provider) {
     this.verifierKey = verifierKey;
     this.privateKey = privateKey;
     this.provider = provider;
@@ -38,6 +38,11 @@ public final class NoteSigner {
   /** The public half, as rosters and the federation file list it. */
   public String verifierKey() {
     return verifierKey.toString();
+  }
+
+  /** Whether signing takes only microseconds, and never waits for a device. */
+  public boolean isInMemory() {
+    return provider == null;
   }
 
   /** The 64 bytes of a {@code Cosignature}. */
@@ -58,7 +63,7 @@ public final class NoteSigner {
   synchronized ByteString sign(byte[] message) {
     try {
       if (signer == null) {
-        signer = Signature.getInstance(Ed25519.ALGORITHM, provider.get());
+        signer = Signature.getInstance(Ed25519.ALGORITHM, provider == null ? Ed25519.provider() : provider);
         signer.initSign(privateKey);
       }
       signer.update(message);

@@ -2,6 +2,8 @@ package custody.replication;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.netty.channel.ChannelHandler;
+import java.util.function.IntPredicate;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.CorruptionException;
@@ -47,6 +49,8 @@ final class RaftReplica<E> implements Replica {
   /** Longer than a reboot takes. */
   private static final Duration SUSPEND_AFTER = Duration.ofMinutes(2);
 
+  private static final Duration STOP_WITHIN = Duration.ofSeconds(5);
+
   /** What other threads may know of Raft. */
   private record View(
       @Nullable Member leader,
@@ -87,6 +91,7 @@ final class RaftReplica<E> implements Replica {
     threads =
         new Threads(
             config.number(),
+            config.thread(),
             config.loop(),
             cause -> {
               halt(cause);
@@ -118,11 +123,6 @@ final class RaftReplica<E> implements Replica {
   public ServerServiceDefinition service() {
     return new ReplicationGrpc.ReplicationImplBase() {
       @Override
-      public StreamObserver<Frame> link(StreamObserver<Frame> replies) {
-        return mesh.accept((ServerCallStreamObserver<Frame>) replies);
-      }
-
-      @Override
       public void copy(CopyRequest request, StreamObserver<FilePart> parts) {
         if (admits(parts)) {
           sender.serve(request, (ServerCallStreamObserver<FilePart>) parts);
@@ -138,6 +138,11 @@ final class RaftReplica<E> implements Replica {
         }
       }
     }.bindService();
+  }
+
+  @Override
+  public ChannelHandler accept(IntPredicate isCaller) {
+    return mesh.accept(isCaller);
   }
 
   @Override
@@ -166,7 +171,10 @@ final class RaftReplica<E> implements Replica {
   public void tell(int member, ByteString message) {
     for (Member to : view.voters) {
       if (to.getNumber() == member && view.waitingFor.isEmpty()) {
-        mesh.request(to, Frame.newBuilder().setTell(message).build());
+        Frame frame = Frame.newBuilder().setTell(message).build();
+        // To the leader it shares a packet with the acknowledgement, and cannot overtake it.
+        threads.nowOnRaft(
+            to.equals(view.leader) ? () -> mesh.reply(to, frame) : () -> mesh.request(to, frame));
       }
     }
   }
@@ -234,8 +242,8 @@ final class RaftReplica<E> implements Replica {
       var _ = Uninterruptibles.awaitUninterruptibly(succeeded, electionTimeout.multipliedBy(2));
     }
     threads.stop();
-    threads.awaitStopped(Duration.ofSeconds(5));
-    mesh.close();
+    threads.lastOnRaft(mesh::close).awaitUninterruptibly(STOP_WITHIN.toMillis());
+    threads.awaitStopped(STOP_WITHIN);
     try {
       storage.close();
     } catch (IOException e) {
@@ -317,7 +325,7 @@ final class RaftReplica<E> implements Replica {
   /** Hanging up tells the others to elect a new leader at once. */
   private void halt(Throwable cause) {
     failure = cause;
-    mesh.close();
+    var _ = threads.lastOnRaft(mesh::close);
     storage.onFailure(cause);
   }
 

@@ -1,5 +1,7 @@
 package custody.replication;
 
+import io.netty.channel.ChannelHandler;
+import java.util.function.IntPredicate;
 import com.google.protobuf.ByteString;
 import io.grpc.ServerServiceDefinition;
 import java.util.List;
@@ -25,6 +27,9 @@ public interface Replica extends AutoCloseable {
 
   /** The service that the other replicas call. The host must let in only its own site. */
   ServerServiceDefinition service();
+
+  /** Serves a socket that another replica dialled, on Raft's thread. The host says who it is. */
+  ChannelHandler accept(IntPredicate isCaller);
 
   /** Joins the group. Call once the service is being served. */
   void start();

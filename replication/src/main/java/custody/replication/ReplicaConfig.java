@@ -1,5 +1,6 @@
 package custody.replication;
 
+import io.netty.channel.EventLoop;
 import custody.replication.link.Peers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +13,8 @@ import java.util.function.Consumer;
  *
  * @param members each replica's address by its number, used until the log says otherwise
  * @param owner the site's root key, to which the directory belongs from its first start with one
- * @param loop the one thread that owns the state machine
+ * @param thread runs Raft and its sockets
+ * @param loop runs the state machine's tasks in order, best on that same thread
  * @param cacheBytes the memory that the database may use for rows that it has read
  * @param purge whether erased values must leave the disk within minutes, the log included
  * @param onFailure told when the disk or the state machine fails, or given a {@link
@@ -24,6 +26,7 @@ public record ReplicaConfig(
     Path directory,
     String owner,
     Peers peers,
+    EventLoop thread,
     Executor loop,
     Duration electionTimeout,
     long cacheBytes,

@@ -3,6 +3,8 @@ package custody.replication;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
@@ -26,35 +28,53 @@ final class Threads {
   private final Consumer<Throwable> onFailure;
   private final AtomicBoolean stopped = new AtomicBoolean();
   private final List<ThreadPoolExecutor> pools = new CopyOnWriteArrayList<>();
-  private final ScheduledThreadPoolExecutor raft;
+  private final EventLoop raft;
   private final Executor background;
 
-  Threads(int number, Executor loop, Consumer<Throwable> onFailure) {
+  Threads(int number, EventLoop raft, Executor loop, Consumer<Throwable> onFailure) {
     this.number = number;
     this.loop = guarded(loop);
     this.onFailure = onFailure;
-    raft = new ScheduledThreadPoolExecutor(1, named("raft"), new DiscardPolicy());
-    pools.add(raft);
+    this.raft = raft;
     background =
         own(
             new ThreadPoolExecutor(
                 0, Integer.MAX_VALUE, 1, SECONDS, new SynchronousQueue<>(), named("background")));
   }
 
-  /** The host's thread, which owns the state machine. */
+  /** Runs the state machine's tasks. */
   Executor loop() {
     return loop;
   }
 
   /** Runs a task on the thread that owns Raft and the links, and syncs the log. */
   void onRaft(Runnable task) {
-    raft.execute(guard(task));
+    if (!isStopped()) {
+      raft.execute(guard(task));
+    }
+  }
+
+  /** Runs a task that calls nothing back: at once, if this is the Raft thread. */
+  void nowOnRaft(Runnable task) {
+    if (raft.inEventLoop()) {
+      task.run();
+    } else {
+      onRaft(task);
+    }
+  }
+
+  /** Runs a task on the Raft thread even if the replica has stopped, after any that is running. */
+  Future<?> lastOnRaft(Runnable task) {
+    return raft.submit(task);
   }
 
   /** Repeats a task on the Raft thread. A pause or a slow sync is not made up for. */
   @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
   void repeat(Duration period, Runnable task) {
-    raft.scheduleWithFixedDelay(guard(task), 0, period.toNanos(), NANOSECONDS);
+    onRaft(() -> {
+      task.run();
+      raft.schedule(() -> repeat(period, task), period.toNanos(), NANOSECONDS);
+    });
   }
 
   /** For slow work, of which each caller bounds its own. */

@@ -3,6 +3,7 @@ package custody.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.EventLoop;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.netty.NettyChannelBuilder;
@@ -51,6 +52,9 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
       members.put(i - 1, args[i]);
     }
     int number = Integer.parseInt(args[1]);
+    EventLoop thread = TrustingPeers.newThread();
+    // Nobody falls so far behind as to need a copy.
+    var peers = new TrustingPeers(thread, Integer::parseInt, _ -> 0, List.of());
     var self =
         new BenchmarkReplica(
             new ReplicaConfig(
@@ -58,21 +62,14 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
                 members,
                 Path.of(args[0]),
                 "",
-                new TrustingPeers(port ->
-                    NettyChannelBuilder.forAddress(at(port))
-                        .usePlaintext()
-                        .directExecutor()
-                        .build()),
-                Executors.newSingleThreadExecutor(),
+peers,
+thread,
+thread,
                 Duration.ofMillis(400),
                 32 << 20,
                 /* purge= */ true,
                 failure -> System.err.println("the replica failed: " + failure)));
-    NettyServerBuilder.forAddress(at(args[number + 1]))
-        .directExecutor()
-        .addService(self.replica.service())
-        .build()
-        .start();
+    peers.listen(Integer.parseInt(args[number + 1]), self.replica);
     self.replica.start();
     for (var in = new Scanner(System.in, UTF_8); in.hasNext(); ) {
       System.out.println(self.run(in.nextInt(), in.nextInt(), in.nextInt()));
@@ -161,10 +158,6 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
     byte[] entry = new byte[bytes];
     ByteBuffer.wrap(entry).putLong(System.nanoTime());
     replica.propose(term, UnsafeByteOperations.unsafeWrap(entry));
-  }
-
-  private static InetSocketAddress at(String port) {
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(port));
   }
 
   /** The latest latencies, in a ring. */

@@ -3,6 +3,8 @@ package custody.replication;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.Durable;
@@ -34,7 +36,7 @@ final class Group implements AutoCloseable {
 
   static final Retention BRIEF = new Retention(1 << 10, Duration.ofMillis(200), Duration.ofDays(1));
 
-  record Node(int number, Replica replica, Notebook book, Server server, ExecutorService loop) {
+  record Node(int number, Replica replica, Notebook book, Server server, EventLoop loop) {
     String waitingFor() {
       return replica.status().waitingFor();
     }
@@ -117,7 +119,12 @@ final class Group implements AutoCloseable {
   }
 
   Node start(int number, Map<Integer, String> members) throws IOException {
-    var loop = Executors.newSingleThreadExecutor();
+    EventLoop loop = TrustingPeers.newThread();
+    var peers =
+        new TrustingPeers(
+            loop,
+            address -> network.port(number, address, Network.Kind.FRAMES),
+            address -> network.port(number, address, Network.Kind.CALLS), interceptors);
     var book = new Notebook();
     var config =
         new ReplicaConfig(
@@ -125,7 +132,8 @@ final class Group implements AutoCloseable {
             members,
             directory(number),
             owner,
-            new TrustingPeers(address -> dial(number, address)),
+            peers,
+ loop,
             loop,
             ELECTION_TIMEOUT,
             8 << 20,
@@ -133,12 +141,12 @@ final class Group implements AutoCloseable {
             failures::add);
     Replica replica = Replicas.open(config, book, retention);
     Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+        NettyServerBuilder.forAddress(TrustingPeers.at(0))
             .directExecutor()
             .addService(replica.service())
             .build()
             .start();
-    network.serve(number, server.getPort());
+    network.serve(number, peers.listen(0, replica), server.getPort());
     var node = new Node(number, replica, book, server, loop);
     running.put(number, node);
     replica.start();
@@ -157,7 +165,7 @@ final class Group implements AutoCloseable {
     node.replica.close();
     network.unserve(number);
     node.server.shutdownNow();
-    node.loop.close();
+    node.loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   void wipe(int number) throws IOException {
@@ -258,13 +266,5 @@ final class Group implements AutoCloseable {
     nodes().parallelStream().forEach(node -> stop(node.number));
     network.close();
     assertThat(failures).isEmpty();
-  }
-
-  private ManagedChannel dial(int from, String address) {
-    return NettyChannelBuilder.forAddress("127.0.0.1", network.port(from, address))
-        .usePlaintext()
-        .directExecutor()
-        .intercept(interceptors)
-        .build();
   }
 }

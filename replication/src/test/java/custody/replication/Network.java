@@ -14,27 +14,32 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A TCP relay for each pair of replicas. A connection that a cut touches goes silent for good. */
 final class Network implements Closeable {
-  private record Route(int from, int to) {}
+  enum Kind {
+    FRAMES,
+    CALLS
+  }
+
+  private record Route(int from, int to, Kind kind) {}
 
   private final String name = UUID.randomUUID().toString();
-  private final Map<Integer, Integer> ports = new ConcurrentHashMap<>();
+  private final Map<Integer, Map<Kind, Integer>> ports = new ConcurrentHashMap<>();
   private final Map<Route, ServerSocket> relays = new ConcurrentHashMap<>();
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Integer> isolated = ConcurrentHashMap.newKeySet();
-  private final Set<Route> cuts = ConcurrentHashMap.newKeySet();
+  private final Set<Set<Integer>> cuts = ConcurrentHashMap.newKeySet();
 
   /** A name that stays the same across restarts, while the real port changes. */
   String address(int number) {
     return name + ":" + number;
   }
 
-  int port(int from, String address) {
-    var route = new Route(from, Integer.parseInt(address.substring(name.length() + 1)));
+  int port(int from, String address, Kind kind) {
+    var route = new Route(from, Integer.parseInt(address.substring(name.length() + 1)), kind);
     return relays.computeIfAbsent(route, this::listen).getLocalPort();
   }
 
-  void serve(int number, int port) {
-    ports.put(number, port);
+  void serve(int number, int framePort, int callPort) {
+    ports.put(number, Map.of(Kind.FRAMES, framePort, Kind.CALLS, callPort));
   }
 
   void unserve(int number) {
@@ -54,8 +59,7 @@ final class Network implements Closeable {
   }
 
   void cut(int a, int b) {
-    cuts.add(new Route(a, b));
-    cuts.add(new Route(b, a));
+    cuts.add(Set.of(a, b));
   }
 
   void heal() {
@@ -71,7 +75,7 @@ final class Network implements Closeable {
   }
 
   private boolean isCut(Route route) {
-    return isolated.contains(route.from) || isolated.contains(route.to) || cuts.contains(route);
+    return isolated.contains(route.from) || isolated.contains(route.to) || cuts.contains(Set.of(route.from, route.to));
   }
 
   private ServerSocket listen(Route route) {
@@ -97,7 +101,7 @@ final class Network implements Closeable {
   }
 
   private void connect(Socket caller, Route route) {
-    Integer port = ports.get(route.to);
+    Integer port = ports.getOrDefault(route.to, Map.of()).get(route.kind);
     try (caller;
         Socket callee = port == null ? null : new Socket(InetAddress.getLoopbackAddress(), port)) {
       if (callee != null) {

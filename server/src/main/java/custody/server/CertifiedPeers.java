@@ -2,6 +2,10 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.api.Caller;
+import custody.replication.Replica;
+import io.netty.channel.ChannelHandler;
+import org.jspecify.annotations.Nullable;
 import custody.api.Site;
 import custody.keys.SiteDirectory;
 import custody.replication.link.Peers;
@@ -11,6 +15,19 @@ import io.grpc.ManagedChannel;
 
 /** The other replicas of this site, each known by the number in its certificate. */
 record CertifiedPeers(String site, Dialer dialer) implements Peers {
+  /** The handler for a caller's bare socket, or null if it is not a replica of this site. */
+  @Nullable ChannelHandler accept(Caller caller, Replica replica) {
+    return caller.site().equals(site) && caller.role() == Caller.Role.PEER
+        ? replica.accept(number -> isReplica(caller, number))
+        : null;
+  }
+
+  @Override
+  public void connect(int number, String address, ChannelHandler handler) {
+    dialer.connectSibling(
+        SiteDirectory.replicaName(number), Membership.present(described(), address), handler);
+  }
+
   @Override
   public ManagedChannel dial(int number, String address) {
     return dialer.dialSibling(
@@ -19,12 +36,16 @@ record CertifiedPeers(String site, Dialer dialer) implements Peers {
 
   @Override
   public boolean isCaller(int number) {
-    return Listener.caller().name().equals(SiteDirectory.replicaName(number));
+    return isReplica(Listener.caller(), number);
   }
 
   @Override
   public boolean isListed(int number, String address) {
     return address.equals(Membership.addresses(described()).get(number));
+  }
+
+  private static boolean isReplica(Caller caller, int number) {
+    return caller.name().equals(SiteDirectory.replicaName(number));
   }
 
   private Site described() {

@@ -1,45 +1,60 @@
 package custody.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import custody.core.Leader;
+import custody.transport.Network;
+import io.netty.channel.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The one thread that owns a replica's state. What arrives while it is busy becomes one batch. */
+/**
+ * The one thread that runs a replica's TCP sockets, Raft and state. The state's work is done in
+ * turns: whatever has arrived, and then a flush. Sockets and Raft are served between turns.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A turn reports its own failure.
 final class Loop implements Executor, AutoCloseable {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Leader.TICK_MS);
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(Leader.TICK_MS);
 
-  /** A batch's output is sent after this long, even if more input is waiting. */
-  private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** With no input, only timeouts are left to notice, and none is as short as this. */
+  private static final long IDLE_TICK_NANOS = MILLISECONDS.toNanos(Long.getLong("x.idle", 50));
 
-  /** What the loop does between tasks. */
+  /** A turn's output is sent after this long, even if more input is waiting. */
+  private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
+
+  /** What the loop does after a turn's tasks. */
   interface Chores {
     void tick();
 
     void flush();
 
-    /** Whether turns should follow each other at once, however busy the loop is. */
-    default boolean isRushing() {
-      return false;
-    }
+    /** Whether ticks must be on time even with no input. */
+    boolean isPacing();
   }
 
+  private final EventLoop thread = Network.newLoop("loop");
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final Thread thread = Thread.ofPlatform().name("loop").daemon().unstarted(this::run);
+  private final AtomicBoolean turnIsDue = new AtomicBoolean();
   private final Consumer<Throwable> onFailure;
-  private final Stride stride = new Stride(System.nanoTime());
   private @Nullable Chores chores;
-  private volatile boolean sleeping;
+  private @Nullable Future<?> alarm;
+  private long tickedNanos = System.nanoTime();
   private volatile boolean closed;
 
   /** A task that throws has broken an invariant, so the loop runs nothing after it. */
   Loop(Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
-    thread.start();
+  }
+
+  /** For sockets and Raft. What touches the state goes through {@link #execute}. */
+  EventLoop thread() {
+    return thread;
   }
 
   /** Call on the loop. Without chores it sleeps until there is a task. */
@@ -47,55 +62,59 @@ final class Loop implements Executor, AutoCloseable {
     chores = next;
   }
 
+  /** Runs the task in the next turn, or later in this one. From any thread. */
   @Override
   public void execute(Runnable task) {
-    tasks.add(task);
-    if (sleeping) {
-      LockSupport.unpark(thread);
+    if (!closed) {
+      tasks.add(task);
+      if (turnIsDue.compareAndSet(false, true)) {
+        thread.execute(this::turn);
+      }
     }
   }
 
   @Override
   public void close() {
     closed = true;
-    LockSupport.unpark(thread);
+    // Sockets that are closing still have tasks to run.
+    thread.shutdownGracefully(100, 1000, MILLISECONDS);
   }
 
-  private void run() {
+  private void turn() {
     try {
-      for (long tickAt = System.nanoTime(); !closed; ) {
-        long began = System.nanoTime();
-        long strideNanos = chores != null && chores.isRushing() ? 0 : stride.nanos();
-        runBatch(began + Math.max(BATCH_NANOS, strideNanos));
-        if (chores != null) {
-          if (System.nanoTime() - tickAt >= 0) {
-            tickAt = System.nanoTime() + TICK_NANOS;
-            chores.tick();
-          }
-          chores.flush();
-        }
-        long ended = System.nanoTime();
-        stride.onTurn(began, ended);
-        LockSupport.parkNanos(began + strideNanos - ended);
-        sleep(chores == null ? Long.MAX_VALUE : tickAt - System.nanoTime());
+      long began = System.nanoTime();
+      Runnable task;
+      while (!closed && System.nanoTime() - began < TURN_NANOS && (task = tasks.poll()) != null) {
+        task.run();
+      }
+      if (!closed && chores != null) {
+        doChores(chores);
       }
     } catch (RuntimeException | Error e) {
+      closed = true;
       onFailure.accept(e);
     }
-  }
-
-  private void runBatch(long untilNanos) {
-    Runnable task;
-    while (System.nanoTime() - untilNanos < 0 && (task = tasks.poll()) != null) {
-      task.run();
+    turnIsDue.set(false);
+    if (!closed && !tasks.isEmpty() && turnIsDue.compareAndSet(false, true)) {
+      // Unlike a plain task, a timer waits until the sockets have been polled.
+      thread.schedule(this::turn, 0, NANOSECONDS);
     }
   }
 
-  private void sleep(long nanos) {
-    sleeping = true;
-    if (tasks.isEmpty() && !closed) {
-      LockSupport.parkNanos(nanos);
+  private void doChores(Chores due) {
+    long now = System.nanoTime();
+    boolean ticks = now - tickedNanos >= TICK_NANOS;
+    if (ticks) {
+      tickedNanos = now;
+      due.tick();
     }
-    sleeping = false;
+    due.flush();
+    if (ticks || alarm == null) {
+      if (alarm != null) {
+        alarm.cancel(false);
+      }
+      long wait = due.isPacing() ? TICK_NANOS : IDLE_TICK_NANOS;
+      alarm = thread.schedule(() -> execute(() -> alarm = null), wait, NANOSECONDS);
+    }
   }
 }

@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Signs with this replica's key, on a thread of its own and no faster than the key allows. */
+/** Signs with this replica's key. A slow key signs on a thread of its own, at its own rate. */
 final class Notary implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Notary.class);
   private static final long RELOAD_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** About what a key in memory takes. */
+  private static final long QUICK_NANOS = TimeUnit.MICROSECONDS.toNanos(10);
 
   private record Ask(long size, Consumer<Cosignature> reply) {}
 
@@ -61,7 +64,9 @@ final class Notary implements AutoCloseable {
       return;
     }
     Cosigning cosigning = Cosigning.of(state, asked.size(), keys);
-    if (cosigning != null && newest.getAndSet(new Task(cosigning, asked.reply())) == null) {
+    if (cosigning != null && isQuick(cosigning.key())) {
+      sign(new Task(cosigning, asked.reply()));
+    } else if (cosigning != null && newest.getAndSet(new Task(cosigning, asked.reply())) == null) {
       thread.execute(this::signNewest);
     } else if (cosigning == null && System.nanoTime() - loadedNanos > RELOAD_EVERY_NANOS) {
       // A new roster may list a key that was added since the start. The leader will ask again.
@@ -76,7 +81,14 @@ final class Notary implements AutoCloseable {
       LockSupport.parkNanos(signedNanos + gapNanos - System.nanoTime());
     }
     signedNanos = System.nanoTime();
-    Task task = requireNonNull(newest.getAndSet(null));
+    sign(requireNonNull(newest.getAndSet(null)));
+  }
+
+  private boolean isQuick(NoteSigner key) {
+    return key.isInMemory() && gapNanos <= QUICK_NANOS;
+  }
+
+  private void sign(Task task) {
     try {
       task.reply().accept(task.cosigning().sign());
       signatures.incrementAndGet();

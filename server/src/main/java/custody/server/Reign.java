@@ -96,8 +96,8 @@ final class Reign implements Host, Loop.Chores {
   }
 
   @Override
-  public boolean isRushing() {
-    return leader.isRushing();
+  public boolean isPacing() {
+    return leader.isPacing();
   }
 
   @Override

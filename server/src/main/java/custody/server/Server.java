@@ -98,10 +98,11 @@ public final class Server implements AutoCloseable {
     String site = self.site();
     requireSigned(site, directory, config.federationFile());
 
-    var dialer = new Dialer(credentials, directory, config.route());
-    undo.push(dialer::close);
     var loop = new Loop(failure::complete);
     undo.push(loop::close);
+    var dialer = new Dialer(credentials, directory, config.route(), loop.thread());
+    undo.push(dialer::close);
+    var peers = new CertifiedPeers(site, dialer);
     var notary = new Notary(config.directory(), Setting.SIGNATURES_PER_SECOND.in(settings));
     undo.push(notary::close);
     var replication =
@@ -110,7 +111,8 @@ public final class Server implements AutoCloseable {
             Membership.addresses(requireNonNull(directory.site(site))),
             config.directory().resolve("data"),
             requireNonNull(directory.site(site)).getRootKey(),
-            new CertifiedPeers(site, dialer),
+            peers,
+            loop.thread(),
             loop,
             Duration.ofMillis(Setting.ELECTION_TIMEOUT_MS.in(settings)),
             (long) Setting.CACHE_MIB.in(settings) << 20,
@@ -146,7 +148,7 @@ public final class Server implements AutoCloseable {
                   credentials,
                   directory,
                   new Services(site, seat, front::replicaInFull).all(),
-                  config.route())
+new Listener.Options(config.route(), loop.thread(), caller -> peers.accept(caller, seat.replica())))
               ::close);
       undo.push(HttpFront.start(member.getAddress(), credentials, directory, front)::close);
     } finally {

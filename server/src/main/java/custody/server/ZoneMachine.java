@@ -2,6 +2,9 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
+import java.time.Duration;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Federation;
@@ -40,7 +43,15 @@ final class ZoneMachine implements Machine {
   private final Dialer dialer;
   private final Notary notary;
   private final Siblings siblings;
-  private final BusyLinks busyLinks = new BusyLinks();
+
+  /** The zones that jobs have lately been going to, whose streams are ready for a failover. */
+  private final Set<String> busy =
+      Collections.newSetFromMap(
+          CacheBuilder.newBuilder()
+              .expireAfterWrite(Duration.ofMinutes(10))
+              .<String, Boolean>build()
+              .asMap());
+
   private long preparedNanos = System.nanoTime();
   private @Nullable SiteStreams streams;
   private @Nullable ZoneState state;
@@ -117,7 +128,7 @@ final class ZoneMachine implements Machine {
   }
 
   private void prepareForFailover(ZoneState zone) {
-    Set<String> busy = busyLinks.sample(zone.otherZones(), zone.transfers()::countTo);
+    zone.otherZones().stream().filter(to -> zone.transfers().countTo(to) > 0).forEach(busy::add);
     streams().keepReady(Lane.EXPRESS, busy);
     boolean draining =
         zone.drains().recent().stream().anyMatch(drain -> !Drains.hasEnded(drain.getInfo()));

@@ -38,8 +38,10 @@ class InboundTest {
   void aWinnerThatIsStillApplyingItsLogKeepsAStreamForItsTerm() throws Exception {
     var before = new Call();
     var meanwhile = new Call();
-    try (var loop = new Loop(meanwhile.outcome::completeExceptionally)) {
-      Seat seat = onlyMember(loop);
+    // Raft has a thread of its own here, so that it can win while the state's is held up.
+    try (var raft = new Loop(meanwhile.outcome::completeExceptionally);
+        var loop = new Loop(meanwhile.outcome::completeExceptionally)) {
+      Seat seat = onlyMember(raft, loop);
       try (Replica replica = seat.replica()) {
         before.open(seat);
         assertThat(before.outcome.get(60, SECONDS)).isEqualTo(Status.Code.UNAVAILABLE);
@@ -59,7 +61,7 @@ class InboundTest {
     }
   }
 
-  private Seat onlyMember(Loop loop) {
+  private Seat onlyMember(Loop raft, Loop loop) {
     Federation federation =
         FederationFile.of(
             List.of(
@@ -77,6 +79,7 @@ class InboundTest {
                     Credentials.load(home.resolve("sink/replica-1")),
                     new Directory(federation),
                     Route.DIRECT)),
+            raft.thread(),
             loop,
             Duration.ofSeconds(1),
             1 << 20,

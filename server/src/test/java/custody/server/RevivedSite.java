@@ -2,6 +2,17 @@ package custody.server;
 
 import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.local.LocalIoHandler;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.local.LocalAddress;
+import io.netty.channel.local.LocalChannel;
+import io.netty.channel.local.LocalServerChannel;
 import com.google.protobuf.ByteString;
 import custody.api.Site;
 import custody.core.Committed;
@@ -35,8 +46,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A site's replicas, started from their data directories alone. They use other ports than their log
- * names, and no TLS, so the data never goes out of date.
+ * A site's replicas, started from their data directories alone. They talk within this JVM, with no
+ * ports and no TLS, so the data never goes out of date.
  *
  * @param <S> the site's state
  */
@@ -45,7 +56,8 @@ public final class RevivedSite<S> implements AutoCloseable {
   private final BiConsumer<S, Committed> apply;
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final Loop loop = new Loop(failure::completeExceptionally);
-  private final Map<String, io.grpc.Server> listeners = new ConcurrentHashMap<>();
+  private final EventLoop sockets = new MultiThreadIoEventLoopGroup(1, LocalIoHandler.newFactory()).next();
+  private final Map<String, Channel> listeners = new ConcurrentHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
   private final List<Follower> followers = new ArrayList<>();
 
@@ -79,6 +91,7 @@ public final class RevivedSite<S> implements AutoCloseable {
               home.resolve(site.getName(), SiteDirectory.replicaName(member.getKey()), "data"),
               site.getRootKey(),
               new Loopback(),
+              sockets,
               loop,
               Duration.ofSeconds(1),
               1 << 20,
@@ -87,9 +100,7 @@ public final class RevivedSite<S> implements AutoCloseable {
       Replica replica = Replicas.open(config, follower);
       followers.add(follower);
       replicas.add(replica);
-      listeners.put(
-          member.getValue(),
-          NettyServerBuilder.forAddress(at(0)).addService(replica.service()).build().start());
+      listeners.put(member.getValue(), listen(replica));
     }
     replicas.forEach(Replica::start);
     await().atMost(Duration.ofMinutes(2)).until(() -> failure.isDone() || isLevel());
@@ -106,8 +117,9 @@ public final class RevivedSite<S> implements AutoCloseable {
   @Override
   public void close() {
     replicas.forEach(Replica::close);
-    listeners.values().forEach(io.grpc.Server::shutdownNow);
+    listeners.values().forEach(Channel::close);
     loop.close();
+    var _ = sockets.shutdownGracefully();
   }
 
   private boolean isLevel() {
@@ -116,16 +128,37 @@ public final class RevivedSite<S> implements AutoCloseable {
         && all.stream().map(Replica.Status::appliedIndex).distinct().count() == 1;
   }
 
-  private static InetSocketAddress at(int port) {
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  private Channel listen(Replica replica) {
+    return new ServerBootstrap()
+        .group(sockets)
+        .channel(LocalServerChannel.class)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel socket) {
+                socket.pipeline().addLast(replica.accept(_ -> true));
+              }
+            })
+        .bind(LocalAddress.ANY)
+        .syncUninterruptibly()
+        .channel();
   }
 
   /** No certificates, so every caller is taken at its word. */
   private final class Loopback implements Peers {
     @Override
     public ManagedChannel dial(int number, String address) {
-      int port = Objects.requireNonNull(listeners.get(address)).getPort();
-      return NettyChannelBuilder.forAddress(at(port)).usePlaintext().build();
+      throw new AssertionError("a replica's own log is enough to catch it up");
+    }
+
+    @Override
+    public void connect(int number, String address, ChannelHandler handler) {
+      var _ =
+          new Bootstrap()
+              .group(sockets)
+              .channel(LocalChannel.class)
+              .handler(handler)
+              .connect(Objects.requireNonNull(listeners.get(address)).localAddress());
     }
 
     @Override

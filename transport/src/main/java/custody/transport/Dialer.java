@@ -2,6 +2,8 @@ package custody.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ChannelHandler;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.MoreExecutors;
 import custody.api.Caller;
@@ -33,6 +35,7 @@ public final class Dialer implements AutoCloseable {
   private final Credentials credentials;
   private final Directory directory;
   private final Route route;
+  private final EventLoopGroup loops;
   private final Connections connections;
   private final Map<String, SslContext> tlsBySite = new ConcurrentHashMap<>();
   private final Map<String, SslContext> tlsBySibling = new ConcurrentHashMap<>();
@@ -40,7 +43,13 @@ public final class Dialer implements AutoCloseable {
   private final Carriers carriers;
   private volatile boolean closed;
 
+  /** Its connections run on the process's shared network threads. */
   public Dialer(Credentials credentials, Directory directory, Route route) {
+    this(credentials, directory, route, Network.LOOPS);
+  }
+
+  public Dialer(Credentials credentials, Directory directory, Route route, EventLoopGroup loops) {
+    this.loops = loops;
     this.credentials = credentials;
     this.directory = directory;
     this.route = route;
@@ -54,15 +63,25 @@ public final class Dialer implements AutoCloseable {
    * callbacks run on a network thread and must not block. The caller shuts it down.
    */
   public ManagedChannel dial(String site, String address) {
-    return dial(site, address, Network.LOOPS.next(), () -> {});
+    return dial(site, address, loops.next(), () -> {});
   }
 
-  /** The same, for a replica that must reach the one of its own site that has that name. */
+  /** The same, to the replica of its own site that has that name. Copies are big, and go apart. */
   public ManagedChannel dialSibling(String name, String address) {
-    String site = credentials.caller().site();
-    SslContext tls =
-        tlsBySibling.computeIfAbsent(name, _ -> tls(directory.trust().ofReplica(site, name)));
-    return dial(site, address, tls, Network.SIBLINGS.next(), () -> {});
+    return dial(
+        credentials.caller().site(), address, siblingTls(name), Network.LOOPS.next(), () -> {});
+  }
+
+  /** A bare TLS socket to that replica, which its {@link Listener} hands to a handler of its own. */
+  public void connectSibling(String name, String address, ChannelHandler handler) {
+    connections.add(
+        SiblingSockets.dial(
+            loops.next(), siblingTls(name), address, route.proxyFor(true), handler));
+  }
+
+  private SslContext siblingTls(String name) {
+    return tlsBySibling.computeIfAbsent(
+        name, _ -> tls(directory.trust().ofReplica(credentials.caller().site(), name)));
   }
 
   ManagedChannel dial(String site, String address, EventLoop loop, Runnable onReached) {
@@ -97,9 +116,13 @@ public final class Dialer implements AutoCloseable {
     return builder.build();
   }
 
-  /** The network threads, shared by the whole process. Tasks must not block. */
+  /** The threads that run its connections. Tasks must not block. */
   public ScheduledExecutorService scheduler() {
-    return Network.LOOPS;
+    return loops;
+  }
+
+  EventLoop nextLoop() {
+    return loops.next();
   }
 
   public Carriers carriers() {

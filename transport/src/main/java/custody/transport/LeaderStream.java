@@ -58,7 +58,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private final MethodDescriptor<O, I> method;
   private final Handler<I> handler;
   private final O heartbeat;
-  private final EventLoop loop = Network.LOOPS.next();
+  private final EventLoop loop;
   private final Events events = new Events();
   private final AtomicBoolean hurried = new AtomicBoolean();
   private final Pulse pulse;
@@ -78,6 +78,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       Timing timing,
       Handler<I> handler) {
     this.dialer = dialer;
+    this.loop = dialer.nextLoop();
     this.site = site;
     this.method = method;
     this.handler = handler;

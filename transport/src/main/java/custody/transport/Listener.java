@@ -2,6 +2,14 @@ package custody.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ChannelHandler;
+import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import io.grpc.ServerCallExecutorSupplier;
 import com.google.common.base.Throwables;
 import custody.api.Caller;
 import custody.api.Limits;
@@ -56,6 +64,19 @@ public final class Listener implements AutoCloseable {
   private static final int PING_TIMEOUT_SECONDS = 20;
   private static final int CALLS_PER_CONNECTION = 1024;
 
+  /**
+   * How a replica listens.
+   *
+   * @param route where it relays UDP, datagrams arrive through the relay and answers go back by it
+   * @param loops run the TCP sockets
+   * @param siblings gives the handler for a socket from {@link Dialer#connectSibling}, or null to
+   *     refuse its caller
+   */
+  public record Options(
+      Route route, EventLoopGroup loops, Function<Caller, @Nullable ChannelHandler> siblings) {
+    static final Options DEFAULT = new Options(Route.DIRECT, Network.LOOPS, _ -> null);
+  }
+
   private final Server server;
   private final Connections connections;
 
@@ -77,19 +98,18 @@ public final class Listener implements AutoCloseable {
       Credentials credentials,
       Directory directory,
       List<ServerServiceDefinition> services) {
-    return start(address, credentials, directory, services, Route.DIRECT);
+    return start(address, credentials, directory, services, Options.DEFAULT);
   }
 
-  /** Where the route relays UDP, datagrams arrive through the relay, and answers go back by it. */
   public static Listener start(
       String address,
       Credentials credentials,
       Directory directory,
       List<ServerServiceDefinition> services,
-      Route route) {
+      Options options) {
     // The JVM allows as much memory for buffers as for its heap.
     return start(
-        address, credentials, directory, services, route, Runtime.getRuntime().maxMemory() / 3);
+        address, credentials, directory, services, options, Runtime.getRuntime().maxMemory() / 3);
   }
 
   static Listener start(
@@ -97,8 +117,10 @@ public final class Listener implements AutoCloseable {
       Credentials credentials,
       Directory directory,
       List<ServerServiceDefinition> services,
-      Route route,
+      Options options,
       long bufferBytes) {
+    // A socket that is sorted on one thread must stay there.
+    EventLoop loop = options.loops().next();
     var guarded =
         services.stream()
             .map(it ->
@@ -106,20 +128,21 @@ public final class Listener implements AutoCloseable {
                     it, CallMeter::attach, Protocol::accept, new Identify(directory.trust())))
             .toList();
     var tls =
-        SslContextBuilder.forServer(credentials.keyManager())
-            .trustManager(directory.trust().ofClients())
-            .clientAuth(ClientAuth.REQUIRE);
+        Network.tls(
+            SslContextBuilder.forServer(credentials.keyManager())
+                .trustManager(directory.trust().ofClients())
+                .clientAuth(ClientAuth.REQUIRE));
     var local = Addresses.resolve(address);
     var connections = new Connections(credentials, directory);
     var buffers = new Buffers(bufferBytes, connections);
     var server =
         NettyServerBuilder.forAddress(local)
-            .bossEventLoopGroup(Network.LOOPS)
-            .workerEventLoopGroup(Network.LOOPS)
-            .channelFactory(() -> acceptInto(connections, buffers))
+            .bossEventLoopGroup(loop)
+            .workerEventLoopGroup(loop)
+            .channelFactory(() -> acceptInto(connections, buffers, grpc -> new SiblingSockets.Sorter(tls, directory.trust(), options.siblings(), grpc)))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .withChildOption(ChannelOption.ALLOCATOR, Network.BUFFERS)
-            .sslContext(Network.tls(tls))
+            .sslContext(tls)
             .flowControlWindow(Network.WINDOW_BYTES)
             .maxInboundMessageSize(Limits.MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
@@ -127,7 +150,7 @@ public final class Listener implements AutoCloseable {
             .keepAliveTimeout(PING_TIMEOUT_SECONDS, SECONDS)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .directExecutor()
+            .executor(Listener::runCallOrHandshake)
             .addStreamTracerFactory(buffers.meters())
             .addServices(guarded)
             .build();
@@ -140,7 +163,7 @@ public final class Listener implements AutoCloseable {
               : new QuicListener(
                   local,
                   Network.BUFFERS,
-                  RelayedDatagrams.on(route),
+                  RelayedDatagrams.on(options.route()),
                   credentials.keyManager(),
                   directory.trust().ofClients(),
                   guarded,
@@ -203,7 +226,8 @@ public final class Listener implements AutoCloseable {
     }
   }
 
-  private static ServerChannel acceptInto(Connections connections, Buffers buffers) {
+  private static ServerChannel acceptInto(
+      Connections connections, Buffers buffers, Function<Consumer<Channel>, ChannelHandler> newSorter) {
     var socket = Network.newServerSocket();
     socket
         .pipeline()
@@ -211,10 +235,22 @@ public final class Listener implements AutoCloseable {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
-                context.fireChannelRead(connections.add(buffers.watch((Channel) accepted)));
+                Channel caller = connections.add(buffers.watch((Channel) accepted));
+                caller.config().setAllocator(Network.BUFFERS);
+                caller.pipeline().addLast(newSorter.apply(context::fireChannelRead));
+                var _ = socket.eventLoop().register(caller);
               }
             });
     return socket;
+  }
+
+  /** gRPC gives one executor both its calls and the slow parts of its handshakes. */
+  private static void runCallOrHandshake(Runnable task) {
+    if (task.getClass().getNestHost() == SslHandler.class) {
+      Network.HANDSHAKES.execute(task);
+    } else {
+      task.run();
+    }
   }
 
   // On every call, since a resumed TLS session skips the handshake's check.

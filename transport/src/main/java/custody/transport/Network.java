@@ -3,6 +3,9 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import custody.api.Limits;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -31,14 +34,16 @@ public final class Network {
   private static final int THREADS =
       Integer.getInteger(
           "custody.network.threads", Math.min(4, Runtime.getRuntime().availableProcessors()));
+  private static final int HANDSHAKE_THREADS = 2;
   private static final int PAGE_BYTES = 8192;
   // Chunks of 2^7 pages: 1 MiB, where Netty's default is 4.
   private static final int CHUNK_ORDER = 7;
 
   static final EventLoopGroup LOOPS = loops(THREADS, "network");
 
-  /** For a replica's dials to its siblings. No other site's handshake can hold these up. */
-  static final EventLoopGroup SIBLINGS = loops(1, "siblings");
+  /** For the slow parts of a handshake: reading keys, and checking certificates. */
+  static final Executor HANDSHAKES =
+      Executors.newFixedThreadPool(HANDSHAKE_THREADS, new DefaultThreadFactory("handshake", true));
 
   static final PooledByteBufAllocator BUFFERS =
       new PooledByteBufAllocator(true, 1, THREADS, PAGE_BYTES, CHUNK_ORDER, 64, 16, false);
@@ -48,6 +53,11 @@ public final class Network {
   /** For a process that is about to exit: the JVM would wait 300 ms for these threads. */
   public static void stop() {
     LOOPS.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly(100, MILLISECONDS);
+  }
+
+  /** A thread that can run sockets. The caller shuts it down. */
+  public static EventLoop newLoop(String name) {
+    return loops(1, name).next();
   }
 
   private static EventLoopGroup loops(int threads, String name) {

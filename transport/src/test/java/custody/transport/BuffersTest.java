@@ -54,7 +54,7 @@ class BuffersTest {
             fixture.credentials("z01/replica-1"),
             fixture.directory,
             List.of(new HeldCreates().bindService(), new DeafSessions().bindService()),
-            Route.DIRECT,
+            Listener.Options.DEFAULT,
             LIMIT_MIB << 20));
   }
 

@@ -4,6 +4,12 @@ import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import custody.api.Site;
 import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
@@ -135,29 +141,54 @@ class ReshapeIT {
       int stayed = leader.number() % 3 + 1;
       assertThat(copy(stayed, 4).getListing().getFilesList()).isNotEmpty();
       assertThatThrownBy(() -> copy(leader.number(), 4)).hasMessageContaining("present member");
-      assertThatThrownBy(() -> greet(leader.number(), stayed, 4))
-          .hasMessageContaining("certificate is not that of replica " + stayed);
+      assertThat(greet(leader.number(), stayed, 4).getRefusal())
+          .contains("certificate is not that of replica " + stayed);
     }
   }
 
   private FilePart copy(int holder, int callee) throws Exception {
-    return call(holder, callee, stub -> stub.copy(CopyRequest.getDefaultInstance()).read());
-  }
-
-  private Frame greet(int holder, int claimed, int callee) throws Exception {
-    var hello = Hello.newBuilder().setVersion(2).setFrom(Member.newBuilder().setNumber(claimed));
     return call(
         holder,
         callee,
-        stub -> {
-          var link = stub.link();
-          link.write(Frame.newBuilder().setHello(hello).build());
-          return link.read();
+        (dialer, address) -> {
+          ManagedChannel channel = dialer.dialSibling("replica-" + callee, address);
+          try {
+            return ReplicationGrpc.newBlockingV2Stub(channel)
+                .copy(CopyRequest.getDefaultInstance())
+                .read();
+          } finally {
+            channel.shutdownNow();
+          }
+        });
+  }
+
+  private Frame greet(int holder, int claimed, int callee) throws Exception {
+    var hello = Hello.newBuilder().setVersion(3).setFrom(Member.newBuilder().setNumber(claimed));
+    byte[] frame = Frame.newBuilder().setHello(hello).build().toByteArray();
+    var answer = new CompletableFuture<Frame>();
+    var greeter =
+        new SimpleChannelInboundHandler<ByteBuf>() {
+          @Override
+          public void channelActive(ChannelHandlerContext socket) {
+            var _ = socket.writeAndFlush(Unpooled.buffer().writeInt(frame.length).writeBytes(frame));
+          }
+
+          @Override
+          protected void channelRead0(ChannelHandlerContext socket, ByteBuf bytes) throws Exception {
+            answer.complete(Frame.parseFrom(bytes.skipBytes(Integer.BYTES).nioBuffer()));
+          }
+        };
+    return call(
+        holder,
+        callee,
+        (dialer, address) -> {
+          dialer.connectSibling("replica-" + callee, address, greeter);
+          return answer.get(1, TimeUnit.MINUTES);
         });
   }
 
   private interface Call<T> {
-    T make(ReplicationGrpc.ReplicationBlockingV2Stub stub) throws Exception;
+    T make(Dialer dialer, String address) throws Exception;
   }
 
   /** Calls one replica of z01 with another's certificate. */
@@ -171,12 +202,7 @@ class ReshapeIT {
             .getAddress();
     var credentials = Credentials.load(cluster.home().resolve("z01/replica-" + holder));
     try (var dialer = new Dialer(credentials, directory, Route.DIRECT)) {
-      ManagedChannel channel = dialer.dialSibling("replica-" + callee, address);
-      try {
-        return call.make(ReplicationGrpc.newBlockingV2Stub(channel));
-      } finally {
-        channel.shutdownNow();
-      }
+      return call.make(dialer, address);
     }
   }
 

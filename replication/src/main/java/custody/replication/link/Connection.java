@@ -1,35 +1,43 @@
 package custody.replication.link;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.replication.disk.Chunks;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
-import io.grpc.stub.CallStreamObserver;
-import io.grpc.stub.StreamObserver;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a stream between one start of this replica and one start of another. Thread-safe. */
-abstract class Connection implements StreamObserver<Frame> {
-  /** Well under gRPC's default limit, so that the host needs no special settings. */
-  private static final int PART_BYTES = 1 << 20;
-
-  private static final int MAX_FRAME_BYTES = 32 << 20;
-  private static final int MAX_BACKLOG_BYTES = 48 << 20;
+/**
+ * One end of a socket between one start of this replica and one start of another. Each frame
+ * follows its length. Confined to Raft's thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the socket, which is seen.
+abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   static final Frame PING = Frame.newBuilder().setPing(true).build();
   private static final Frame PONG = Frame.newBuilder().setPong(true).build();
-
   private static final Frame GOT_PART = Frame.newBuilder().setGotPart(true).build();
 
-  private volatile @Nullable CallStreamObserver<Frame> out;
-  private volatile Hello peer = Hello.getDefaultInstance();
-  private volatile boolean closed;
-  private volatile boolean heard;
-  private long backlogBytes;
-  private ByteString parts = ByteString.EMPTY;
+  private static final int LENGTH_BYTES = Integer.BYTES;
+  private static final int PART_BYTES = 1 << 20;
+  private static final int MAX_FRAME_BYTES = 32 << 20;
+  private static final int MAX_BACKLOG_BYTES = 48 << 20;
 
-  Connection() {}
+  private @Nullable Channel socket;
+  private Hello peer = Hello.getDefaultInstance();
+  private boolean closed;
+  private boolean heard;
+  private boolean flushing;
+  private ByteString parts = ByteString.EMPTY;
 
   Member peer() {
     return peer.getFrom();
@@ -44,54 +52,23 @@ abstract class Connection implements StreamObserver<Frame> {
     return closed;
   }
 
-  /** Sends a frame, which may be lost. Closes a stream that the other end has stopped reading. */
+  /** Sends a frame, which may be lost. Closes a socket that the other end has stopped reading. */
   void send(Frame frame) {
-    if (!trySend(frame)) {
-      close();
-    }
-  }
-
-  @Override
-  public void onNext(Frame frame) {
-    heard = true;
-    if (closed) {
+    Channel out = socket;
+    if (closed || out == null || !out.isActive()) {
       return;
     }
-    if (!peer.hasFrom()) {
-      peer = frame.getHello();
-      onHello(peer);
-      return;
+    if (out.bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
+      close("it is not reading");
+    } else if (frame.getSerializedSize() <= PART_BYTES) {
+      write(out, frame);
+    } else {
+      ByteString rest = Chunks.encode(frame);
+      for (; rest.size() > PART_BYTES; rest = rest.substring(PART_BYTES)) {
+        write(out, Frame.newBuilder().setPart(rest.substring(0, PART_BYTES)).build());
+      }
+      write(out, Frame.newBuilder().setLastPart(rest).build());
     }
-    switch (frame.getKindCase()) {
-      case PING -> send(PONG);
-      case PONG -> {}
-      case PART -> gather(frame.getPart());
-      case LAST_PART -> finish(frame.getLastPart());
-      default -> onFrame(frame);
-    }
-  }
-
-  @Override
-  public void onError(Throwable error) {
-    if (markClosed()) {
-      onClosed(String.valueOf(error.getMessage()));
-    }
-  }
-
-  @Override
-  public void onCompleted() {
-    close();
-  }
-
-  abstract void onHello(Hello hello);
-
-  abstract void onFrame(Frame frame);
-
-  /** Releases what the stream holds. Called once, on any thread. */
-  abstract void onClosed(String reason);
-
-  void attach(CallStreamObserver<Frame> stream) {
-    out = stream;
   }
 
   /** Whether anything has arrived since the last call. */
@@ -101,44 +78,77 @@ abstract class Connection implements StreamObserver<Frame> {
     return was;
   }
 
-  void close() {
-    if (markClosed()) {
-      onClosed("closed");
+  /** What has been sent goes out first, if the socket has room for it. */
+  void close(String reason) {
+    if (!closed) {
+      closed = true;
+      if (socket != null) {
+        socket.flush().close();
+      }
+      onClosed(reason);
     }
   }
 
-  private synchronized boolean markClosed() {
-    boolean first = !closed;
-    closed = true;
-    return first;
+  abstract void onHello(Hello hello);
+
+  abstract void onFrame(Frame frame);
+
+  /** Called once, and perhaps from inside {@link #send}. */
+  abstract void onClosed(String reason);
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    socket = context.channel();
+    var lengths =
+        new LengthFieldBasedFrameDecoder(2 * PART_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    context.pipeline().addBefore(context.name(), null, lengths);
   }
 
-  private synchronized boolean trySend(Frame frame) {
-    CallStreamObserver<Frame> stream = out;
-    if (closed || stream == null) {
-      return true;
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes)
+      throws InvalidProtocolBufferException {
+    heard = true;
+    if (!closed) {
+      take(Frame.parseFrom(bytes.nioBuffer()));
     }
-    int size = frame.getSerializedSize();
-    backlogBytes = stream.isReady() ? size : backlogBytes + size;
-    if (backlogBytes > MAX_BACKLOG_BYTES) {
-      return false;
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    Throwable cause = Throwables.getRootCause(error);
+    close(cause.getMessage() == null ? cause.toString() : cause.getMessage());
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    close("the socket has closed");
+  }
+
+  private void take(Frame frame) throws InvalidProtocolBufferException {
+    if (frame.hasRefusal()) {
+      close(frame.getRefusal());
+    } else if (!peer.hasFrom()) {
+      peer = frame.getHello();
+      onHello(peer);
+    } else {
+      switch (frame.getKindCase()) {
+        case PING -> send(PONG);
+        case PONG -> {}
+        case PART -> gather(frame.getPart());
+        case LAST_PART -> {
+          ByteString whole = parts.concat(frame.getLastPart());
+          parts = ByteString.EMPTY;
+          onFrame(Frame.parseFrom(whole));
+        }
+        default -> onFrame(frame);
+      }
     }
-    if (size <= PART_BYTES) {
-      stream.onNext(frame);
-      return true;
-    }
-    ByteString rest = Chunks.encode(frame);
-    for (; rest.size() > PART_BYTES; rest = rest.substring(PART_BYTES)) {
-      stream.onNext(Frame.newBuilder().setPart(rest.substring(0, PART_BYTES)).build());
-    }
-    stream.onNext(Frame.newBuilder().setLastPart(rest).build());
-    return true;
   }
 
   private void gather(ByteString part) {
     parts = parts.concat(part);
     if (parts.size() > MAX_FRAME_BYTES) {
-      close();
+      close("a frame is too big");
     } else {
       // Heartbeats are queued behind the other parts, so each part is a sign of life to both ends.
       send(GOT_PART);
@@ -146,13 +156,23 @@ abstract class Connection implements StreamObserver<Frame> {
     }
   }
 
-  private void finish(ByteString lastPart) {
-    ByteString whole = parts.concat(lastPart);
-    parts = ByteString.EMPTY;
+  /** The frames of one turn share a packet. */
+  private void write(Channel out, Frame frame) {
+    int size = frame.getSerializedSize();
+    ByteBuf bytes = out.alloc().directBuffer(LENGTH_BYTES + size).writeInt(size);
     try {
-      onFrame(Frame.parseFrom(whole));
-    } catch (InvalidProtocolBufferException e) {
-      onError(e);
+      frame.writeTo(CodedOutputStream.newInstance(bytes.nioBuffer(LENGTH_BYTES, size)));
+    } catch (IOException e) {
+      throw new UncheckedIOException("a frame outgrew its stated size", e);
+    }
+    out.write(bytes.writerIndex(LENGTH_BYTES + size));
+    if (!flushing) {
+      flushing = true;
+      out.eventLoop()
+          .execute(() -> {
+            flushing = false;
+            out.flush();
+          });
     }
   }
 }

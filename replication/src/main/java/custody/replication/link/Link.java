@@ -1,5 +1,6 @@
 package custody.replication.link;
 
+import io.netty.channel.ChannelHandlerContext;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
@@ -12,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a stream open to one other replica. Silence is counted in ticks, so a pause of this process
- * is not blamed on the other. Owned by the Raft thread, but for {@link #connection}.
+ * Keeps a socket open to one other replica. Silence is counted in ticks, so a pause of this process
+ * is not blamed on the other. Confined to Raft's thread.
  */
 final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
@@ -27,7 +28,7 @@ final class Link {
   private final Mesh mesh;
   private final Member peer;
   private @Nullable Call call;
-  private volatile @Nullable Call greeted;
+  private @Nullable Call greeted;
   private int silentTicks;
   private int patienceTicks = COLD_PATIENCE_TICKS;
   private String lastProblem = "";
@@ -65,21 +66,16 @@ final class Link {
       // Silence may be a cut, which only a fresh dial gets past. A failure is no cut: the peer was
       // down, and is cold when it is back.
       patienceTicks = call.isClosed() ? COLD_PATIENCE_TICKS : PATIENCE_TICKS;
-      call.close();
+      call.close("it is silent");
     }
     silentTicks = 0;
-    try {
-      call = new Call(mesh.dial(peer));
-      // Otherwise the stream would end with whichever incoming call this thread is serving.
-      Context.ROOT.run(call::open);
-    } catch (RuntimeException e) {
-      report(String.valueOf(e.getMessage()));
-    }
+    call = new Call();
+    mesh.connect(peer, call);
   }
 
   void close() {
     if (call != null) {
-      call.close();
+      call.close("it is no longer needed");
     }
   }
 
@@ -103,14 +99,8 @@ final class Link {
   }
 
   private final class Call extends Connection {
-    private final ManagedChannel channel;
-
-    Call(ManagedChannel channel) {
-      this.channel = channel;
-    }
-
-    void open() {
-      attach((CallStreamObserver<Frame>) ReplicationGrpc.newStub(channel).link(this));
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
       send(mesh.hello(peer));
     }
 
@@ -126,7 +116,6 @@ final class Link {
 
     @Override
     void onClosed(String reason) {
-      channel.shutdownNow();
       mesh.execute(() -> report(reason));
     }
   }

@@ -5,33 +5,29 @@ import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
-import io.grpc.ManagedChannel;
-import io.grpc.Status;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
+import io.netty.channel.ChannelHandler;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This replica's streams to and from the others. A request goes out on a stream that its sender
+ * This replica's sockets to and from the others. A request goes out on a socket that its sender
  * dialled, and the reply comes back on the same one, so both stay with the starts they were for.
+ * Confined to Raft's thread.
  */
 public final class Mesh {
   /** How often {@link #tick} must be called. */
   public static final Duration TICK = Duration.ofMillis(50);
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
-  /** A leader keeps resending to a replica whose disk has stalled. Beyond this, that is dropped. */
-  private static final long MAX_QUEUED_BYTES = 16 << 20;
-
-  /** All but {@link #onTold} are called on the Raft thread. */
+  /** Each call is a task of its own, in the order that things happened. */
   public interface Listener {
     void onMessage(Member from, long startId, Message message);
 
@@ -43,7 +39,7 @@ public final class Mesh {
     /** Requests now reach a new start of the peer. No reply from an earlier one will arrive. */
     void onStarted(Member peer);
 
-    /** The stream on which the peer sent its requests has ended. */
+    /** The socket on which the peer sent its requests has closed. */
     void onHungUp(Member peer);
   }
 
@@ -52,10 +48,9 @@ public final class Mesh {
   private final Peers peers;
   private final Executor raftThread;
   private final Listener listener;
-  private final Map<Member, Link> links = new ConcurrentHashMap<>();
-  private final Map<Member, Connection> callers = new ConcurrentHashMap<>();
-  private final AtomicLong queuedBytes = new AtomicLong();
-  private volatile boolean open;
+  private final Map<Member, Link> links = new HashMap<>();
+  private final Map<Member, Connection> callers = new HashMap<>();
+  private boolean open;
 
   public Mesh(Member self, Peers peers, Executor raftThread, Listener listener) {
     this.self = self;
@@ -68,14 +63,13 @@ public final class Mesh {
     open = true;
   }
 
-  /** Keeps links to exactly these members. On the Raft thread. */
+  /** Keeps links to exactly these members. */
   public void linkTo(Set<Member> members) {
-    links.forEach((member, link) -> {
+    for (Member member : List.copyOf(links.keySet())) {
       if (!members.contains(member)) {
-        links.remove(member);
-        link.close();
+        links.remove(member).close();
       }
-    });
+    }
     for (Member member : members) {
       if (open && !member.equals(self) && !links.containsKey(member)) {
         var link = new Link(this, member);
@@ -85,36 +79,35 @@ public final class Mesh {
     }
   }
 
-  /** Redials silent links, but none silent for less than the grace. On the Raft thread. */
+  /** Redials silent links, but none silent for less than the grace. */
   public void tick(int graceTicks) {
     links.values().forEach(link -> link.tick(graceTicks));
   }
 
-  /** Sends a request, or drops it if no stream is open. On any thread. */
+  /** Sends a request, or drops it if no socket is open. */
   public void request(Member to, Frame frame) {
     Link link = links.get(to);
     send(link == null ? null : link.connection(), frame);
   }
 
-  /** Answers on the stream that the member's latest request came on. On the Raft thread. */
+  /** Answers on the socket that the member's latest request came on. */
   public void reply(Member to, Frame frame) {
     send(callers.get(to), frame);
   }
 
-  /** Serves a stream that another replica dialled. */
-  public StreamObserver<Frame> accept(ServerCallStreamObserver<Frame> replies) {
-    return new Answer(replies);
+  /** Serves a socket that another replica dialled, whose certificate bears one of the numbers. */
+  public ChannelHandler accept(IntPredicate isCaller) {
+    return new Answer(isCaller);
   }
 
   public void close() {
     open = false;
-    links.values().forEach(Link::close);
-    links.clear();
-    callers.values().forEach(Connection::close);
+    linkTo(Set.of());
+    List.copyOf(callers.values()).forEach(caller -> caller.close("this replica is stopping"));
   }
 
-  ManagedChannel dial(Member member) {
-    return peers.dial(member.getNumber(), member.getAddress());
+  void connect(Member member, Connection connection) {
+    peers.connect(member.getNumber(), member.getAddress(), connection);
   }
 
   Frame hello(Member to) {
@@ -131,22 +124,14 @@ public final class Mesh {
   }
 
   void deliver(Connection from, Frame frame) {
-    if (frame.hasTell()) {
-      listener.onTold(from.peer(), frame.getTell());
-      return;
-    }
-    int bytes = frame.getSerializedSize();
-    if (queuedBytes.get() > MAX_QUEUED_BYTES) {
-      return;
-    }
-    queuedBytes.addAndGet(bytes);
     execute(() -> {
-      queuedBytes.addAndGet(-bytes);
       if (!isCurrent(from)) {
         return;
       }
       if (frame.hasRaft()) {
         listener.onMessage(from.peer(), from.peerStart(), frame.getRaft());
+      } else if (frame.hasTell()) {
+        listener.onTold(from.peer(), frame.getTell());
       } else if (frame.hasGotPart()) {
         listener.onHeard(from.peer());
       }
@@ -166,42 +151,26 @@ public final class Mesh {
     }
   }
 
-  private @Nullable String objection(Hello hello) {
-    if (hello.getVersion() != VERSION) {
-      return "this replica speaks version %d, not %d; run the same release on both"
-          .formatted(VERSION, hello.getVersion());
-    }
-    if (!peers.isCaller(hello.getFrom().getNumber())) {
-      return "the caller's certificate is not that of replica " + hello.getFrom().getNumber();
-    }
-    if (!hello.getTo().equals(self)) {
-      return "this is replica %d at %s; correct the list of members"
-          .formatted(self.getNumber(), self.getAddress());
-    }
-    return open ? null : "this replica is starting or stopping";
-  }
-
   private final class Answer extends Connection {
-    private final ServerCallStreamObserver<Frame> replies;
+    private final IntPredicate isCaller;
 
-    Answer(ServerCallStreamObserver<Frame> replies) {
-      this.replies = replies;
-      replies.setOnCancelHandler(this::close);
-      attach(replies);
+    Answer(IntPredicate isCaller) {
+      this.isCaller = isCaller;
     }
 
     @Override
     void onHello(Hello hello) {
       String objection = objection(hello);
       if (objection != null) {
-        onError(new IllegalArgumentException(objection));
+        send(Frame.newBuilder().setRefusal(objection).build());
+        close(objection);
         return;
       }
       send(hello(peer()));
       execute(() -> {
         Connection earlier = callers.put(peer(), this);
         if (earlier != null) {
-          earlier.close();
+          earlier.close("it has dialled again");
         }
         Link link = links.get(peer());
         if (link != null) {
@@ -222,7 +191,21 @@ public final class Mesh {
           listener.onHungUp(peer());
         }
       });
-      replies.onError(Status.UNAVAILABLE.withDescription(reason).asRuntimeException());
+    }
+
+    private @Nullable String objection(Hello hello) {
+      if (hello.getVersion() != VERSION) {
+        return "this replica speaks version %d, not %d; run the same release on both"
+            .formatted(VERSION, hello.getVersion());
+      }
+      if (!isCaller.test(hello.getFrom().getNumber())) {
+        return "the caller's certificate is not that of replica " + hello.getFrom().getNumber();
+      }
+      if (!hello.getTo().equals(self)) {
+        return "this is replica %d at %s; correct the list of members"
+            .formatted(self.getNumber(), self.getAddress());
+      }
+      return open ? null : "this replica is starting or stopping";
     }
   }
 }

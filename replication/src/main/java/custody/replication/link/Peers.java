@@ -1,10 +1,17 @@
 package custody.replication.link;
 
 import io.grpc.ManagedChannel;
+import io.netty.channel.ChannelHandler;
 
-/** How the host reaches the other replicas, and knows who they are. Called on any thread. */
+/** How the host reaches the other replicas, and knows who they are. */
 public interface Peers {
-  /** Opens a new channel, on which a call fails unless the replica with that number answers. */
+  /**
+   * Opens a socket on Raft's thread, which carries nothing unless the replica with that number
+   * answers. The handler may write once it is active, and is told of a failure.
+   */
+  void connect(int number, String address, ChannelHandler handler);
+
+  /** Opens a channel for calls, which fail unless that replica answers. On any thread. */
   ManagedChannel dial(int number, String address);
 
   /** Whether the call that this thread is serving comes from the replica with that number. */

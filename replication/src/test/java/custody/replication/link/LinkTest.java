@@ -2,6 +2,11 @@ package custody.replication.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.ChannelHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import custody.replication.proto.Frame;
 import com.google.protobuf.ByteString;
 import custody.replication.TrustingPeers;
 import custody.replication.proto.Member;
@@ -19,19 +24,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** How long a dial may go unanswered, in ticks, by a peer that listens and says nothing. */
-class LinkTest implements Mesh.Listener {
-  @AutoClose
-  private final ServerSocket peer = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+/** Whom a replica answers, and for how many ticks its own dial may go unanswered. */
+class LinkTest implements Mesh.Listener, Peers {
+  private final List<EmbeddedChannel> dials = new ArrayList<>();
 
-  private final BlockingQueue<Runnable> raftTasks = new LinkedBlockingQueue<>();
-  private final List<ManagedChannel> dials = new ArrayList<>();
+  @AutoClose private final Mesh mesh = new Mesh(member(1), this, Runnable::run, this);
 
-  @AutoClose
-  private final Mesh mesh =
-      new Mesh(member(1), new TrustingPeers(_ -> dial()), raftTasks::add, this);
-
-  LinkTest() throws IOException {
+  LinkTest() {
     mesh.open();
     mesh.linkTo(Set.of(member(2)));
   }
@@ -43,12 +42,45 @@ class LinkTest implements Mesh.Listener {
   }
 
   @Test
-  void afterAFailureThePeerHasTimeToWarmUp() throws InterruptedException {
-    dials.getLast().shutdownNow();
-    raftTasks.take().run();
+  void afterAFailureThePeerHasTimeToWarmUp() {
+    dials.getLast().finishAndReleaseAll();
 
     assertThat(ticksUntilNextDial()).isEqualTo(4);
     assertThat(ticksUntilNextDial()).isEqualTo(200);
+  }
+
+  @Test
+  void aCallerMaySpeakOnlyUnderTheNumberInItsCertificate() throws IOException {
+    Frame hello = new Mesh(member(2), this, Runnable::run, this).hello(member(1));
+
+    assertThat(answer(hello, 2).hasHello()).isTrue();
+    assertThat(answer(hello, 3).getRefusal()).contains("not that of replica 2");
+  }
+
+  @Test
+  void aCallerOfAnotherVersionIsToldWhyItIsRefused() throws IOException {
+    var hello = new Mesh(member(2), this, Runnable::run, this).hello(member(1)).toBuilder();
+    hello.getHelloBuilder().setVersion(2);
+
+    assertThat(answer(hello.build(), 2).getRefusal()).contains("run the same release");
+  }
+
+  @Test
+  void anOversizedFrameClosesTheSocket() {
+    var socket = new EmbeddedChannel(mesh.accept(_ -> true));
+    socket.writeInbound(Unpooled.copyInt(Integer.MAX_VALUE - 4));
+
+    assertThat(socket.isOpen()).isFalse();
+  }
+
+  private Frame answer(Frame hello, int certified) throws IOException {
+    var socket = new EmbeddedChannel(mesh.accept(number -> number == certified));
+    socket.writeInbound(
+        Unpooled.copyInt(hello.getSerializedSize()), Unpooled.wrappedBuffer(hello.toByteArray()));
+    ByteBuf reply = socket.readOutbound();
+    Frame frame = Frame.parseFrom(reply.skipBytes(Integer.BYTES).nioBuffer());
+    assertThat(socket.isOpen()).isEqualTo(frame.hasHello());
+    return frame;
   }
 
   private int ticksUntilNextDial() {
@@ -59,9 +91,24 @@ class LinkTest implements Mesh.Listener {
     return ticks;
   }
 
-  private ManagedChannel dial() {
-    dials.add(NettyChannelBuilder.forAddress(peer.getLocalSocketAddress()).usePlaintext().build());
-    return dials.getLast();
+  @Override
+  public void connect(int number, String address, ChannelHandler handler) {
+    dials.add(new EmbeddedChannel(handler));
+  }
+
+  @Override
+  public ManagedChannel dial(int number, String address) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isCaller(int number) {
+    return false;
+  }
+
+  @Override
+  public boolean isListed(int number, String address) {
+    return false;
   }
 
   private static Member member(int number) {
