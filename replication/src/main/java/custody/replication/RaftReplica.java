@@ -72,6 +72,7 @@ final class RaftReplica<E> implements Replica {
   private final Scrubber scrubber;
   private final Compactor compactor;
   private final Mesh mesh;
+  private final Syncer syncer;
   private final Raft raft;
   private final CountDownLatch succeeded = new CountDownLatch(1);
   private final StallMeter stalls = new StallMeter(Mesh.TICK);
@@ -113,6 +114,7 @@ final class RaftReplica<E> implements Replica {
             electionTicks,
             suspendTicks,
             new Random());
+    syncer = new Syncer(log, threads, this::onSynced);
     compactor =
         new Compactor(storage, applier, threads, retention, raft::spareThrough, raft::pinnedAfter);
     view = look();
@@ -278,7 +280,7 @@ final class RaftReplica<E> implements Replica {
   private void tick() {
     mesh.linkTo(raft.contacts());
     mesh.tick(2 * raft.timeoutTicks());
-    raft.onStall(stalls.read());
+    raft.onStall(Math.max(stalls.read(), syncer.isOverdue() ? 1 : 0));
     for (String site : List.copyOf(heard)) {
       heard.remove(site);
       raft.onHeardFrom(site);
@@ -310,6 +312,11 @@ final class RaftReplica<E> implements Replica {
   private View look() {
     return new View(
         raft.leader(), raft.term(), raft.waitingFor(), raft.voters(), raft.membership());
+  }
+
+  private void onSynced() {
+    raft.onSynced();
+    publish();
   }
 
   private void onAdopted(Snapshot snapshot) {
@@ -379,6 +386,11 @@ final class RaftReplica<E> implements Replica {
     @Override
     public boolean isListed(Member member) {
       return peers.isListed(member.getNumber(), member.getAddress());
+    }
+
+    @Override
+    public void onUnsynced() {
+      syncer.ask();
     }
 
     @Override

@@ -133,6 +133,12 @@ public final class SegmentLog implements Log, AutoCloseable {
     return segments.getLast().bytes();
   }
 
+  public synchronized long unsyncedBytes() {
+    return recent.tailMap(synced, false).values().stream()
+        .mapToLong(LogRecord::getSerializedSize)
+        .sum();
+  }
+
   /** Of the segments that the rows may still need. */
   public synchronized long bytes() {
     return segments.stream().mapToLong(Segment::bytes).sum();

@@ -3,6 +3,7 @@ package custody.replication.raft;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.microraft.impl.task.FlushTask;
 import custody.replication.proto.Append;
 import custody.replication.proto.Appended;
 import custody.replication.proto.Canvass;
@@ -47,9 +48,9 @@ final class Engine {
   private final Timers timers;
   private final RaftNodeImpl library;
   private final Elections elections;
+  private final Acknowledgements acknowledgements;
   private @Nullable Leadership leadership;
   private @Nullable RuntimeException failure;
-  private boolean answeredThisTick;
 
   /** The request that the library is answering. */
   private Append answering = Append.getDefaultInstance();
@@ -66,6 +67,7 @@ final class Engine {
     this.suspendTicks = suspendTicks;
     int electionTicks = timeout.leastTicks;
     timers = new Timers(random);
+    acknowledgements = new Acknowledgements(node);
     var persistence = new Persistence(node, this::guard);
     RestoredRaftState restored = persistence.restored();
     var hooks = new Hooks();
@@ -130,7 +132,7 @@ final class Engine {
     timers.age(Math.ceilDiv(timeout.leastTicks * Timers.TICK_MILLIS, timeoutTicks));
     elections.tick();
     timers.tick();
-    answeredThisTick = false;
+    acknowledgements.tick();
     if (leadership != null) {
       leadership.tick();
     }
@@ -170,7 +172,8 @@ final class Engine {
   void run() {
     for (Runnable task = () -> {}; task != null; task = timers.poll()) {
       try {
-        if (!Elections.replaces(task)) {
+        // The host syncs, and the library would count the leader as synced at once.
+        if (!Elections.replaces(task) && !(task instanceof FlushTask)) {
           task.run();
         }
       } catch (RuntimeException e) {
@@ -182,6 +185,16 @@ final class Engine {
       observe();
     }
     answering = Append.getDefaultInstance();
+    acknowledgements.release();
+    if (node.log.synced() < node.log.last().getIndex()) {
+      node.host.onUnsynced();
+    }
+  }
+
+  void onSynced() {
+    if (leadership != null) {
+      leadership.onSynced();
+    }
   }
 
   void stop() {
@@ -201,15 +214,33 @@ final class Engine {
     feed.behind = message.getAppended().getBehind();
     requireNonNull(leadership).onReport(from, message.getAppended().getCondition());
     if (!message.getAppended().hasGap()) {
+      feed.onStored(message.getAppended().getStored());
       return message;
     }
-    Message.Builder moved = message.toBuilder();
-    moved.getAppendedBuilder().setGap(feed.skipBack(message.getAppended().getGap()));
-    return moved.build();
+    if (feed.onGap(message.getAppended().getGap())) {
+      timers.execute(() -> sendAgain(from));
+    }
+    // The library would step back one entry for each refusal, so it must not know this one.
+    Message.Builder anonymous = message.toBuilder();
+    anonymous.getAppendedBuilder().getGapBuilder().clearRefused();
+    return anonymous.build();
+  }
+
+  private void sendAgain(Member to) {
+    Feed feed = leadership == null ? null : leadership.feed(to);
+    if (feed != null) {
+      feed.stopBackingOff();
+      library.sendAppendEntriesRequest(new Entries.Peer(to));
+    }
+  }
+
+  /** What the library knows to be committed, as far as this replica's own disk has it. */
+  private long committed() {
+    return Math.min(library.state().commitIndex(), node.log.synced());
   }
 
   private void observe() {
-    long committed = library.state().commitIndex();
+    long committed = committed();
     if (leadership != null && !leadership.isCurrent()) {
       stop();
     }
@@ -242,8 +273,9 @@ final class Engine {
   }
 
   private void sendAppend(Member to, Append.Builder append) {
-    append.setCommitted(library.state().commitIndex());
+    append.setCommitted(committed());
     append.setTermStart(requireNonNull(leadership).termStart);
+    append.setCommittedIfStored(leadership.committedIfStoredBy(to));
     append.setSpareThrough(leadership.spareThrough());
     if (feed(to).takeIfNeeded(append)) {
       node.host.request(to, node.message().setAppend(append).build());
@@ -269,17 +301,13 @@ final class Engine {
       node.host.reply(leader, message.setCopying(true).build());
       return;
     }
+    answer.setBehind(node.host.isBehind()).setCondition(node.health.report());
     if (answer.hasGap()) {
       answer.getGapBuilder().setNearest(node.log.positionAt(node.nearest(answering.getPrevious())));
-    } else if (answer.getSequence() == 0 && answeredThisTick) {
-      // The leader only announced a commit. It awaits no answer, and knows that this one lives.
-      return;
+      node.host.reply(leader, message.build());
+    } else {
+      acknowledgements.add(leader, answering, answer.build());
     }
-    // The library syncs what it takes as a follower, but not always what it appended as a leader.
-    node.log.sync();
-    answer.setBehind(node.host.isBehind()).setCondition(node.health.report());
-    answeredThisTick = true;
-    node.host.reply(leader, message.build());
   }
 
   private Feed feed(Member follower) {

@@ -2,6 +2,8 @@ package custody.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import custody.replication.proto.Append;
 import custody.replication.proto.AppendOrBuilder;
 import custody.replication.proto.Floor;
@@ -14,15 +16,31 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a leader sends to one start of one follower. The library says when, and from where. */
+/**
+ * What a leader sends to one start of one follower. The library finds where their logs agree, one
+ * request at a time. From there entries are streamed: each goes once, and waits for no answer. A
+ * lost one shows as a gap, which hands the search back to the library.
+ */
 final class Feed {
   private static final int BATCH_BYTES = 1 << 20;
+
+  /** A follower that has stalled is sent no more than this. */
+  private static final int WINDOW_BYTES = 4 << 20;
+
+  private record Batch(long last, int bytes) {}
 
   /** Whether the follower last said that it has many entries yet to apply. */
   boolean behind;
 
   private final Node node;
   private final FollowerState progress;
+  private final Queue<Batch> unanswered = new ArrayDeque<>();
+  private long unansweredBytes;
+
+  /** The last entry streamed, or 0 while the library searches. */
+  private long streamed;
+
+  private long askedRound;
   private boolean wantsFloor;
   private long announced;
   private int quietTicks = Timers.TICKS_PER_SECOND;
@@ -55,15 +73,23 @@ final class Feed {
 
   /** Whether to send it: a heartbeat right behind another append would only wake the follower. */
   boolean takeIfNeeded(AppendOrBuilder append) {
-    boolean needed =
-        append.getSequence() != 0
-            || append.getCommitted() > announced
-            || quietTicks >= Timers.TICKS_PER_SECOND;
+    long news = Math.max(append.getCommitted(), append.getCommittedIfStored());
+    boolean needed = append.getSequence() != 0 || news > announced || isHeartbeatDue();
     if (needed) {
       quietTicks = 0;
-      announced = append.getCommitted();
+      announced = news;
     }
     return needed;
+  }
+
+  /** Call before the library sees the acknowledgement. */
+  void onStored(long index) {
+    if (streamed > 0 || index > stored() || index == node.log.last().getIndex()) {
+      streamed = Math.max(Math.max(streamed, stored()), index);
+    }
+    while (!unanswered.isEmpty() && unanswered.element().last <= index) {
+      unansweredBytes -= unanswered.remove().bytes;
+    }
   }
 
   /** The library never doubts an acknowledgement, but a new start may have lost its disk. */
@@ -89,38 +115,72 @@ final class Feed {
     progress.resetRequestBackoff();
   }
 
-  /**
-   * The library steps back one entry for each refusal. This moves it, and the refusal, to one step
-   * from where the logs may agree.
-   */
-  Gap skipBack(Gap gap) {
+  /** Goes back to where the logs may agree, and says whether the refusal was news. */
+  boolean onGap(Gap gap) {
+    boolean wasStreaming = streamed > 0;
+    stopStreaming();
     if (gap.getRefused() != progress.nextIndex()) {
-      return gap;
+      return wasStreaming;
     }
-    progress.nextIndex(Math.max(node.nearest(gap.getNearest()), stored()) + 2);
-    return gap.toBuilder().setRefused(progress.nextIndex()).build();
+    progress.nextIndex(Math.max(node.nearest(gap.getNearest()), stored()) + 1);
+    return true;
   }
 
   Append.Builder encode(AppendEntriesRequest request) {
     List<LogEntry> entries = request.getLogEntries();
-    return through(entries.isEmpty() ? 0 : entries.getLast().getIndex())
-        .setReadRound(request.getQuerySequenceNumber())
-        .setSequence(request.getFlowControlSequenceNumber());
+    return encode(
+        entries.isEmpty() ? 0 : entries.getLast().getIndex(),
+        request.getQuerySequenceNumber(),
+        request.getFlowControlSequenceNumber());
   }
 
   /** The log on disk reaches further back than the library's, and rows travel apart. */
   Append.Builder encode(InstallSnapshotRequest request) {
-    return through(stored() == 0 && progress.nextIndex() > 1 ? 0 : request.getSnapshotIndex())
-        .setReadRound(request.getQuerySequenceNumber())
-        .setSequence(request.getFlowControlSequenceNumber());
+    return encode(
+        stored() == 0 && progress.nextIndex() > 1 ? 0 : request.getSnapshotIndex(),
+        request.getQuerySequenceNumber(),
+        request.getFlowControlSequenceNumber());
   }
 
-  private Append.Builder through(long last) {
+  private Append.Builder encode(long last, long readRound, long sequence) {
+    if (streamed < node.log.base().getIndex()) {
+      stopStreaming();
+    }
+    if (streamed == 0) {
+      return between(progress.nextIndex(), last).setReadRound(readRound).setSequence(sequence);
+    }
+    // So the library offers to send again at the next entry, commit, read or heartbeat.
+    progress.resetRequestBackoff();
+    Append.Builder append =
+        between(streamed + 1, unansweredBytes < WINDOW_BYTES ? node.log.last().getIndex() : 0);
+    if (append.getRecordsCount() > 0) {
+      streamed += append.getRecordsCount();
+      int bytes = append.getRecordsList().stream().mapToInt(LogRecord::getSerializedSize).sum();
+      unanswered.add(new Batch(streamed, bytes));
+      unansweredBytes += bytes;
+    }
+    boolean wantsAnswer =
+        append.getRecordsCount() > 0 || readRound > askedRound || isHeartbeatDue();
+    askedRound = readRound;
+    return append.setReadRound(readRound).setSequence(wantsAnswer ? sequence : 0);
+  }
+
+  private boolean isHeartbeatDue() {
+    return quietTicks >= Timers.TICKS_PER_SECOND;
+  }
+
+  private void stopStreaming() {
+    streamed = 0;
+    unanswered.clear();
+    unansweredBytes = 0;
+  }
+
+  private Append.Builder between(long first, long last) {
     Append.Builder append = Append.newBuilder();
     if (floor != null && stored() == 0) {
       append.setFresh(floor);
     }
-    long next = progress.nextIndex();
+    long next = first;
     if (next <= node.log.base().getIndex()) {
       return append.setPrevious(node.log.base()).setCompacted(true);
     }

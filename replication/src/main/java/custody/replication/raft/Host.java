@@ -14,6 +14,9 @@ public interface Host {
   /** Whether the site's own description lists the member. The log may lag behind it. */
   boolean isListed(Member member);
 
+  /** The log has new entries. Sync it soon, on any thread, and then call {@link Raft#onSynced}. */
+  void onUnsynced();
+
   /** The entries up to the index are to be applied. */
   void onCommitted(long index);
 

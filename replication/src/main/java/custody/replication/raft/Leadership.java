@@ -2,6 +2,8 @@ package custody.replication.raft;
 
 import static java.util.Comparator.comparingInt;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Condition;
 import custody.replication.proto.Floor;
@@ -32,6 +34,8 @@ final class Leadership {
   /** For this many election timeouts, a member that was copying may be restarting to go on. */
   private static final int COPIER_PATIENCE = 150;
 
+  private record Barrier(long index, Runnable passed) {}
+
   final long term;
 
   /** The index of the term's first entry. Once it is committed, so is all that came before. */
@@ -44,6 +48,7 @@ final class Leadership {
   private final Timers timers;
   private final Map<Member, Feed> feeds = new HashMap<>();
   private final Suspensions suspensions;
+  private final Queue<Barrier> confirmed = new ArrayDeque<>();
   private final Heirs heirs;
   private final Set<Member> copying = new HashSet<>();
   private @Nullable Member chosen;
@@ -131,8 +136,33 @@ final class Leadership {
 
   void afterBarrier(Runnable passed) {
     var read = new Payload(null);
+    // A follower may know of a commit before its leader does.
+    var barrier = new Barrier(node.log.last().getIndex(), passed);
     orStepDown(
-        library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()), passed);
+        library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+        () -> confirmed.add(barrier));
+  }
+
+  /** Counts this replica's own disk, and tells the followers. */
+  void onSynced() {
+    library.state().leaderState().flushedLogIndex(node.log.synced());
+    if (!library.tryAdvanceCommitIndex()) {
+      library.broadcastAppendEntriesRequest();
+    }
+  }
+
+  /**
+   * How much of the log is committed once the member has it, or 0. No third replica's copy may be
+   * counted: it could be lost, with this one's, before the member hears of it.
+   */
+  long committedIfStoredBy(Member member) {
+    Membership members = node.membership();
+    boolean twoAreAMajority =
+        members.getIndex() <= node.committed()
+            && members.getVotersCount() <= 3
+            && members.getVotersList().contains(member)
+            && members.getVotersList().contains(node.self);
+    return twoAreAMajority ? node.log.synced() : 0;
   }
 
   void changeMembers(Set<Member> target, CompletableFuture<Void> done) {
@@ -238,6 +268,9 @@ final class Leadership {
     if (!established) {
       established = true;
       node.host.onLeading(term);
+    }
+    while (!confirmed.isEmpty() && confirmed.element().index <= node.committed()) {
+      confirmed.remove().passed.run();
     }
     if (change != null && !change.isOver() && mayReconfigure()) {
       change.advance();

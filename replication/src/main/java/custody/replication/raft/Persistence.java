@@ -70,10 +70,9 @@ final class Persistence implements RaftStore {
     guard.execute(() -> node.log.truncateFrom(index));
   }
 
+  /** The host syncs. Until it has, {@link Engine} acknowledges, counts and applies nothing. */
   @Override
-  public void flush() {
-    guard.execute(node.log::sync);
-  }
+  public void flush() {}
 
   @Override
   public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}

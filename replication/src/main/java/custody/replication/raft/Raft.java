@@ -137,6 +137,11 @@ public final class Raft {
     node.health.askForTurn();
   }
 
+  /** The log has been synced, as {@link Host#onUnsynced} asked. */
+  public void onSynced() {
+    drive(Engine::onSynced);
+  }
+
   /** Appends the command, if this replica still leads in that term. */
   public void propose(long term, ByteString command) {
     ifLeading(term, leadership -> leadership.propose(command));

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class MemoryStore implements Store, Log {
   Snapshot rows = Snapshot.getDefaultInstance();
   Runnable beforeSync = () -> {};
+  Runnable beforeAppend = () -> {};
   private final NavigableMap<Long, LogRecord> records = new TreeMap<>();
   private HardState state = HardState.getDefaultInstance();
   private Position base = Position.getDefaultInstance();
@@ -110,6 +111,7 @@ final class MemoryStore implements Store, Log {
 
   @Override
   public void append(LogRecord record) {
+    beforeAppend.run();
     checkArgument(record.getIndex() == last().getIndex() + 1, "a gap");
     records.put(record.getIndex(), record);
   }

@@ -42,6 +42,7 @@ class RaftSimulationTest {
     assertThat(seen)
         .contains(
             "copy", "fresh entry", "gap", "handover", "ill leader", "read", "wipe", "rollback");
+    assertThat(size > 3 || seen.contains("commit known first to a follower")).isTrue();
     assertThat(seen.contains("change")).isEqualTo(changesMembers);
     assertThat(seen.contains("loss during a change")).isEqualTo(changesMembers);
     assertThat(seen.containsAll(Set.of("suspension", "return"))).isEqualTo(suspends);
@@ -67,6 +68,7 @@ class RaftSimulationTest {
       world = new World(seed, size, suspends ? 5 + (int) (seed % 12) : Integer.MAX_VALUE);
       this.suspends = suspends;
       random = world.random;
+      world.syncsLag = true;
       this.changesMembers = changesMembers;
       replicas = changesMembers ? MAX_REPLICAS : size;
       minority = size / 2;
@@ -113,6 +115,7 @@ class RaftSimulationTest {
           run.raft.onStall(run.number == ill ? 4 : 0);
           deliver();
         }
+        case 8 -> run.sync();
         case 4 -> run.propose();
         case 5 -> run.read(() -> world.seen.add("read"));
         case 6 -> run.link(any(world.runs()));

@@ -41,13 +41,11 @@ class RaftTest {
     }
   }
 
-  /** The library syncs a leader's entry when it sends it, and a follower's when it is new to it. */
   @Test
   void aDeposedLeaderSyncsItsOwnEntryBeforeAcknowledgingIt() {
     Run deposed = world.awaitLeader();
     Run heir = world.followers().getFirst();
-    deposed.propose();
-    deposed.propose();
+    deposed.raft.propose(deposed.raft.term(), ByteString.copyFromUtf8("unsynced"));
     Position last = deposed.disk.last();
     assertThat(deposed.disk.synced()).isLessThan(last.getIndex());
 
@@ -58,6 +56,60 @@ class RaftTest {
     assertThat(world.packets.getLast().message().getAppended().getStored())
         .isEqualTo(last.getIndex());
     assertThat(deposed.disk.durablePart().last()).isEqualTo(last);
+  }
+
+  @Test
+  void anEntryIsSentOnceAndDoesNotWaitForTheOneBeforeIt() {
+    Run leader = world.awaitLeader();
+    Run follower = world.followers().getFirst();
+    world.write();
+    long last = leader.disk.last().getIndex();
+    var sent = new ArrayList<Long>();
+    world.cut =
+        packet -> {
+          if (packet.to().equals(follower)) {
+            packet.message().getAppend().getRecordsList().forEach(it -> sent.add(it.getIndex()));
+          }
+          return packet.isReply();
+        };
+
+    leader.propose();
+    leader.propose();
+    world.pass(ELECTION_TICKS - 1);
+    assertThat(sent).containsExactly(last + 1, last + 2);
+  }
+
+  @Test
+  void oneOfThreeAppliesAnEntryOnceItAndItsLeaderHaveSyncedIt() {
+    Run leader = world.awaitLeader();
+    Run follower = world.followers().getFirst();
+    world.write();
+    long last = leader.disk.last().getIndex();
+    world.cut = Packet::isReply;
+
+    leader.raft.propose(leader.raft.term(), ByteString.copyFromUtf8("next"));
+    while (!world.packets.isEmpty()) {
+      world.deliverAny();
+    }
+    assertThat(follower.disk.synced()).isEqualTo(last + 1);
+    assertThat(follower.appliedIndex()).isEqualTo(last);
+
+    world.settle();
+    assertThat(follower.appliedIndex()).isEqualTo(last + 1);
+    assertThat(leader.appliedIndex()).isEqualTo(last);
+  }
+
+  @Test
+  void oneOfFiveWaitsToBeToldOfACommit() {
+    var five = new World(1, 5);
+    Run leader = five.awaitLeader();
+    five.write();
+    int before = five.committed.size();
+    five.cut = Packet::isReply;
+
+    leader.propose();
+    five.settle();
+    assertThat(five.committed).hasSize(before);
   }
 
   @Test
@@ -684,7 +736,7 @@ class RaftTest {
   @Test
   void anErrorThatTheLibraryWouldOnlyLogStopsTheReplica() {
     Run leader = world.awaitLeader();
-    world.followers().getFirst().disk.beforeSync =
+    world.followers().getFirst().disk.beforeAppend =
         () -> {
           throw new OutOfMemoryError("no direct buffer");
         };

@@ -50,6 +50,10 @@ final class World {
   Set<Member> listed = Set.of();
 
   boolean copiesFinish = true;
+
+  /** Whether a sync may be left for later, so that other events, and crashes, come before it. */
+  boolean syncsLag;
+
   Predicate<Packet> cut = _ -> false;
   private final Map<Integer, MemoryStore> disks = new TreeMap<>();
   private final Map<Integer, Run> running = new TreeMap<>();
@@ -203,9 +207,13 @@ final class World {
   }
 
   void settle() {
+    runs().forEach(Run::sync);
     for (int delivered = 0; !packets.isEmpty(); delivered++) {
       assertThat(delivered).as("messages before the group falls quiet").isLessThan(100_000);
       deliver(packets.removeFirst());
+      if (packets.isEmpty()) {
+        runs().forEach(Run::sync);
+      }
     }
   }
 
@@ -240,6 +248,7 @@ final class World {
         to.callers.put(from.self, from);
       }
       to.raft.receive(from.self, from.startId, message);
+      to.syncSoon();
     }
   }
 
@@ -275,6 +284,7 @@ final class World {
     private Snapshot applied;
     private long leadingTerm;
     private int copySource;
+    private boolean unsynced;
 
     Run(int number) {
       this.number = number;
@@ -296,6 +306,26 @@ final class World {
 
     void propose() {
       raft.propose(leadingTerm, ByteString.copyFromUtf8("entry " + ++proposals));
+      syncSoon();
+    }
+
+    void sync() {
+      if (unsynced) {
+        unsynced = false;
+        disk.sync();
+        raft.onSynced();
+      }
+    }
+
+    private void syncSoon() {
+      if (!syncsLag || random.nextBoolean()) {
+        sync();
+      }
+    }
+
+    @Override
+    public void onUnsynced() {
+      unsynced = true;
     }
 
     void read(Runnable answered) {
@@ -369,8 +399,11 @@ final class World {
         LogRecord record = requireNonNull(disk.read(appliedIndex() + 1));
         if (record.getIndex() > committed.size()) {
           assertThat(disk.synced())
-              .as("a leader has synced what it commits")
+              .as("a replica has synced what it commits")
               .isGreaterThanOrEqualTo(record.getIndex());
+          if (!leads() && raft.leader() != null && !self.equals(raft.leader())) {
+            seen.add("commit known first to a follower");
+          }
           if (record.hasMembership()) {
             checkSuspensions(membership(), record.getMembership());
           }
