@@ -352,7 +352,7 @@ final class RaftReplica<E> implements Replica {
     @Override
     public void onTold(Member from, ByteString message) {
       if (view.waitingFor.isEmpty() && view.voters.contains(from)) {
-        threads.loop().execute(() -> machine.onMessage(from.getNumber(), message));
+        applier.then(() -> machine.onMessage(from.getNumber(), message));
       }
     }
 

@@ -33,6 +33,9 @@ public interface StateMachine<E> {
   /** This replica no longer leads. Called before any entry of a later term is applied. */
   void onDeposed();
 
-  /** Delivers what another replica passed to {@link Replica#tell}. Never called while waiting. */
+  /**
+   * Delivers what another replica passed to {@link Replica#tell}, after the entries that were
+   * committed by then. Never called while waiting.
+   */
   void onMessage(int from, ByteString message);
 }

@@ -59,6 +59,14 @@ final class Notary implements AutoCloseable {
     asked = new Ask(size, reply);
   }
 
+  /** Signs now, unless the key is one whose signatures must not be wasted. */
+  void signIfQuick(ZoneState state, long size, Consumer<Cosignature> reply) {
+    Cosigning cosigning = Cosigning.of(state, size, keys);
+    if (cosigning != null && isQuick(cosigning.key())) {
+      sign(new Task(cosigning, reply));
+    }
+  }
+
   void signIfDue(ZoneState state) {
     if (asked == null || !Cosigning.isDue(state, asked.size())) {
       return;

@@ -223,7 +223,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
   }
 
   @Override
-  public void tellAll(MessageLite message) {
-    replica.members().keySet().forEach(member -> tell(member, message));
+  public Set<Integer> all() {
+    return replica.members().keySet();
   }
 }

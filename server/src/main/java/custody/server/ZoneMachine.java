@@ -41,7 +41,7 @@ final class ZoneMachine implements Machine {
   private final String foundingRoster;
   private final Map<Setting, Integer> settings;
   private final Dialer dialer;
-  private final Notary notary;
+  private final Cosigners cosigners;
   private final Siblings siblings;
 
   /** The zones that jobs have lately been going to, whose streams are ready for a failover. */
@@ -71,7 +71,7 @@ final class ZoneMachine implements Machine {
     this.foundingRoster = foundingRoster;
     this.settings = settings;
     this.dialer = dialer;
-    this.notary = notary;
+    this.cosigners = new Cosigners(notary, siblings);
     this.siblings = siblings;
   }
 
@@ -106,6 +106,7 @@ final class ZoneMachine implements Machine {
             dialer.directory(),
             streams(),
             siblings,
+            cosigners,
             own -> new ZoneLeader(term, led, federation, foundingRoster, settings, own));
     streams().handTo(wiring.leader(), loop);
     return wiring.leader();
@@ -116,11 +117,12 @@ final class ZoneMachine implements Machine {
     streams().close();
     streams = null;
     wiring = null;
+    cosigners.onDeposed();
   }
 
   @Override
   public void onApplied() {
-    notary.signIfDue(requireNonNull(state));
+    cosigners.onApplied(requireNonNull(state));
     if (System.nanoTime() - preparedNanos > PREPARE_EVERY_NANOS) {
       preparedNanos = System.nanoTime();
       prepareForFailover(state);
@@ -151,6 +153,7 @@ final class ZoneMachine implements Machine {
       return;
     }
     if (signing.hasRollCall()) {
+      cosigners.onLedBy(from);
       Presence own = requireNonNull(rollCall).begin(signing.getRollCall());
       siblings.tellAll(Signing.newBuilder().setPresence(own).build());
     } else if (signing.hasPresence()) {
@@ -159,12 +162,9 @@ final class ZoneMachine implements Machine {
         wiring.leader().onCommonFormat(rollCall.commonFormat());
       }
     } else if (!signing.hasCosignature()) {
-      notary.ask(
-          signing.getSize(),
-          cosignature ->
-              siblings.tell(from, signing.toBuilder().setCosignature(cosignature).build()));
-      onApplied();
+      cosigners.onAsked(from, signing.getSize(), requireNonNull(state));
     } else if (wiring != null) {
+      cosigners.onSigned(from, signing);
       wiring.leader().onCosignature(signing.getSize(), signing.getCosignature());
     }
   }

@@ -30,6 +30,7 @@ final class ZoneWiring implements ZoneHost {
   private final Directory directory;
   private final SiteStreams streams;
   private final Siblings siblings;
+  private final Cosigners cosigners;
   private final ZoneLeader leader;
   private final PeerStreams peerStreams;
 
@@ -38,11 +39,13 @@ final class ZoneWiring implements ZoneHost {
       Directory directory,
       SiteStreams streams,
       Siblings siblings,
+      Cosigners cosigners,
       Function<ZoneHost, ZoneLeader> newLeader) {
     this.host = host;
     this.directory = directory;
     this.streams = streams;
     this.siblings = siblings;
+    this.cosigners = cosigners;
     this.leader = newLeader.apply(this);
     this.peerStreams = new PeerStreams(leader::onPeerCall);
   }
@@ -94,7 +97,7 @@ final class ZoneWiring implements ZoneHost {
 
   @Override
   public void askForSignatures(long size) {
-    siblings.tellAll(Signing.newBuilder().setSize(size).build());
+    cosigners.ask(size);
   }
 
   @Override

@@ -3,6 +3,9 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Function;
+import io.netty.channel.ChannelHandler;
+import org.jspecify.annotations.Nullable;
 import custody.api.Caller;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -113,6 +116,18 @@ final class Fixture implements AutoCloseable {
             credentials,
             directory,
             List.of(ServerInterceptors.intercept(new Echo(address), new HoldStandbys(address)))));
+  }
+
+  /** Serves no calls, and hands each sibling's socket to a handler. */
+  Listener startReplica(int number, Function<Caller, @Nullable ChannelHandler> siblings) {
+    return keep(
+        Listener.start(
+            addresses.get(number - 1),
+            credentials("z01/replica-" + number),
+            directory,
+            List.of(),
+            Network.LOOPS.next(),
+            siblings));
   }
 
   BindableService echo(String address) {

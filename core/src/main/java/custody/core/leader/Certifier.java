@@ -1,5 +1,8 @@
 package custody.core.leader;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import custody.lineage.MerkleTree;
 import custody.api.Certificate;
 import custody.api.Cosignature;
 import custody.core.zone.ZoneState;
@@ -9,11 +12,17 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a quorum's signatures, only ever on the newest root, so one covers all that waited. */
+/**
+ * Collects a quorum's signatures. It asks about one root at a time, the newest, so that one
+ * signature covers all that waited. Replicas with quick keys sign the roots in between too.
+ */
 public final class Certifier {
   private static final int ASK_AGAIN_MS = 100;
 
   private static final int ROLL_CALL_EVERY_MS = 2000;
+
+  /** Far more roots than are ever in flight while a quorum is signing. */
+  private static final int MAX_PARTLY_SIGNED = 64;
 
   private record Waiter(long size, Consumer<Certificate> action) {}
 
@@ -21,7 +30,13 @@ public final class Certifier {
   private final ZoneHost host;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable Certificate newest;
-  private Certificate.@Nullable Builder round;
+  private final NavigableMap<Long, Certificate.Builder> partlySigned = new TreeMap<>();
+  private long rosterVersion = -1;
+
+  /** Smaller trees are certified already, or lack the present roster. */
+  private long leastSize = 1;
+
+  private long askedSize;
   private long begunMs;
   private long askedMs;
   private long calledMs;
@@ -50,22 +65,36 @@ public final class Certifier {
 
   /** How long the present round has lacked a quorum. */
   public long uncertifiedMs() {
-    return round == null ? 0 : host.monotonicMs() - begunMs;
+    return askedSize < leastSize ? 0 : host.monotonicMs() - begunMs;
   }
 
   public void onCosignature(long size, Cosignature cosignature) {
-    Roster roster = state.roster();
-    if (round == null
-        || round.getSize() != size
-        || round.getRosterVersion() != roster.version()
-        || round.getSignaturesList().stream()
-            .anyMatch(had -> had.getKeyIndex() == cosignature.getKeyIndex())
-        || !roster.accepts(cosignature, size, round.getRoot())) {
+    Roster roster = roster();
+    MerkleTree tree = state.archive().tree();
+    if (size < leastSize || size > tree.size()) {
       return;
     }
-    if (round.addSignatures(cosignature).getSignaturesCount() == roster.quorum()) {
-      newest = round.build();
-      round = null;
+    Certificate.Builder certificate = partlySigned.get(size);
+    if (certificate == null) {
+      certificate =
+          Certificate.newBuilder()
+              .setZone(state.name())
+              .setRosterVersion(roster.version())
+              .setSize(size)
+              .setRoot(tree.root(size));
+    }
+    if (certificate.getSignaturesList().stream()
+            .anyMatch(had -> had.getKeyIndex() == cosignature.getKeyIndex())
+        || !roster.accepts(cosignature, size, certificate.getRoot())) {
+      return;
+    }
+    partlySigned.put(size, certificate.addSignatures(cosignature));
+    if (certificate.getSignaturesCount() == roster.quorum()) {
+      newest = certificate.build();
+      leastSize = size + 1;
+      partlySigned.headMap(leastSize).clear();
+    } else if (partlySigned.size() > MAX_PARTLY_SIGNED) {
+      partlySigned.remove(partlySigned.firstKey() == askedSize ? size : partlySigned.firstKey());
     }
   }
 
@@ -92,24 +121,27 @@ public final class Certifier {
   }
 
   private void ask() {
-    long size = state.archive().tree().size();
-    long version = state.roster().version();
-    if (round != null && round.getRosterVersion() == version) {
-      if (host.monotonicMs() - askedMs < ASK_AGAIN_MS) {
-        return;
-      }
-    } else if (newest == null || newest.getSize() < size) {
-      begunMs = host.monotonicMs();
-      round =
-          Certificate.newBuilder()
-              .setZone(state.name())
-              .setRosterVersion(version)
-              .setSize(size)
-              .setRoot(state.archive().tree().root(size));
-    } else {
+    roster();
+    long nowMs = host.monotonicMs();
+    if (askedSize < leastSize && leastSize <= state.archive().tree().size()) {
+      askedSize = state.archive().tree().size();
+      begunMs = nowMs;
+    } else if (askedSize < leastSize || nowMs - askedMs < ASK_AGAIN_MS) {
       return;
     }
-    askedMs = host.monotonicMs();
-    host.askForSignatures(round.getSize());
+    askedMs = nowMs;
+    host.askForSignatures(askedSize);
+  }
+
+  /** The present roster. If it is new, the signatures collected so far count for nothing. */
+  private Roster roster() {
+    Roster roster = state.roster();
+    if (roster.version() != rosterVersion) {
+      rosterVersion = roster.version();
+      leastSize = state.archive().tree().size();
+      askedSize = 0;
+      partlySigned.clear();
+    }
+    return roster;
   }
 }

@@ -7,7 +7,7 @@ import custody.core.Host;
 
 /** What a zone's leader needs from its process. Any message may be lost, repeated or reordered. */
 public interface ZoneHost extends Host {
-  /** Asks every replica, this one too, to sign the tree at this size once it has applied so far. */
+  /** Has every replica, this one too, sign the tree at this size once it has applied so far. */
   void askForSignatures(long size);
 
   /** Has the replicas compare their roots at this size, and say which formats they can apply. */

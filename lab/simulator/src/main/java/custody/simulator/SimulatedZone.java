@@ -96,6 +96,10 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     return Optional.ofNullable(cosigning).map(Cosigning::sign);
   }
 
+  long committedSize() {
+    return committedSize;
+  }
+
   void checkCommitted(Certificate certificate) {
     long size = certificate.getSize();
     Promise.SIGNED_IS_COMMITTED.require(

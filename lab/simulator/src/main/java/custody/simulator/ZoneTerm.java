@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** A zone's real leader, and its links to its replicas, peers, workers and the sink. */
 final class ZoneTerm extends Term implements ZoneHost {
+  /** So many replicas also sign roots that they were not asked about. */
+  private static final int VOLUNTEERS = 2;
+
   /** The zones that the leader has asked to have dialled first. */
   final Set<String> hurried = new HashSet<>();
 
@@ -62,11 +65,20 @@ final class ZoneTerm extends Term implements ZoneHost {
       if (replica != absent && !world.network.drops()) {
         world.time.after(
             world.dice.between(0, zone.quorumDelayMs()),
-            () ->
-                zone.cosign(replica, size)
-                    .ifPresent(signed -> loop().run(() -> leader.onCosignature(size, signed))));
+            () -> {
+              cosign(replica, size);
+              long newest = zone.committedSize();
+              if (replica < VOLUNTEERS && newest > size) {
+                cosign(replica, newest);
+              }
+            });
       }
     }
+  }
+
+  private void cosign(int replica, long size) {
+    zone.cosign(replica, size)
+        .ifPresent(signed -> loop().run(() -> leader.onCosignature(size, signed)));
   }
 
   @Override

@@ -76,7 +76,9 @@ final class TestSink implements AutoCloseable {
     public void tell(int member, MessageLite message) {}
 
     @Override
-    public void tellAll(MessageLite message) {}
+    public Set<Integer> all() {
+ return Set.of();
+ }
   }
 
   final class Term implements Host {

@@ -1,0 +1,90 @@
+package custody.transport;
+
+import static custody.transport.Fixture.next;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.nio.file.Path;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SiblingSocketsTest {
+  @AutoClose private final Fixture site;
+  private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+
+  SiblingSocketsTest(@TempDir Path home) throws Exception {
+    site = new Fixture(home);
+    site.startReplica(
+        2, caller -> caller.site().equals("z01") && caller.name().equals("replica-1") ? new Echo() : null);
+  }
+
+  @Test
+  void aSocketLastsUntilItsCertificateIsRevoked() throws Exception {
+    connect("z01/replica-1", "replica-2", 2);
+    assertThat(next(heard)).isEqualTo("hello");
+
+    site.replaceAuthority("z01");
+    assertThat(next(heard)).isEqualTo("closed");
+  }
+
+  @Test
+  void aCallerThatTheHostRefusesGetsNothing() throws Exception {
+    connect("z01/replica-3", "replica-2", 2);
+    assertThat(next(heard)).isNotEqualTo("hello");
+  }
+
+  @Test
+  void oneReplicaCannotAnswerForAnother() throws Exception {
+    connect("z01/replica-1", "replica-3", 2);
+    assertThat(next(heard)).contains("answered at the address of replica-3");
+  }
+
+  @Test
+  void aReplicaThatIsDownIsReported() throws Exception {
+    connect("z01/replica-1", "replica-3", 3);
+    assertThat(next(heard)).contains("refused");
+  }
+
+  private void connect(String credentials, String name, int number) {
+    site.dialer(credentials, Route.DIRECT)
+        .connectSibling(name, site.addresses.get(number - 1), new Greeter());
+  }
+
+  private static final class Echo extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext socket, ByteBuf bytes) {
+      var _ = socket.writeAndFlush(bytes.retain());
+    }
+  }
+
+  private final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    public void channelActive(ChannelHandlerContext socket) {
+      var _ = socket.writeAndFlush(Unpooled.copiedBuffer("hello", UTF_8));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext socket, ByteBuf bytes) {
+      heard.add(bytes.toString(UTF_8));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext socket, Throwable error) {
+      heard.add(String.valueOf(Throwables.getRootCause(error).getMessage()));
+      var _ = socket.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext socket) {
+      heard.add("closed");
+    }
+  }
+}
