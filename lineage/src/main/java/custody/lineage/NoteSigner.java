@@ -10,7 +10,6 @@ import java.security.Provider;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's signing key, or a site's root key. Thread-safe. */
@@ -63,7 +62,9 @@ public final class NoteSigner {
   synchronized ByteString sign(byte[] message) {
     try {
       if (signer == null) {
-        signer = Signature.getInstance(Ed25519.ALGORITHM, provider == null ? Ed25519.provider() : provider);
+        signer =
+            Signature.getInstance(
+                Ed25519.ALGORITHM, provider == null ? Ed25519.provider() : provider);
         signer.initSign(privateKey);
       }
       signer.update(message);

@@ -1,12 +1,12 @@
 package custody.replication;
 
-import io.netty.channel.ChannelHandler;
-import java.util.function.IntPredicate;
 import com.google.protobuf.ByteString;
 import io.grpc.ServerServiceDefinition;
+import io.netty.channel.ChannelHandler;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /** One member of a replicated group. Its methods may be called from any thread, and never block. */
 public interface Replica extends AutoCloseable {

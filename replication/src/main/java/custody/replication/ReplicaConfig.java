@@ -1,7 +1,7 @@
 package custody.replication;
 
-import io.netty.channel.EventLoop;
 import custody.replication.link.Peers;
+import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;

@@ -6,8 +6,9 @@ import custody.replication.disk.SegmentLog;
 import java.util.concurrent.Executor;
 
 /**
- * Syncs the log, once for all that a turn appended. A quick sync costs less than waking two threads,
- * so it blocks Raft's own. A big or slow one has another, and holds up no message. Used on Raft's.
+ * Syncs the log, once for all that a turn appended. A quick sync costs less than waking two
+ * threads, so it blocks Raft's own. A big or slow one has another, and holds up no message. Used on
+ * Raft's.
  */
 final class Syncer {
   private static final long QUICK_NANOS = MILLISECONDS.toNanos(Long.getLong("x.quick", 1));

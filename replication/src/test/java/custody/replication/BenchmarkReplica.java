@@ -3,13 +3,9 @@ package custody.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.EventLoop;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.NettyServerBuilder;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +15,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Scanner;
 import java.util.TreeMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -62,9 +57,9 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
                 members,
                 Path.of(args[0]),
                 "",
-peers,
-thread,
-thread,
+                peers,
+                thread,
+                thread,
                 Duration.ofMillis(400),
                 32 << 20,
                 /* purge= */ true,

@@ -3,19 +3,14 @@ package custody.replication;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.EventLoop;
-import java.util.concurrent.TimeUnit;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.Durable;
 import io.grpc.ClientInterceptor;
-import io.grpc.ManagedChannel;
 import io.grpc.Server;
-import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,8 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -124,7 +118,8 @@ final class Group implements AutoCloseable {
         new TrustingPeers(
             loop,
             address -> network.port(number, address, Network.Kind.FRAMES),
-            address -> network.port(number, address, Network.Kind.CALLS), interceptors);
+            address -> network.port(number, address, Network.Kind.CALLS),
+            interceptors);
     var book = new Notebook();
     var config =
         new ReplicaConfig(
@@ -133,7 +128,7 @@ final class Group implements AutoCloseable {
             directory(number),
             owner,
             peers,
- loop,
+            loop,
             loop,
             ELECTION_TIMEOUT,
             8 << 20,

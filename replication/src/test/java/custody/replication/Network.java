@@ -75,7 +75,9 @@ final class Network implements Closeable {
   }
 
   private boolean isCut(Route route) {
-    return isolated.contains(route.from) || isolated.contains(route.to) || cuts.contains(Set.of(route.from, route.to));
+    return isolated.contains(route.from)
+        || isolated.contains(route.to)
+        || cuts.contains(Set.of(route.from, route.to));
   }
 
   private ServerSocket listen(Route route) {

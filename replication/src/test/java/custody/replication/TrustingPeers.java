@@ -1,8 +1,7 @@
 package custody.replication;
 
-import java.util.List;
-import io.grpc.ClientInterceptor;
 import custody.replication.link.Peers;
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.bootstrap.Bootstrap;
@@ -17,6 +16,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
@@ -24,7 +24,10 @@ import java.util.function.ToIntFunction;
  * frames and another for calls, which the functions find by its address.
  */
 public record TrustingPeers(
-    EventLoop thread, ToIntFunction<String> framePorts, ToIntFunction<String> callPorts, List<ClientInterceptor> interceptors)
+    EventLoop thread,
+    ToIntFunction<String> framePorts,
+    ToIntFunction<String> callPorts,
+    List<ClientInterceptor> interceptors)
     implements Peers {
   public static EventLoop newThread() {
     return new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()).next();

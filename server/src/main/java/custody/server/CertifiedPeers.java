@@ -3,15 +3,15 @@ package custody.server;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.Caller;
-import custody.replication.Replica;
-import io.netty.channel.ChannelHandler;
-import org.jspecify.annotations.Nullable;
 import custody.api.Site;
 import custody.keys.SiteDirectory;
+import custody.replication.Replica;
 import custody.replication.link.Peers;
 import custody.transport.Dialer;
 import custody.transport.Listener;
 import io.grpc.ManagedChannel;
+import io.netty.channel.ChannelHandler;
+import org.jspecify.annotations.Nullable;
 
 /** The other replicas of this site, each known by the number in its certificate. */
 record CertifiedPeers(String site, Dialer dialer) implements Peers {

@@ -148,7 +148,10 @@ public final class Server implements AutoCloseable {
                   credentials,
                   directory,
                   new Services(site, seat, front::replicaInFull).all(),
-new Listener.Options(config.route(), loop.thread(), caller -> peers.accept(caller, seat.replica())))
+                  new Listener.Options(
+                      config.route(),
+                      loop.thread(),
+                      caller -> peers.accept(caller, seat.replica())))
               ::close);
       undo.push(HttpFront.start(member.getAddress(), credentials, directory, front)::close);
     } finally {

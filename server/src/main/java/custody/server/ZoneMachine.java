@@ -2,8 +2,6 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collections;
-import java.time.Duration;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -23,6 +21,8 @@ import custody.core.zone.Drains;
 import custody.core.zone.RollCall;
 import custody.core.zone.ZoneState;
 import custody.transport.Dialer;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;

@@ -2,8 +2,6 @@ package custody.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ChannelHandler;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.MoreExecutors;
 import custody.api.Caller;
@@ -13,8 +11,10 @@ import io.grpc.ManagedChannel;
 import io.grpc.ProxiedSocketAddress;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetAddress;
@@ -72,7 +72,9 @@ public final class Dialer implements AutoCloseable {
         credentials.caller().site(), address, siblingTls(name), Network.LOOPS.next(), () -> {});
   }
 
-  /** A bare TLS socket to that replica, which its {@link Listener} hands to a handler of its own. */
+  /**
+   * A bare TLS socket to that replica, which its {@link Listener} hands to a handler of its own.
+   */
   public void connectSibling(String name, String address, ChannelHandler handler) {
     connections.add(
         SiblingSockets.dial(

@@ -2,14 +2,6 @@ package custody.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.channel.EventLoop;
-import io.netty.channel.ChannelHandler;
-import java.util.function.Function;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import io.grpc.ServerCallExecutorSupplier;
 import com.google.common.base.Throwables;
 import custody.api.Caller;
 import custody.api.Limits;
@@ -28,17 +20,23 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +137,13 @@ public final class Listener implements AutoCloseable {
         NettyServerBuilder.forAddress(local)
             .bossEventLoopGroup(loop)
             .workerEventLoopGroup(loop)
-            .channelFactory(() -> acceptInto(connections, buffers, grpc -> new SiblingSockets.Sorter(tls, directory.trust(), options.siblings(), grpc)))
+            .channelFactory(() ->
+                acceptInto(
+                    connections,
+                    buffers,
+                    grpc ->
+                        new SiblingSockets.Sorter(
+                            tls, directory.trust(), options.siblings(), grpc)))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .withChildOption(ChannelOption.ALLOCATOR, Network.BUFFERS)
             .sslContext(tls)
@@ -227,7 +231,9 @@ public final class Listener implements AutoCloseable {
   }
 
   private static ServerChannel acceptInto(
-      Connections connections, Buffers buffers, Function<Consumer<Channel>, ChannelHandler> newSorter) {
+      Connections connections,
+      Buffers buffers,
+      Function<Consumer<Channel>, ChannelHandler> newSorter) {
     var socket = Network.newServerSocket();
     socket
         .pipeline()

@@ -2,7 +2,6 @@ package custody.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import custody.api.Caller;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -14,6 +13,7 @@ import io.netty.handler.ssl.AbstractSniHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.InetSocketAddress;
@@ -110,11 +110,12 @@ final class SiblingSockets {
         return own.executor().newSucceededFuture(true);
       }
       passedOn = own.executor().newPromise();
-      own.deregister().addListener(_ -> {
- if (own.channel().isActive()) {
- others.accept(own.channel());
- }
-});
+      own.deregister()
+          .addListener(_ -> {
+            if (own.channel().isActive()) {
+              others.accept(own.channel());
+            }
+          });
       return passedOn;
     }
 

@@ -3,9 +3,6 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Function;
-import io.netty.channel.ChannelHandler;
-import org.jspecify.annotations.Nullable;
 import custody.api.Caller;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -21,6 +18,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.ChannelHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -37,7 +35,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A zone "z01" of three echoing replicas, a zone "z02" and a sink. */
 final class Fixture implements AutoCloseable {
@@ -126,8 +126,7 @@ final class Fixture implements AutoCloseable {
             credentials("z01/replica-" + number),
             directory,
             List.of(),
-            Network.LOOPS.next(),
-            siblings));
+            new Listener.Options(Route.DIRECT, Network.LOOPS, siblings)));
   }
 
   BindableService echo(String address) {

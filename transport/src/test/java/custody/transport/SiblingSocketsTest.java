@@ -23,7 +23,9 @@ class SiblingSocketsTest {
   SiblingSocketsTest(@TempDir Path home) throws Exception {
     site = new Fixture(home);
     site.startReplica(
-        2, caller -> caller.site().equals("z01") && caller.name().equals("replica-1") ? new Echo() : null);
+        2,
+        caller ->
+            caller.site().equals("z01") && caller.name().equals("replica-1") ? new Echo() : null);
   }
 
   @Test

@@ -4,12 +4,6 @@ import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import custody.api.Site;
 import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
@@ -27,8 +21,14 @@ import custody.transport.Directory;
 import custody.transport.FederationFile;
 import custody.transport.Route;
 import io.grpc.ManagedChannel;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -170,11 +170,13 @@ class ReshapeIT {
         new SimpleChannelInboundHandler<ByteBuf>() {
           @Override
           public void channelActive(ChannelHandlerContext socket) {
-            var _ = socket.writeAndFlush(Unpooled.buffer().writeInt(frame.length).writeBytes(frame));
+            var _ =
+                socket.writeAndFlush(Unpooled.buffer().writeInt(frame.length).writeBytes(frame));
           }
 
           @Override
-          protected void channelRead0(ChannelHandlerContext socket, ByteBuf bytes) throws Exception {
+          protected void channelRead0(ChannelHandlerContext socket, ByteBuf bytes)
+              throws Exception {
             answer.complete(Frame.parseFrom(bytes.skipBytes(Integer.BYTES).nioBuffer()));
           }
         };

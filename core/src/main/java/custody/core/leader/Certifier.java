@@ -1,14 +1,14 @@
 package custody.core.leader;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import custody.lineage.MerkleTree;
 import custody.api.Certificate;
 import custody.api.Cosignature;
 import custody.core.zone.ZoneState;
+import custody.lineage.MerkleTree;
 import custody.lineage.Roster;
 import java.util.ArrayDeque;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,9 @@
 package custody.replication.link;
 
-import io.netty.channel.ChannelHandlerContext;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
-import custody.replication.proto.ReplicationGrpc;
-import io.grpc.Context;
-import io.grpc.ManagedChannel;
-import io.grpc.stub.CallStreamObserver;
+import io.netty.channel.ChannelHandlerContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -31,7 +31,11 @@ final class Acknowledgements {
     // Only an entry of the leader's own term is committed by being on a majority.
     owed.add(
         new Owed(
-            leader, node.term(), answer, isAwaited, commits < request.getTermStart() ? 0 : commits));
+            leader,
+            node.term(),
+            answer,
+            isAwaited,
+            commits < request.getTermStart() ? 0 : commits));
   }
 
   /** Acts on all that is now synced, and answers it in one message. */

@@ -3,7 +3,6 @@ package custody.replication.raft;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.microraft.impl.task.FlushTask;
 import custody.replication.proto.Append;
 import custody.replication.proto.Appended;
 import custody.replication.proto.Canvass;
@@ -16,6 +15,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.task.FlushTask;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;

@@ -2,8 +2,6 @@ package custody.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import custody.replication.proto.Append;
 import custody.replication.proto.AppendOrBuilder;
 import custody.replication.proto.Floor;
@@ -13,7 +11,9 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**

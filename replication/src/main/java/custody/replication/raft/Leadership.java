@@ -2,8 +2,6 @@ package custody.replication.raft;
 
 import static java.util.Comparator.comparingInt;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Condition;
 import custody.replication.proto.Floor;
@@ -15,12 +13,14 @@ import custody.replication.raft.Entries.Peer;
 import io.microraft.QueryPolicy;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

@@ -2,25 +2,19 @@ package custody.replication.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.channel.ChannelHandler;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import custody.replication.proto.Frame;
 import com.google.protobuf.ByteString;
-import custody.replication.TrustingPeers;
+import custody.replication.proto.Frame;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import io.grpc.ManagedChannel;
-import io.grpc.netty.NettyChannelBuilder;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

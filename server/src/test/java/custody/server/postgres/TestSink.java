@@ -77,8 +77,8 @@ final class TestSink implements AutoCloseable {
 
     @Override
     public Set<Integer> all() {
- return Set.of();
- }
+      return Set.of();
+    }
   }
 
   final class Term implements Host {
