@@ -21,11 +21,6 @@ public interface Leader {
   /** Sends and proposes whatever is waiting. Call it after each batch of the other calls. */
   void flush();
 
-  /** Whether work waits that is in full batches already, so that a later flush only delays it. */
-  default boolean isRushing() {
-    return false;
-  }
-
   /** Whether it starts work by the clock. If not, ticks may come further apart while it is idle. */
   default boolean isPacing() {
     return false;

@@ -394,6 +394,11 @@ final class RaftReplica<E> implements Replica {
     }
 
     @Override
+    public boolean isSyncQuick() {
+      return !Boolean.getBoolean("x.overlap") && syncer.isQuick();
+    }
+
+    @Override
     public void onCommitted(long index) {
       applier.applyThrough(index);
     }

@@ -22,7 +22,7 @@ final class Syncer {
   private boolean busy;
   private volatile long beganNanos;
   private volatile boolean syncing;
-  private long usualNanos;
+  private long usualNanos = QUICK_NANOS / 2;
 
   Syncer(SegmentLog log, Threads threads, Runnable onSynced) {
     this.log = log;
@@ -40,16 +40,18 @@ final class Syncer {
     }
   }
 
+  boolean isQuick() {
+    return !syncing && usualNanos < QUICK_NANOS && log.unsyncedBytes() <= SMALL_BYTES;
+  }
+
   /** Whether entries wait for a sync that no sound disk would take so long over. */
   boolean isOverdue() {
     return syncing && System.nanoTime() - beganNanos > OVERDUE_NANOS;
   }
 
   private void begin() {
-    if (usualNanos < QUICK_NANOS && log.unsyncedBytes() <= SMALL_BYTES) {
-      long took = sync();
-      // What arrived meanwhile may be answered in the same packet.
-      threads.afterPoll(() -> end(took));
+    if (isQuick()) {
+      end(sync());
     } else {
       apart.execute(() -> {
         long took = sync();
@@ -67,7 +69,8 @@ final class Syncer {
   }
 
   private void end(long tookNanos) {
-    usualNanos += (tookNanos - usualNanos) / 8;
+    // It creeps towards the median, so one pause does not move it.
+    usualNanos += Long.signum(tookNanos - usualNanos) * (usualNanos / 8 + 1);
     busy = false;
     onSynced.run();
   }

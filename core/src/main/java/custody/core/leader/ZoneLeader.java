@@ -281,7 +281,7 @@ public final class ZoneLeader implements Leader {
     queries.flush();
   }
 
-  /** Whether a paced drain is running, and so needs frequent ticks. */
+  @Override
   public boolean isPacing() {
     return drains.isPacing();
   }

@@ -324,6 +324,11 @@ final class World {
     }
 
     @Override
+    public boolean isSyncQuick() {
+      return syncsLag && random.nextBoolean();
+    }
+
+    @Override
     public void onUnsynced() {
       unsynced = true;
     }
