@@ -394,11 +394,6 @@ final class RaftReplica<E> implements Replica {
     }
 
     @Override
-    public boolean isSyncQuick() {
-      return !Boolean.getBoolean("x.overlap") && syncer.isQuick();
-    }
-
-    @Override
     public void onCommitted(long index) {
       applier.applyThrough(index);
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
  * Raft's.
  */
 final class Syncer {
-  private static final long QUICK_NANOS = MILLISECONDS.toNanos(Long.getLong("x.quick", 1));
+  private static final long QUICK_NANOS = MILLISECONDS.toNanos(2);
   private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(20);
   private static final long SMALL_BYTES = 64 << 10;
 
@@ -40,17 +40,13 @@ final class Syncer {
     }
   }
 
-  boolean isQuick() {
-    return !syncing && usualNanos < QUICK_NANOS && log.unsyncedBytes() <= SMALL_BYTES;
-  }
-
   /** Whether entries wait for a sync that no sound disk would take so long over. */
   boolean isOverdue() {
     return syncing && System.nanoTime() - beganNanos > OVERDUE_NANOS;
   }
 
   private void begin() {
-    if (isQuick()) {
+    if (usualNanos < QUICK_NANOS && log.unsyncedBytes() <= SMALL_BYTES) {
       end(sync());
     } else {
       apart.execute(() -> {

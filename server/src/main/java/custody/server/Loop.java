@@ -23,7 +23,7 @@ final class Loop implements Executor, AutoCloseable {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(Leader.TICK_MS);
 
   /** With no input, only timeouts are left to notice, and none is as short as this. */
-  private static final long IDLE_TICK_NANOS = MILLISECONDS.toNanos(Long.getLong("x.idle", 50));
+  private static final long IDLE_TICK_NANOS = MILLISECONDS.toNanos(50);
 
   /** A turn's output is sent after this long, even if more input is waiting. */
   private static final long TURN_NANOS = MILLISECONDS.toNanos(2);

@@ -114,7 +114,7 @@ public final class RevivedSite<S> implements AutoCloseable {
   @Override
   public void close() {
     replicas.forEach(Replica::close);
-    listeners.values().forEach(Channel::close);
+    listeners.values().forEach(listener -> listener.close().syncUninterruptibly());
     loop.close();
     var _ = sockets.shutdownGracefully();
   }

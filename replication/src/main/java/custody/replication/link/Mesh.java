@@ -65,11 +65,10 @@ public final class Mesh {
 
   /** Keeps links to exactly these members. */
   public void linkTo(Set<Member> members) {
-    for (Member member : List.copyOf(links.keySet())) {
-      if (!members.contains(member)) {
-        links.remove(member).close();
-      }
-    }
+    links.entrySet().stream()
+        .filter(link -> !members.contains(link.getKey()))
+        .forEach(link -> link.getValue().close());
+    links.keySet().retainAll(members);
     for (Member member : members) {
       if (open && !member.equals(self) && !links.containsKey(member)) {
         var link = new Link(this, member);

@@ -17,9 +17,6 @@ public interface Host {
   /** The log has new entries. Sync it soon, on any thread, and then call {@link Raft#onSynced}. */
   void onUnsynced();
 
-  /** Whether the next sync will take less time than an extra message to each follower. */
-  boolean isSyncQuick();
-
   /** The entries up to the index are to be applied. */
   void onCommitted(long index);
 

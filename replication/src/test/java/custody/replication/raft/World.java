@@ -324,11 +324,6 @@ final class World {
     }
 
     @Override
-    public boolean isSyncQuick() {
-      return syncsLag && random.nextBoolean();
-    }
-
-    @Override
     public void onUnsynced() {
       unsynced = true;
     }
