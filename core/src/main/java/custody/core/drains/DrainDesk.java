@@ -126,7 +126,6 @@ public final class DrainDesk {
         Command.newBuilder().setUpdateDrain(request),
         answer,
         () -> {
-          moves.reclaimCancelled();
           var drain = info(request.getId()).toBuilder();
           return Reply.newBuilder()
               .setUpdateDrain(drain.setSealed(moves.countSealed(request.getId())));
@@ -144,7 +143,9 @@ public final class DrainDesk {
   }
 
   private void startDrains() {
-    active.values().removeIf(Drain::isOver);
+    if (active.values().removeIf(Drain::isOver)) {
+      moves.reclaimCancelled();
+    }
     for (DrainRow drain : term.state().drains().recent()) {
       String id = drain.getInfo().getPlan().getId();
       if (!Drains.hasEnded(drain.getInfo()) && !active.containsKey(id)) {

@@ -66,7 +66,9 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
         }
         moves.add(move);
         bytes += bytes(move);
-        addUnconfirmed(move, certificate, earlier);
+        if (move.followsUnconfirmed) {
+          addUnconfirmed(move, certificate, earlier);
+        }
       }
       line.removeFirst();
     }

@@ -47,6 +47,9 @@ public final class Move {
   /** Whether the sink has ended the epoch. */
   boolean fenced;
 
+  /** Whether the sink may still lack records before its Seal. */
+  boolean followsUnconfirmed = true;
+
   boolean reclaiming;
   boolean answered;
 
@@ -61,6 +64,7 @@ public final class Move {
   public Move(JobRow row, String requestId, long askedMs, long deadlineMs, Listener listener) {
     this(row.getHead(), row.getStay().getStateBytes(), requestId, askedMs, deadlineMs);
     this.listener = listener;
+    this.followsUnconfirmed = row.getUnconfirmedCount() > 0;
   }
 
   Move(Head head, int stateBytes, String requestId, long askedMs, long deadlineMs) {
