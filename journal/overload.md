@@ -1,5 +1,7 @@
 # Overload, and restarts under traffic
 
+`Admission` has since given way to one window and one line for each destination: see [runs](runs.md).
+
 **Problem.** At ten times what it can hold, a zone must refuse quickly, stay within its memory and recover.
 
 ```sh

@@ -58,7 +58,7 @@ final class Reception {
     }
   }
 
-  private static Arrivals.Answerer answerer(PeerCall call, Consumer<PeerAnswer> reply) {
+  static Arrivals.Answerer answerer(PeerCall call, Consumer<PeerAnswer> reply) {
     long id = call.getId();
     return answer -> reply.accept(answer.setId(id).build());
   }

@@ -17,6 +17,7 @@ import custody.core.Answer;
 import custody.core.Committed;
 import custody.core.Inputs;
 import custody.core.Leader;
+import custody.core.Refused;
 import custody.core.Setting;
 import custody.core.drains.DrainDesk;
 import custody.core.drains.Evictor;
@@ -137,6 +138,9 @@ public final class ZoneLeader implements Leader {
   public void onPeerCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
     if (open && term.state().trust().isZone(zone)) {
       reception.onCall(zone, call, reply);
+    } else if (call.hasEnvelopes()) {
+      Reception.answerer(call, reply)
+          .refuse(Refused.unavailable("this zone does not know " + zone + " yet"));
     }
   }
 
