@@ -17,6 +17,8 @@ public final class Limits {
   public static final int REASON_CHARS = 1024;
   public static final int RULE_CHARS = 4096;
   public static final int PAGE_ITEMS = 1000;
+  public static final int PAGE_HEADS = 5000;
+  public static final int REQUESTS_PER_MESSAGE = 20_000;
   public static final int WRITES_PER_REQUEST = 5000;
   public static final int EFFECTS_PER_STEP = 1000;
   public static final int EFFECT_BYTES_PER_STEP = 64 << 10;

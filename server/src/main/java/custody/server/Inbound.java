@@ -26,6 +26,11 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   interface Handler<I> {
     void onMessage(I message);
 
+    /** Why the message ends the stream, unread. */
+    default @Nullable String objection(I message) {
+      return null;
+    }
+
     /** The caller has sent its last message. The handler ends the stream once it owes nothing. */
     default void onLastMessage(Runnable end) {
       end.run();
@@ -117,7 +122,10 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
           if (handler == null) {
             return;
           }
-          if (isHeartbeat) {
+          String objection = handler.objection(message);
+          if (objection != null) {
+            close(Status.INVALID_ARGUMENT.withDescription(objection).asException());
+          } else if (isHeartbeat) {
             accept(heartbeat);
           } else {
             handler.onMessage(message);

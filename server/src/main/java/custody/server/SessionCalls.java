@@ -1,10 +1,12 @@
 package custody.server;
 
 import custody.api.Caller;
+import custody.api.Limits;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Requests;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one Session stream. The replies of one turn of the loop leave in one message. */
 final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
@@ -22,6 +24,15 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
     this.caller = caller;
     this.reign = reign;
     this.stream = stream;
+  }
+
+  /** A message is handled in one go, and millions of small requests would fit in it. */
+  @Override
+  public @Nullable String objection(Requests requests) {
+    return requests.getRequestsCount() <= Limits.REQUESTS_PER_MESSAGE
+        ? null
+        : "a message has %d requests; send at most %d in each"
+            .formatted(requests.getRequestsCount(), Limits.REQUESTS_PER_MESSAGE);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package custody.cli.e2e;
 
+import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.CreateJobRequest;
 import custody.api.DrainPlan;
+import custody.api.Limits;
 import custody.api.PreviewDrainRequest;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -49,6 +51,20 @@ class PlainGrpcIT {
       }
 
       assertThat(replies).hasSize(3).allMatch(reply -> reply.getCreateJob().getCreated());
+    }
+  }
+
+  @Test
+  void aMessageWithTooManyRequestsEndsItsSession() throws Exception {
+    try (var operator = new Holder(CLUSTER, "z01/operator", "z01")) {
+      var session =
+          SessionGrpc.newBlockingV2Stub(operator.grpc).withDeadlineAfter(1, MINUTES).open();
+      var requests =
+          nCopies(Limits.REQUESTS_PER_MESSAGE + 1, Request.newBuilder().setId(1).build());
+      session.write(Requests.newBuilder().addAllRequests(requests).build());
+
+      assertThat(session.read().getRepliesList()).as("the greeting").isEmpty();
+      assertThatThrownBy(session::read).hasMessageContaining("send at most 20000");
     }
   }
 

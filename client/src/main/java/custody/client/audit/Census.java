@@ -78,7 +78,10 @@ final class Census {
   private Iterator<SinkJob> heads(String shard) {
     return new Listing<>(
         shard,
-        after -> Request.newBuilder().setListHeads(ListHeadsRequest.newBuilder().setAfter(after)),
+        after ->
+            Request.newBuilder()
+                .setListHeads(
+                    ListHeadsRequest.newBuilder().setAfter(after).setLimit(Limits.PAGE_HEADS)),
         reply -> new Part<>(reply.getListHeads().getJobsList(), reply.getListHeads().getNext()));
   }
 

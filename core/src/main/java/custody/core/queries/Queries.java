@@ -52,7 +52,6 @@ public final class Queries {
     int bytes = request.getSerializedSize();
     boolean ownSite = caller.site().equals(state.name());
     var line = new Line(caller, request.getCallCase());
-    var call = new Call(line, bytes, answer);
     var reply = Reply.newBuilder();
     switch (request.getCallCase()) {
       case GET_JOB -> {
@@ -67,7 +66,7 @@ public final class Queries {
         GetDrainRequest asked = request.getGetDrain();
         String id = Inputs.name("the drain's id", asked.getId());
         if (asked.hasMovedFrom()) {
-          call.work(to -> new MovedPage(state, id, asked.getMovedFrom(), to));
+          turns.work(line, bytes, answer, to -> new MovedPage(state, id, asked.getMovedFrom(), to));
         } else {
           turns.read(
               caller,
@@ -77,27 +76,47 @@ public final class Queries {
         }
       }
       case LIST_JOBS ->
-          call.work(to ->
-              new JobPage(
-                  state.jobs(),
-                  labels,
-                  request.getListJobs(),
-                  job -> leader.describe(job, ownSite),
-                  to));
+          turns.work(
+              line,
+              bytes,
+              answer,
+              to ->
+                  new JobPage(
+                      state.jobs(),
+                      labels,
+                      request.getListJobs(),
+                      job -> leader.describe(job, ownSite),
+                      to));
       case LIST_TRANSFERS ->
-          call.work(to -> new TransferPage(state, leader, request.getListTransfers(), to));
+          turns.work(
+              line,
+              bytes,
+              answer,
+              to -> new TransferPage(state, leader, request.getListTransfers(), to));
       case GET_RECORDS ->
-          call.certified((by, to) -> new LineagePage(state, request.getGetRecords(), by, to));
+          certified(
+              line,
+              bytes,
+              answer,
+              (by, to) -> new LineagePage(state, request.getGetRecords(), by, to));
       case LIST_RECORDS ->
-          call.certified((by, to) -> evidence.list(request.getListRecords(), by, to));
+          certified(
+              line, bytes, answer, (by, to) -> evidence.list(request.getListRecords(), by, to));
       case GET_CONSISTENCY ->
-          call.certified((by, to) ->
-              Work.answering(to, () -> evidence.consistency(request.getGetConsistency(), by)));
+          certified(
+              line,
+              bytes,
+              answer,
+              (by, to) ->
+                  Work.answering(to, () -> evidence.consistency(request.getGetConsistency(), by)));
       case PREVIEW_DRAIN -> {
         DrainPlan plan = request.getPreviewDrain().getPlan();
         Previews.check(plan);
-        new Call(line, SCAN_BYTES + bytes, answer)
-            .work(to ->
+        turns.work(
+            line,
+            SCAN_BYTES + bytes,
+            answer,
+            to ->
                 previews.dryRun(
                     plan, state.policy(), preview -> to.send(reply.setPreviewDrain(preview))));
       }
@@ -112,8 +131,11 @@ public final class Queries {
       Policy policy,
       Answer answer,
       Function<DrainPreview.Builder, Reply.Builder> reply) {
-    new Call(new Line(caller, CallCase.SET_POLICY), SCAN_BYTES, answer)
-        .work(to -> previews.dryRun(plan, policy, preview -> to.send(reply.apply(preview))));
+    turns.work(
+        new Line(caller, CallCase.SET_POLICY),
+        SCAN_BYTES,
+        answer,
+        to -> previews.dryRun(plan, policy, preview -> to.send(reply.apply(preview))));
   }
 
   /**
@@ -124,8 +146,11 @@ public final class Queries {
     if (Drains.takesEverything(plan)) {
       barriers.after(answer, () -> next.accept(0L, answer));
     } else {
-      new Call(new Line(caller, CallCase.START_DRAIN), SCAN_BYTES, answer)
-          .work(to -> previews.count(plan, total -> next.accept(total, to)));
+      turns.work(
+          new Line(caller, CallCase.START_DRAIN),
+          SCAN_BYTES,
+          answer,
+          to -> previews.count(plan, total -> next.accept(total, to)));
     }
   }
 
@@ -139,31 +164,14 @@ public final class Queries {
     turns.runSlice();
   }
 
-  /** A query on its way to its line. */
-  private final class Call {
-    private final Line line;
-    private final int bytes;
-    private final Answer answer;
-
-    Call(Line line, int bytes, Answer answer) {
-      this.line = line;
-      this.bytes = bytes;
-      this.answer = answer;
-    }
-
-    void work(Function<Answer, Work> work) {
-      turns.admit(line, bytes, answer, to -> turns.add(line, to, work.apply(to)));
-    }
-
-    /** The certificate covers everything that was committed before the call. */
-    void certified(BiFunction<Certificate, Answer, Work> work) {
-      turns.admit(
-          line,
-          bytes,
-          answer,
-          to ->
-              leader.whenCertified(
-                  by -> to.attempt(() -> turns.add(line, to, work.apply(by, to)))));
-    }
+  /** The certificate covers everything that was committed before the call. */
+  private void certified(
+      Line line, int bytes, Answer answer, BiFunction<Certificate, Answer, Work> work) {
+    turns.admit(
+        line,
+        bytes,
+        answer,
+        to ->
+            leader.whenCertified(by -> to.attempt(() -> turns.add(line, to, work.apply(by, to)))));
   }
 }

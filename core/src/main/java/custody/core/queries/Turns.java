@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -41,9 +42,16 @@ public final class Turns {
 
   /** Answers a query of one step. */
   public void read(Caller caller, Request request, Answer answer, Supplier<Reply.Builder> result) {
-    var line = new Line(caller, request.getCallCase());
-    admit(
-        line, request.getSerializedSize(), answer, to -> add(line, to, Work.answering(to, result)));
+    work(caller, request, answer, to -> Work.answering(to, result));
+  }
+
+  /** The work is made once the leader is known to be current, and owes the answer that it gets. */
+  public void work(Caller caller, Request request, Answer answer, Function<Answer, Work> work) {
+    work(new Line(caller, request.getCallCase()), request.getSerializedSize(), answer, work);
+  }
+
+  void work(Line line, int bytes, Answer answer, Function<Answer, Work> work) {
+    admit(line, bytes, answer, to -> add(line, to, work.apply(to)));
   }
 
   /**

@@ -5,7 +5,7 @@ import custody.core.Answer;
 import java.util.function.Supplier;
 
 /** One query, in steps of well under a millisecond. The state may change between two steps. */
-interface Work {
+public interface Work {
   /** A page ends at this size, however few items it has. */
   int PAGE_BYTES = 1 << 20;
 

@@ -63,7 +63,13 @@ public final class SinkLeader implements Leader {
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       Request request = marks.admit(caller, marked);
-      if (!SinkRequests.changesState(request)) {
+      if (request.hasListHeads()) {
+        turns.work(
+            caller,
+            request,
+            answer,
+            to -> new HeadPage(state.ledger(), request.getListHeads(), to));
+      } else if (!SinkRequests.changesState(request)) {
         turns.read(caller, request, answer, () -> state.read(request));
       } else if (request.hasWrite()) {
         early.hold(

@@ -111,7 +111,6 @@ public final class SinkState {
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {
       case GET_HEADS -> reply.setGetHeads(Listings.heads(ledger, request.getGetHeads()));
-      case LIST_HEADS -> reply.setListHeads(Listings.heads(ledger, request.getListHeads()));
       case LIST_PAYMENTS ->
           reply.setListPayments(Listings.payments(ledger, request.getListPayments()));
       case GET_SINK ->
