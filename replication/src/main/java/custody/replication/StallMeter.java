@@ -14,6 +14,9 @@ final class StallMeter {
   /** Timers and syncs on a sound machine take this share of a tick. */
   private static final double TOLERANCE = 0.1;
 
+  /** A stall that makes a tick this late began well before it was due, so the wait counts too. */
+  private static final double LONG_STALL = 0.7;
+
   private final long tickNanos;
   private long readNanos;
   private long cpuNanos = -1;
@@ -26,9 +29,14 @@ final class StallMeter {
   double read() {
     long now = System.nanoTime();
     long cpu = Math.max(0, THREADS.getCurrentThreadCpuTime());
-    long lost = cpuNanos < 0 ? 0 : now - readNanos - tickNanos - (cpu - cpuNanos);
+    double lost = cpuNanos < 0 ? 0 : lostTicks(now - readNanos, cpu - cpuNanos);
     readNanos = now;
     cpuNanos = cpu;
-    return Math.max(0, (double) lost / tickNanos - TOLERANCE);
+    return lost;
+  }
+
+  double lostTicks(long elapsedNanos, long computedNanos) {
+    double late = (double) (elapsedNanos - computedNanos) / tickNanos - 1;
+    return late > LONG_STALL ? late + 1 : Math.max(0, late - TOLERANCE);
   }
 }
