@@ -1,0 +1,58 @@
+# Catching up by difference
+
+**Problem.** A replica that the log could no longer catch up copied all of the rows, from the first byte, into a scratch
+directory beside its own. Any break began the copy again. It needed twice the disk. And the leader could discard the log that had to
+follow the copy, so a big copy arrived too old, for ever. Rows over 256 MiB were checked only as they were read.
+
+## What "difference" can mean on RocksDB
+
+Each replica flushes and compacts by itself, so no two make the same file. A replica that was merely away shares nothing with
+the source, and no listing of files can spare it the first copy.
+
+| Option | Verdict |
+| --- | --- |
+| History in append-only files that are the same on every replica | The real answer: a replica fetches only what was written while it was away. It needs new storage and a migration. Not built. |
+| Compare hashes of key ranges, and send the ranges that differ | It would spare most of a ledger, since payments are keyed by sequence. But both ends read all of their rows first, and append-only files would replace it. Not built. |
+| Keep the log for longer | Already done, in a quarter of the free disk. It is the cheapest difference, and covers a reboot at the sink. |
+| **Name each file by its contents, and fetch those that are missing** | Chosen. It makes the first copy resumable, and every later one from that source a difference. |
+
+So a copy that arrives too old is no longer wasted. Its files are now the replica's own, the next round fetches only what the source has
+written or compacted since, and the rounds shrink as long as the link outruns the source's compactions.
+
+## The design
+
+- **An id** is a hash of a file's name, size and last 16 KiB. A table ends with its properties, among them an id that RocksDB gives no
+  other table. Hashing whole files would have the source read all of its rows before sending anything. A wrong match cannot
+  pass: every block's checksum is checked before a copy is used.
+- **The directory is the only record.** A file gets its name once it is whole and synced. A crash costs at most one table, 64 MiB.
+- **A copy sticks to its source,** for half a second for each file in hand and a minute at most. Turning to the next replica at each
+  failure, as before, would throw everything away because a source was busy for a moment.
+- **The leader pins its log** for a member that is in touch, or was copying in the last minute, in up to three quarters of its free disk. A
+  pin that has not moved for an hour lapses in a zone, whose log holds erased states.
+
+## One copy's worth of disk
+
+A replica that needs a copy lacks an entry that the leader has compacted. That entry was committed by a majority without it, and they
+hold everything before it too. So its own data protects nothing, and can go. It is still dropped only when the disk is short, since it is better than nothing
+after a disaster. The decision is taken on Raft's thread, on the very message that shows the gap: a moment later a new leader with a longer log might have
+fed it, and counted it.
+
+| Option | Verdict |
+| --- | --- |
+| Delete the tables and keep running | Followers read their rows to sign, and a new leader may send entries to apply. |
+| Empty the rows and the log in place | The commit index would go backwards in the applier, the compactor, the gate and the leader's record of the follower. None of that is in the model of R11. |
+| **Exit, and start empty** | Chosen. It is the path that damage takes, and an empty replica is a case that the model covers. It costs one restart, and needs a supervisor. |
+
+ROOM
+
+## Scrubbing
+
+One table at a time, at 31 MB/s, each once a day. A table's time of modification says when it was last checked, so there is no cursor to store, and a
+replica that restarts often still reaches every table. Only that table is linked meanwhile: a checkpoint would keep erased states on disk for the whole pass.
+
+## What is left
+
+- The first copy from a source is whole, whatever the replica already has.
+- Damage to one table still condemns the whole replica, since no other replica has that file.
+- Only the leader pins. After an election during a copy, the new leader has a quarter of its free disk, or 150 s in a zone.
+- Copies are not paced, and were not measured beside payments or at gigabytes.
