@@ -25,6 +25,8 @@ abstract class SimulatedSite<T extends Term> {
   /** The rows and the log at some moment. */
   record Backup(Map<ByteString, ByteString> rows, List<Entry> log) {}
 
+  private static final int ENTRIES_IN_BATCH = 7;
+
   final World world;
   final String name;
   private final List<Entry> log = new ArrayList<>();
@@ -94,6 +96,11 @@ abstract class SimulatedSite<T extends Term> {
     applying = true;
     apply.accept(committed);
     applying = false;
+    // A batch of rows catches moves half way. The follower in checkReplay stores none until the
+    // end.
+    if (log.size() % ENTRIES_IN_BATCH == 0) {
+      store.writeHeldBack();
+    }
     showWrites();
   }
 

@@ -8,7 +8,6 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NavigableSet;
@@ -18,11 +17,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest writes, appended to one array, where they cost the collector nothing. A write is known
- * by its offset there. Most are never read before they are stored, so a table is indexed only when
- * it is read. Once the writer has an overlay, the loop only reads it.
+ * The latest writes, appended to an arena. A write is known by its place there. Most are never read
+ * before they are stored, so a table is indexed only when it is read. Once the writer has an
+ * overlay, the loop only reads it.
  */
-@SuppressWarnings("ByteBufferBackingArray") // It allocates the array itself.
+@SuppressWarnings("ByteBufferBackingArray") // An arena allocates its chunks itself.
 final class Overlay {
   /** A row's value, or null if the row is deleted. */
   @SuppressWarnings("ArrayRecordComponent") // Each is a copy, and none is compared.
@@ -34,15 +33,17 @@ final class Overlay {
   private static final int HEADER_BYTES = 8;
   private static final int DELETED = -1;
 
-  private static final int LEAST_BYTES = 64 << 10;
   private static final HashFunction HASH = Hashing.murmur3_32_fixed();
 
   private final @Nullable Table[] tables = new Table[256];
-  private ByteBuffer arena = ByteBuffer.allocate(LEAST_BYTES);
-  private int end = 1;
+  private final Arena arena;
+
+  Overlay(Arena arena) {
+    this.arena = arena;
+  }
 
   int bytes() {
-    return end;
+    return arena.bytes();
   }
 
   /** Null if the row has not been written here. */
@@ -53,16 +54,17 @@ final class Overlay {
   }
 
   void put(byte[] key, byte[] value) {
-    int at = append(key, value.length);
-    arena.put(at, value);
+    int write = append(key, value.length);
+    arena.chunk(write).put(keyAt(write) + key.length, value);
   }
 
   /** Encodes the value in place. */
   void put(byte[] key, MessageLite value) {
     int size = value.getSerializedSize();
-    int at = append(key, size);
+    int write = append(key, size);
+    byte[] chunk = arena.chunk(write).array();
     try {
-      value.writeTo(CodedOutputStream.newInstance(arena.array(), at, size));
+      value.writeTo(CodedOutputStream.newInstance(chunk, keyAt(write) + key.length, size));
     } catch (IOException e) {
       throw new AssertionError("a message is longer than it says", e);
     }
@@ -106,13 +108,9 @@ final class Overlay {
     }
   }
 
-  /** Forgets every row, and keeps the memory unless most of it went unused. */
   void clear() {
-    if (end < arena.capacity() / 4) {
-      arena = ByteBuffer.allocate(Math.max(LEAST_BYTES, arena.capacity() / 4));
-    }
+    arena.clear();
     Arrays.fill(tables, null);
-    end = 1;
   }
 
   /** The writes whose keys have one first byte. */
@@ -120,7 +118,7 @@ final class Overlay {
     int[] writes = new int[16];
     int size;
 
-    /** Open addressing. Each is a key's hash above its last write's offset, which is never 0. */
+    /** Open addressing. Each is a key's hash above its last write's place, which is never 0. */
     private long[] slots = new long[2];
 
     private int hashed;
@@ -163,43 +161,48 @@ final class Overlay {
     }
   }
 
-  /** Returns where the value goes. */
+  /** Leaves the value to the caller. */
   private int append(byte[] key, int valueBytes) {
-    int write = end;
-    end = Math.addExact(end, HEADER_BYTES + key.length + Math.max(0, valueBytes));
-    if (end > arena.capacity()) {
-      arena = ByteBuffer.wrap(Arrays.copyOf(arena.array(), end + end / 4));
-    }
-    arena.putInt(write + KEY_BYTES, key.length).putInt(write + VALUE_BYTES, valueBytes);
-    arena.put(write + HEADER_BYTES, key);
+    int write = arena.allocate(HEADER_BYTES + key.length + Math.max(0, valueBytes));
+    arena
+        .chunk(write)
+        .putInt(Arena.offset(write) + KEY_BYTES, key.length)
+        .putInt(Arena.offset(write) + VALUE_BYTES, valueBytes)
+        .put(keyAt(write), key);
     Table table = tables[Byte.toUnsignedInt(key[0])];
     if (table == null) {
       table = new Table();
       tables[Byte.toUnsignedInt(key[0])] = table;
     }
     table.add(write);
-    return write + HEADER_BYTES + key.length;
+    return write;
   }
 
   private boolean hasKey(int write, byte[] key) {
-    int at = write + HEADER_BYTES;
+    int at = keyAt(write);
     return Arrays.equals(
-        arena.array(), at, at + arena.getInt(write + KEY_BYTES), key, 0, key.length);
+        arena.chunk(write).array(), at, at + field(write, KEY_BYTES), key, 0, key.length);
   }
 
   private byte[] key(int write) {
-    return copy(write + HEADER_BYTES, arena.getInt(write + KEY_BYTES));
+    return copy(write, keyAt(write), field(write, KEY_BYTES));
   }
 
   private byte @Nullable [] value(int write) {
-    int size = arena.getInt(write + VALUE_BYTES);
-    return size == DELETED
-        ? null
-        : copy(write + HEADER_BYTES + arena.getInt(write + KEY_BYTES), size);
+    int size = field(write, VALUE_BYTES);
+    return size == DELETED ? null : copy(write, keyAt(write) + field(write, KEY_BYTES), size);
   }
 
-  private byte[] copy(int at, int bytes) {
-    return Arrays.copyOfRange(arena.array(), at, at + bytes);
+  private byte[] copy(int write, int at, int bytes) {
+    return Arrays.copyOfRange(arena.chunk(write).array(), at, at + bytes);
+  }
+
+  private int field(int write, int field) {
+    return arena.chunk(write).getInt(Arena.offset(write) + field);
+  }
+
+  private static int keyAt(int write) {
+    return Arena.offset(write) + HEADER_BYTES;
   }
 
   private static boolean isBelow(byte[] key, byte @Nullable [] limit) {

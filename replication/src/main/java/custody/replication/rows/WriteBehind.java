@@ -12,12 +12,16 @@ import com.google.protobuf.Parser;
 import custody.replication.Database;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Snapshot;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +40,9 @@ public final class WriteBehind implements Database {
 
   private final Rocks rocks;
   private final Executor writer;
-  private Overlay fresh = new Overlay();
-  private Overlay writing = new Overlay();
+  private final Deque<ByteBuffer> spareChunks = new ArrayDeque<>();
+  private Overlay fresh = new Overlay(new Arena(spareChunks));
+  private Overlay writing = new Overlay(new Arena(spareChunks));
   private CompletableFuture<?> written = CompletableFuture.completedFuture(true);
   private final Snapshot.Builder applied;
   private final List<Runnable> heldBack = new ArrayList<>();
@@ -71,6 +76,8 @@ public final class WriteBehind implements Database {
     }
     if (fresh.bytes() >= BATCH_BYTES || written.isCompletedExceptionally()) {
       handOver();
+    } else if (written.state() == Future.State.SUCCESS) {
+      forgetWritten();
     }
   }
 
@@ -189,10 +196,10 @@ public final class WriteBehind implements Database {
   private void handOver() {
     writeHeldBack();
     written.join();
+    forgetWritten();
     Overlay batch = fresh;
     byte[] snapshot = applied.build().toByteArray();
     fresh = writing;
-    fresh.clear();
     writing = batch;
     Runnable write =
         () ->
@@ -203,6 +210,13 @@ public final class WriteBehind implements Database {
                   batch.encode(sink);
                 });
     written = CompletableFuture.runAsync(write, writer);
+  }
+
+  /** As soon as it can, so that the two overlays together take little more memory than one. */
+  private void forgetWritten() {
+    if (writing.bytes() > 0) {
+      writing.clear();
+    }
   }
 
   private void checkWritable(ByteString key) {

@@ -3,6 +3,7 @@ package custody.replication.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class OverlayTest {
   private final Random random = new Random(1);
-  private final Overlay overlay = new Overlay();
+  private final Overlay overlay = new Overlay(new Arena(new ArrayDeque<>()));
 
   @Test
   void keepsEveryRowAsItGrowsShrinksAndIsReused() {
