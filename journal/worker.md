@@ -52,5 +52,59 @@ Stopping and starting overlap in a real drain, and the arrivals are spread over 
 The flight recorder shows no hot method: the highest is the job's own step, at 7%. The collector's log explains more.
 Young collections take 0.6 s of a 1.5 s start and two thirds of a warm one, because every step is computed at once
 and then waits for the sink's window, long enough to be copied. The parallel collector halves the time but took
-160 MiB more and brings threads to every one of 40 processes, so the serial one stays. Computing steps only as the window
-opens should save the copying. It is not built: it needs a window for each kind, or a kind that hangs would hold up the rest.
+160 MiB more and brings threads to every one of 40 processes, so the serial one stays. Steps are now computed only as a
+[window](#memory) opens.
+
+## Bad days
+
+Each of these was seen on real processes of 0.2.0, which chose a job's worker by a hash of its id and never looked again.
+
+| What happened | Result |
+| --- | --- |
+| A drain into a zone whose worker lacked the kind, or the memory | The drain succeeded, and the jobs stopped paying |
+| A rolling restart | The last worker started had no jobs, for good |
+| SIGTERM | The same 3 s gap as SIGKILL |
+| A worker reached its zone but not the sink | Its jobs counted as running, and paid nothing |
+| Two workers reported every 5 s | They traded a job for ever, a signed record each time |
+| 1,000 jobs hung | They took all 256 threads, 10 s at a time |
+| One job ended its process | It killed three workers in 10 s |
+| 60 states of 4 MB stepped every 10 ms | Their checkpoints filled the log ahead of moves |
+
+The options below were weighed by reasoning. Only the chosen ones were built.
+
+### Memory
+
+One number, a job's footprint, is counted alike by the worker, its zone and the zones that send to it. The zone counts by its
+log, from the moment that it chooses a worker, since a drain sends thousands of jobs between two reports. The worker's own count only corrects for growth.
+
+Room travels in the pong and not in the advert, which all 39 peers would log each time that it changed. A sender subtracts what it has sent
+since. Several senders see the same room, so they are offered 90%, and the receiver still aborts what does not fit: the job then runs where it was.
+A zone with no worker at all makes moves wait, where one that lacks the kind refuses them. The first is usually a restart.
+
+While the sink was down every job computed its next step and kept both states. Dropping results past a budget would be simple, but computes
+a drain's steps twice. So a step is charged before it is computed, in a window for each kind and shard. A slow step is let off its charge, or 32 hanging
+states of 1 MiB would close the window.
+
+### One way to change hands
+
+Leaving, being cut off and having too many are one pass over a worker's jobs: stop a run as a move does, store its states, and reassign it. Only the test for an heir differs.
+A job goes only to a worker that is strictly better placed, so none can come straight back. Idle workers probe the sink. Otherwise a sink that is down for
+everybody would look like the fault of whichever worker had a step due.
+
+### Hanging steps
+
+More threads only move the limit. Virtual threads are not preempted, so a few spinning steps would stop all. But a step is pure, so a slow one can be interrupted and begun again
+when there is a place among the 64 threads that may wait. Jobs that have paid here have 64 more, and threads that newcomers can never take.
+
+### A job that kills its worker
+
+| Option | Why not |
+| --- | --- |
+| Note each step in a file before computing it | The next worker is on another machine |
+| Halve the suspects at each death | 14 deaths for 10,000 jobs |
+| Start a dead worker's jobs one at a time | Every ordinary failover of 50,000 jobs would take 50,000 round trips |
+| **Groups of 512, then one at a time** | Three deaths, and an ordinary failover waits for no more than 100 local round trips |
+
+`System.exit` costs only the first death, since the shutdown hook can see whose thread called it. A trial computes the step after a replay without waiting
+for the sink, and drops the result. The danger is blaming a sound job. Three workers that die together are dropped one after another, and each would seem to have died of
+its trials, so a trial begins only on a worker that was heard in the last 600 ms, and one whose stream is still open blames nobody.

@@ -14,6 +14,8 @@ import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.RetireJobReply;
+import custody.api.RetryJobReply;
+import custody.api.RetryJobRequest;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.api.VouchRequest;
@@ -187,6 +189,13 @@ public final class CustodyClient implements AutoCloseable {
   /** Ends a job wherever it is. If it is in a move, waits for that to settle. */
   public CompletableFuture<RetireJobReply> retire(String job, String reason) {
     return inBackground(() -> mover.retire(job, reason));
+  }
+
+  /** Starts a failed job again, wherever it is. */
+  public CompletableFuture<RetryJobReply> retry(String job) {
+    var request =
+        Request.newBuilder().setRetryJob(RetryJobRequest.newBuilder().setJob(job)).build();
+    return locate(job).thenCompose(at -> call(at.getZone(), request)).thenApply(Reply::getRetryJob);
   }
 
   /** Asks one replica about itself, whether or not it leads. */

@@ -22,6 +22,7 @@ public final class Access {
         switch (call) {
           case CREATE_JOB,
               RETIRE_JOB,
+              RETRY_JOB,
               MOVE,
               ABORT,
               SET_POLICY,

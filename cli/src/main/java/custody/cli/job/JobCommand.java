@@ -4,6 +4,7 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.JobInfo;
 import custody.api.RetireJobReply;
+import custody.api.RetryJobReply;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Text;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 /** {@code custody job}. */
 @Command(
     name = "job",
-    description = "Create, import, show, list and retire jobs.",
+    description = "Create, import, show, list, retry and retire jobs.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {CreateCommand.class, ImportCommand.class})
 public final class JobCommand {
@@ -50,6 +51,20 @@ public final class JobCommand {
           "job zone status epoch kind labels problem",
           "No jobs.",
           rows -> jobs.forEach(zone, job -> rows.add(cells(job))));
+    }
+  }
+
+  @Command(name = "retry", description = "Start a failed job again, from its stored state.")
+  void retry(
+      @Parameters(paramLabel = "JOB", description = "The job's id.") String job,
+      @Mixin Connection connection,
+      @Mixin Output output) {
+    try (CustodyClient client = connection.open()) {
+      RetryJobReply reply = await(client.retry(job));
+      if (!reply.getRetried()) {
+        throw Failure.failed("%s has not failed. See `custody job show`", job);
+      }
+      output.say(reply, job + " is starting again. `custody job show` tells whether it runs.");
     }
   }
 

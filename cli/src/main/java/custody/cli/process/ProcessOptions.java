@@ -58,13 +58,19 @@ final class ProcessOptions {
   @Option(
       names = "--health",
       paramLabel = "HOST:PORT",
-      description = "Answer /healthz and /readyz here too, over plain HTTP with no certificate.")
+      description =
+          "Answer /healthz and /readyz here too, over plain HTTP with no certificate."
+              + " A worker adds /metrics.")
   @Nullable String health;
 
   /** Opens the port for probes, if there is to be one, for as long as the process lives. */
   void serveProbes(BooleanSupplier isReady) {
+    serveProbes(new Probes(isReady));
+  }
+
+  void serveProbes(HttpListener.Handler pages) {
     if (health != null) {
-      var _ = new HttpListener(Addresses.parse(health).toString(), null, new Probes(isReady));
+      var _ = new HttpListener(Addresses.parse(health).toString(), null, pages);
     }
   }
 

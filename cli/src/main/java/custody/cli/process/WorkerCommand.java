@@ -49,6 +49,7 @@ public final class WorkerCommand implements Callable<Integer> {
           "give the worker your jobs with --jobs JAR, or try it with --stand-in");
     }
     Worker worker = Worker.start(config, jobs);
+    options.serveProbes(new WorkerPages(worker));
     ProcessOptions.closeOnSignal(worker);
     try {
       worker.awaitEnd();

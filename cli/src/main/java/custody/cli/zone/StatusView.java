@@ -173,10 +173,14 @@ final class StatusView {
   }
 
   private static Table workers(ZoneInfo zone) {
-    var table = new Table("WORKER", "RUNNING", "KINDS");
+    var table = new Table("WORKER", "RUNNING", "FULL", "KINDS");
     zone.getWorkersList()
-        .forEach(
-            it -> table.add(it.getId(), it.getRunning(), String.join(", ", it.getKindsList())));
+        .forEach(it ->
+            table.add(
+                it.getId(),
+                it.getRunning(),
+                it.getRoomBytes() == 0 ? "" : 100 * it.getUsedBytes() / it.getRoomBytes() + "%",
+                String.join(", ", it.getKindsList())));
     return table;
   }
 

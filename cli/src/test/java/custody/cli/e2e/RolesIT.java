@@ -30,7 +30,7 @@ class RolesIT {
   private static final Map<String, String> ALLOWED =
       Map.ofEntries(
           entry(
-              "Zone/(CreateJob|RetireJob|Move|Abort|SetPolicy|StartDrain|UpdateDrain|Close|Reopen|SetRoster|SetSite)|Replica/Vouch",
+              "Zone/(CreateJob|RetireJob|RetryJob|Move|Abort|SetPolicy|StartDrain|UpdateDrain|Close|Reopen|SetRoster|SetSite)|Replica/Vouch",
               "z01/operator"),
           entry(
               "Zone/(Get.*|List.*|PreviewDrain|WatchDrain)|Sink/(ListHeads|GetSink)",

@@ -14,6 +14,12 @@ public sealed interface Computed {
   /** A long replay has further to go, and {@code rest} goes on with it. */
   record Interrupted(Task task, Task rest) implements Computed {}
 
+  /** The step is taking long. Another answer follows. */
+  record Slow(Task task) implements Computed {}
+
+  /** The step is ending the worker's process, and would end any other's. */
+  record Fatal(Task task, String problem) implements Computed {}
+
   /** Other sites see only {@code publicProblem}, which holds nothing of the state (R16). */
   record Failed(Task task, String problem, String publicProblem) implements Computed {
     Failed(Task task, String publicProblem) {

@@ -26,6 +26,7 @@ final class Run {
 
   final String job;
   final String kind;
+  final int shard;
   final long epoch;
   final ByteString opening;
   final ByteString salt;
@@ -66,6 +67,16 @@ final class Run {
 
   long notYetWaitMs;
 
+  /** Whether the zone waits to hear that its next step does not end the process. */
+  boolean onTrial;
+
+  /** When it last fell due, and what its step counts for in its window. */
+  long dueSinceMs;
+
+  @Nullable StepWindow window;
+  long chargedBytes;
+  boolean chargedAsComputing;
+
   /** Whether it has caught up with the ledger since its Start. */
   boolean ready;
 
@@ -75,7 +86,8 @@ final class Run {
   String problem = "";
   String publicProblem = "";
 
-  Run(Start start, String kind) {
+  Run(Start start, String kind, int shard) {
+    this.shard = shard;
     this.job = start.getJob();
     this.kind = kind;
     this.epoch = start.getEpoch();
@@ -85,6 +97,13 @@ final class Run {
     this.step = start.getStep();
     this.checkpointedStep = step;
     this.lastStep = start.getLastStep();
+    this.onTrial = start.getTrial();
+  }
+
+  void leaveWindow() {
+    if (window != null) {
+      window.release(this);
+    }
   }
 
   JobReport.Builder report(JobReport.Event event) {

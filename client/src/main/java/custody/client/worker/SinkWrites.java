@@ -2,6 +2,7 @@ package custody.client.worker;
 
 import custody.api.Limits;
 import custody.api.NewestMark;
+import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
@@ -16,6 +17,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Batches writes for one shard of the sink, and sends each batch again until it is answered. */
 final class SinkWrites {
@@ -34,6 +36,11 @@ final class SinkWrites {
    * No late batch is sent again while this much of copies is out: a slow sink must not get more.
    */
   static final int COPIES_BYTES = 256 << 10;
+
+  /** An idle worker writes nothing this often, to learn whether it could pay. */
+  static final long PROBE_EVERY_MS = 2000;
+
+  static final long UNREACHABLE_AFTER_MS = 3000;
 
   /** Computed steps of one job, which the sink has yet to confirm. */
   private record Unconfirmed(Run run, Computed.Stepped stepped) {
@@ -77,6 +84,10 @@ final class SinkWrites {
   private long lastId;
   private boolean connected;
   private boolean reconnected;
+  private long sentMs;
+
+  /** When it sent the first request since the last answer. */
+  private long unheardSinceMs = Long.MAX_VALUE;
 
   SinkWrites(String worker) {
     this.worker = worker;
@@ -87,12 +98,15 @@ final class SinkWrites {
   }
 
   void cancel(Run run) {
-    lineOf(run).queued.remove(run);
+    if (run.phase == Run.Phase.PAYING) {
+      lineOf(run).queued.remove(run);
+    }
   }
 
   void onConnected() {
     connected = true;
     reconnected = true;
+    unheardSinceMs = Long.MAX_VALUE;
   }
 
   void onDisconnected() {
@@ -102,6 +116,9 @@ final class SinkWrites {
   /** Passes on each result that is still wanted. A refusal counts as silence: the batch waits. */
   void onReply(Reply reply, BiConsumer<Computed.Stepped, List<Written>> onWritten) {
     mark.hear(reply.getMark());
+    if (reply.hasWrite() || reply.getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED) {
+      unheardSinceMs = Long.MAX_VALUE;
+    }
     Batch batch = unanswered.get(reply.getId());
     List<Written> results = reply.getWrite().getResultsList();
     if (batch == null || results.size() != batch.countWrites()) {
@@ -138,7 +155,29 @@ final class SinkWrites {
     // Again, since a resend makes room when it leaves out the steps of stopped jobs.
     sendQueued(arrivals, WINDOW_BYTES, nowMs, out);
     sendQueued(periodic, WINDOW_BYTES / 4, nowMs, out);
+    if (out.isEmpty() && unanswered.isEmpty() && nowMs - sentMs >= PROBE_EVERY_MS) {
+      out.add(message(++lastId, WriteRequest.newBuilder()));
+    }
+    if (!out.isEmpty()) {
+      sentMs = nowMs;
+      unheardSinceMs = Math.min(unheardSinceMs, nowMs);
+    }
     return out;
+  }
+
+  boolean isReachable(long nowMs) {
+    return connected && unheardSinceMs > nowMs - UNREACHABLE_AFTER_MS;
+  }
+
+  /** When the step that has waited longest fell due, going by the first of each line and batch. */
+  long oldestDueMs() {
+    return Stream.concat(
+            Stream.of(arrivals, periodic).flatMap(line -> line.queued.values().stream().limit(1)),
+            unanswered.values().stream()
+                .flatMap(batch -> batch.steps().stream().filter(Unconfirmed::wanted).limit(1)))
+        .mapToLong(step -> step.run().dueSinceMs)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   long nextResendMs() {
@@ -185,18 +224,20 @@ final class SinkWrites {
       return;
     }
     Line line = lineOf(steps.getFirst().run());
-    var writes = WriteRequest.newBuilder().setWorker(worker).setArrivals(line == arrivals);
+    var writes = WriteRequest.newBuilder().setArrivals(line == arrivals);
     steps.forEach(step -> writes.addAllWrites(step.writes()));
-    Requests message =
-        Requests.newBuilder()
-            .addRequests(mark.showIn(Request.newBuilder().setId(id).setWrite(writes)))
-            .build();
+    Requests message = message(id, writes);
     var batch = new Batch(line, id, steps, message.getSerializedSize(), waitMs, nowMs + waitMs);
     unanswered.put(id, batch);
     awaited.add(batch);
     line.copiesBytes += batch.copyBytes();
     unansweredBytes += batch.bytes();
     out.add(message);
+  }
+
+  private Requests message(long id, WriteRequest.Builder writes) {
+    var request = Request.newBuilder().setId(id).setWrite(writes.setWorker(worker));
+    return Requests.newBuilder().addRequests(mark.showIn(request)).build();
   }
 
   private void forget(Batch batch) {

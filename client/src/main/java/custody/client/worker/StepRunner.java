@@ -1,6 +1,5 @@
 package custody.client.worker;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,15 +7,15 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the tasks of one kind of job on threads of its own, so that other kinds never wait for
- * it. One thread usually does them all; more join when there is a backlog or a step is stuck.
+ * it. One thread usually does them all; more join when there is a backlog or a step is slow.
  *
- * <p>Only the worker's thread calls it.
+ * <p>Slow steps may keep only some of the threads. Any more are interrupted, and begin again when
+ * it is their turn, which does no harm to a pure function. Only the worker's thread calls this.
  */
 final class StepRunner implements AutoCloseable {
   static final long CHECK_EVERY_MS = 50;
@@ -24,24 +23,39 @@ final class StepRunner implements AutoCloseable {
   /** Java cannot end a thread that ignores interrupts, so those count for as long as they run. */
   static final int MAX_THREADS = 256;
 
-  private static final int RESULTS_PER_WAKE = 512;
+  /** For newcomers, and as many again for jobs that have paid here. */
+  private static final int SLOW_THREADS = 64;
+
   private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** The slow steps of newcomers, or of the rest. */
+  private static final class SlowLine {
+    final boolean newcomers;
+    final Queue<Task> waiting = new ConcurrentLinkedQueue<>();
+    int running;
+
+    SlowLine(boolean newcomers) {
+      this.newcomers = newcomers;
+    }
+  }
 
   private final Job job;
   private final Duration timeout;
   private final Runnable wake;
-  private final ExecutorService threads;
+  private final ExecutorService pool;
   private final Backlog tasks = new Backlog();
   private final Queue<Computed> results = new ConcurrentLinkedQueue<>();
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<StepThread> threads = new ArrayList<>();
+  private final List<SlowLine> slowLines = List.of(new SlowLine(false), new SlowLine(true));
   private long checkAtMs;
+  private long vacancies;
 
   /** {@code wake} is called, on any thread, when it is worth polling. */
   StepRunner(Job job, Duration timeout, Runnable wake) {
     this.job = job;
     this.timeout = timeout;
     this.wake = wake;
-    this.threads =
+    this.pool =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("step-" + job.kind() + "-", 1).factory());
   }
@@ -59,119 +73,137 @@ final class StepRunner implements AutoCloseable {
 
   /** Starts threads for waiting tasks and gives up on hung ones. Returns when to call again. */
   long supervise(long nowMs) {
-    lanes.removeIf(lane -> lane.ended);
-    if (lanes.isEmpty()) {
+    threads.forEach(this::freePlaceIfDone);
+    threads.removeIf(thread -> thread.hasEnded() && thread.waitedFor == null);
+    if (threads.isEmpty()) {
       checkAtMs = nowMs + CHECK_EVERY_MS;
     }
-    boolean checking = nowMs >= checkAtMs;
-    if (checking) {
+    slowLines.forEach(this::resume);
+    if (nowMs >= checkAtMs) {
       checkAtMs = nowMs + CHECK_EVERY_MS;
-      lanes.forEach(Lane::check);
-    }
-    if (!tasks.isEmpty()) {
-      staff(checking);
-    }
-    return lanes.isEmpty() ? Long.MAX_VALUE : checkAtMs;
-  }
-
-  private void staff(boolean checking) {
-    long lost = lanes.stream().filter(lane -> lane.abandoned).count();
-    long stuck = lanes.stream().filter(lane -> lane.stuckMs > 0).count();
-    long moving = lanes.size() - stuck;
-    if (lost == MAX_THREADS) {
-      for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
-        fail(task, "every thread for this kind is held by a step that hangs: restart the worker");
-      }
-      return;
-    }
-    long wanted = moving == 0 || (checking && moving < CORES) ? 1 : 0;
-    if (checking) {
       // Doubling gets past a crowd of hanging jobs in a few checks.
-      wanted = Math.max(wanted, stuck - lost);
+      vacancies = 0;
+      threads.forEach(this::check);
+      vacancies = Math.max(vacancies, countMoving() < CORES ? 1 : 0);
+      slowLines.forEach(this::failIfNoThreadIsLeft);
     }
-    for (; wanted > 0 && lanes.size() < MAX_THREADS; wanted--) {
-      var lane = new Lane();
-      lanes.add(lane);
-      lane.future = threads.submit(lane::drain);
+    if (!tasks.hasWork()) {
+      vacancies = 0;
+    } else {
+      vacancies = Math.max(vacancies, countMoving() == 0 ? 1 : 0);
+      for (; vacancies > 0 && threads.size() < MAX_THREADS; vacancies--) {
+        hire(null);
+      }
     }
+    return threads.isEmpty() ? Long.MAX_VALUE : checkAtMs;
   }
 
-  private void fail(Task task, String problem) {
-    results.add(new Computed.Failed(task, problem));
-    wake.run();
+  /** Names the jobs that are ending the process. */
+  void findExits() {
+    for (StepThread thread : threads) {
+      StepThread.Call call = thread.call();
+      if (call != null && thread.isExiting()) {
+        answer(new Computed.Fatal(call.task(), "step " + call.number() + " called System.exit"));
+      }
+    }
   }
 
   @Override
   public void close() {
     tasks.clear();
-    threads.shutdownNow();
+    pool.shutdownNow();
   }
 
-  /** One thread's turn at the queue. It stands in for the job, to see each call begin. */
-  private final class Lane implements Job {
-    private record Call(Task task, long number) {}
-
-    private volatile @Nullable Call call;
-    private volatile boolean abandoned;
-    private volatile boolean ended;
-
-    // The lane's own thread uses this.
-    private @Nullable Task task;
-
-    // The worker's thread uses these.
-    private @Nullable Future<?> future;
-    private @Nullable Call lastSeen;
-    private long stuckMs;
-
-    void drain() {
-      try {
-        for (int done = 1; !abandoned && (task = tasks.poll()) != null; done++) {
-          Computed result = task.compute(this);
-          call = null;
-          results.add(result);
-          Thread.interrupted(); // A job may have left the flag set, and the next must not see it.
-          if (done % RESULTS_PER_WAKE == 0) {
-            wake.run();
-          }
-        }
-      } catch (Throwable e) {
-        if (task != null) {
-          fail(task, "a step threw an exception that itself threw " + e.getClass().getName());
-        }
-      } finally {
-        ended = true;
-        wake.run();
-      }
+  /** Counts checks rather than reading a clock, so a paused process does not blame its jobs. */
+  @SuppressWarnings("ReferenceEquality") // Equal calls are still two calls.
+  private void check(StepThread thread) {
+    StepThread.Call call = thread.call();
+    if (thread.abandoned != null) {
+      thread.stuckMs += CHECK_EVERY_MS;
+      return;
     }
-
-    @Override
-    public String kind() {
-      return job.kind();
+    thread.stuckMs = call != null && call == thread.lastSeen ? thread.stuckMs + CHECK_EVERY_MS : 0;
+    thread.lastSeen = call;
+    if (call == null || thread.stuckMs == 0) {
+      return;
     }
-
-    @Override
-    public Step step(ByteString state, long number) throws Exception {
-      call = task == null ? null : new Call(task, number);
-      return job.step(state, number);
-    }
-
-    /** Counts checks rather than reading a clock, so a paused process does not blame its jobs. */
-    @SuppressWarnings("ReferenceEquality") // Equal calls are still two calls.
-    void check() {
-      Call now = call;
-      if (abandoned) {
-        return;
-      }
-      stuckMs = now != null && now == lastSeen ? stuckMs + CHECK_EVERY_MS : 0;
-      lastSeen = now;
-      if (now != null && future != null && stuckMs >= timeout.toMillis()) {
-        abandoned = true;
-        fail(
-            now.task(),
+    vacancies++;
+    Task task = call.task();
+    if (thread.stuckMs >= timeout.toMillis()) {
+      if (thread.abandon(task)) {
+        String problem =
             "step %d hung for %d ms: fix it, or raise the worker's step_timeout_ms"
-                .formatted(now.number(), timeout.toMillis()));
-        future.cancel(true);
+                .formatted(call.number(), timeout.toMillis());
+        answer(new Computed.Failed(task, problem));
+      }
+    } else if (thread.waitedFor == null) {
+      answer(new Computed.Slow(task));
+      SlowLine line = lineOf(task);
+      if (line.running < SLOW_THREADS) {
+        line.running++;
+        thread.waitedFor = task;
+      } else {
+        thread.putOff(task);
       }
     }
+  }
+
+  private void freePlaceIfDone(StepThread thread) {
+    if (thread.waitedFor != null && !thread.has(thread.waitedFor)) {
+      lineOf(thread.waitedFor).running--;
+      thread.waitedFor = null;
+    }
+  }
+
+  private void resume(SlowLine line) {
+    while (!line.waiting.isEmpty()
+        && line.running < SLOW_THREADS
+        && threads.size() < MAX_THREADS
+        && tasks.tryStart(line.waiting.element())) {
+      line.running++;
+      hire(line.waiting.remove());
+    }
+  }
+
+  /** A thread that was interrupted only just now may yet come back, so it is not lost. */
+  private void failIfNoThreadIsLeft(SlowLine line) {
+    long lost = 0;
+    long lostToNewcomers = 0;
+    for (StepThread thread : threads) {
+      if (thread.abandoned != null && thread.stuckMs >= 2 * timeout.toMillis()) {
+        lost++;
+        lostToNewcomers += thread.abandoned.newcomer ? 1 : 0;
+      }
+    }
+    if (lost == MAX_THREADS || (line.newcomers && lostToNewcomers == Backlog.MAX_NEWCOMERS)) {
+      tasks.moveTo(line.newcomers, line.waiting);
+      String problem = "the threads for this kind are held by steps that hang: restart the worker";
+      while (!line.waiting.isEmpty()) {
+        answer(new Computed.Failed(line.waiting.remove(), problem));
+      }
+    }
+  }
+
+  private long countMoving() {
+    return threads.stream()
+        .filter(thread -> thread.stuckMs == 0 && thread.waitedFor == null)
+        .count();
+  }
+
+  private void hire(@Nullable Task slow) {
+    var thread =
+        new StepThread(job, tasks, results::add, task -> lineOf(task).waiting.add(task), wake);
+    thread.waitedFor = slow;
+    threads.add(thread);
+    thread.start(pool, slow);
+  }
+
+  private SlowLine lineOf(Task task) {
+    return slowLines.get(task.newcomer ? 1 : 0);
+  }
+
+  private void answer(Computed result) {
+    results.add(result);
+    wake.run();
   }
 }

@@ -26,12 +26,16 @@ public final class Task {
   private static final Duration LONGEST_DELAY = Duration.ofMillis(1L << 50);
 
   final Run run;
-  final boolean arriving;
+
+  /** Whether its job has yet to pay on this worker. */
+  final boolean newcomer;
+
   private final ByteString fromState;
   private final long fromStep;
   private final long toStep;
   private final boolean writesEachStep;
   private final boolean computesTwice;
+  private final boolean triesNextStep;
   private final OptionalLong previousDelayMs;
 
   Task(Run run) {
@@ -41,12 +45,13 @@ public final class Task {
   /** The run does not change while it has a task, but for being dropped. */
   private Task(Run run, ByteString fromState, long fromStep) {
     this.run = run;
-    this.arriving = run.arriving;
+    this.newcomer = !run.hasPaid;
     this.fromState = fromState;
     this.fromStep = fromStep;
     this.toStep = Math.max(run.lastStep, run.step + 1);
     this.writesEachStep = run.comparesEachStep;
     this.computesTwice = !run.hasPaid && toStep > run.lastStep;
+    this.triesNextStep = run.onTrial && toStep == run.lastStep;
     this.previousDelayMs = toStep > run.lastStep ? run.delayMs : OptionalLong.empty();
   }
 
@@ -76,6 +81,9 @@ public final class Task {
           writes.add(write(number, step));
           bytes += writes.getLast().getSerializedSize();
         }
+        if (triesNextStep && last && step instanceof Step.Continue) {
+          tryOut(job, state, number + 1);
+        }
         if (last || number - fromStep == REPLAY_STEPS || bytes >= REPLAY_BYTES) {
           return writes.isEmpty()
               ? new Computed.Interrupted(this, new Task(run, state, number))
@@ -89,6 +97,15 @@ public final class Task {
       String where = trace.length == 0 ? "" : " at " + trace[0];
       String threw = "step " + number + " threw ";
       return new Computed.Failed(this, threw + e + where, threw + e.getClass().getName());
+    }
+  }
+
+  /** Shows that the step does not end the process. Its result counts only after the replay's. */
+  private static void tryOut(Job job, ByteString state, long number) {
+    try {
+      var _ = job.step(state, number);
+    } catch (Throwable _) {
+      // The job fails when it takes this step in earnest.
     }
   }
 

@@ -23,11 +23,13 @@ public final class Worker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
   private final String id;
+  private final String zone;
   private final WorkerLoop loop;
   private final FutureTask<Void> running;
   private final Thread thread;
 
-  private Worker(String id, WorkerLoop loop) {
+  private Worker(String id, String zone, WorkerLoop loop) {
+    this.zone = zone;
     this.id = id;
     this.loop = loop;
     this.running = new FutureTask<>(loop::run, null);
@@ -60,12 +62,16 @@ public final class Worker implements AutoCloseable {
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     LOG.info("Worker {} of {} runs {}", id, caller.site(), kinds.keySet());
     var dialer = new Dialer(credentials, directory, config.route());
-    return new Worker(id, new WorkerLoop(id, kinds, dialer, config));
+    return new Worker(id, caller.site(), new WorkerLoop(id, kinds, dialer, config));
   }
 
   /** Drawn at random on each start. The zone's log and the ledger know the worker by it. */
   public String id() {
     return id;
+  }
+
+  public String zone() {
+    return zone;
   }
 
   /**
@@ -81,7 +87,12 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  /** Ends its streams and drops every job. */
+  /** Half a second old at most. */
+  public WorkerStatus status() {
+    return loop.status();
+  }
+
+  /** Hands its jobs and their states to the zone, unless that is silent, and ends its streams. */
   @Override
   public void close() {
     loop.end();

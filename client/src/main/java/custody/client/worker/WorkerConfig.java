@@ -38,6 +38,11 @@ public record WorkerConfig(
     this(directory, federationFile, Map.of(), Route.DIRECT);
   }
 
+  /** The rest of the heap is for steps, messages and the collector. */
+  long roomBytes() {
+    return Runtime.getRuntime().maxMemory() / 10 * 7;
+  }
+
   Duration stepTimeout() {
     return millis(settings, "step_timeout_ms");
   }

@@ -1,13 +1,15 @@
 package custody.client.worker;
 
-import static custody.api.JobReport.Event.CHECKPOINT;
 import static custody.api.JobReport.Event.FAILED;
 import static custody.api.JobReport.Event.FENCED;
 import static custody.api.JobReport.Event.FINISHED;
 import static custody.api.JobReport.Event.STOPPED;
+import static custody.api.JobReport.Event.TRIED;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import custody.api.Footprint;
 import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -41,14 +44,15 @@ import java.util.stream.Stream;
  * not go back.
  */
 public final class WorkerCore {
-  static final long CHECKPOINT_EVERY_STEPS = 100;
   static final long REPEAT_FINISHED_MS = 2000;
 
   /** A Start's wait is by the zone's clock. If that is wrong, the sink says so after this long. */
   static final long LONGEST_FIRST_WAIT_MS = 600_000;
 
   private static final long LONGEST_NOT_YET_WAIT_MS = 800;
-  private static final int PROTOCOL = 1;
+  private static final int PROTOCOL = 2;
+  private static final long LEAST_WINDOW_BYTES = 1 << 20;
+  private static final long MOST_WINDOW_BYTES = 32 << 20;
   private static final Set<Written.Result> TAKEN =
       EnumSet.of(Written.Result.PAID, Written.Result.REPEATED);
   private static final String USE_THE_OLD_CODE =
@@ -70,20 +74,34 @@ public final class WorkerCore {
   /** Requests for the shard of the sink that has this index. */
   public record ToShard(int shard, Requests requests) {}
 
+  private record WindowKey(String kind, int shard, boolean arrivals) {}
+
   private final String worker;
+  private final long roomBytes;
   private final List<String> kinds;
   private final Map<String, Run> runs = new HashMap<>();
   private final Alarms alarms = new Alarms();
   private final ZoneReports zone = new ZoneReports();
+  private final Checkpoints checkpoints = new Checkpoints();
+  private final Map<WindowKey, StepWindow> windows = new LinkedHashMap<>();
   private final Shards shards;
   private final List<SinkWrites> sinks;
   private List<Task> tasks = new ArrayList<>();
   private List<Ready> ready = new ArrayList<>();
   private long term;
   private long sequence;
+  private long usedBytes;
+  private long paidSteps;
+  private int failedJobs;
+  private boolean leaving;
+  private boolean dismissed;
 
-  /** {@code worker} must be an id that no other process has ever had. */
-  public WorkerCore(String worker, Collection<String> kinds, Shards shards) {
+  /**
+   * {@code worker} must be an id that no other process has ever had. The zone gives it jobs up to
+   * {@code roomBytes}, by their {@link Footprint}, and their steps take an eighth of that again.
+   */
+  public WorkerCore(String worker, Collection<String> kinds, Shards shards, long roomBytes) {
+    this.roomBytes = roomBytes;
     this.worker = worker;
     this.kinds = List.copyOf(kinds);
     this.shards = shards;
@@ -123,6 +141,18 @@ public final class WorkerCore {
     if (orders.getSendInventory()) {
       zone.sendCompleteInventory();
     }
+    dismissed |= orders.getDismissed();
+  }
+
+  /** Asks the zone to take its jobs, which run on until it does. */
+  public void leave() {
+    leaving = true;
+    zone.sendInventory();
+  }
+
+  /** Whether the zone has let it go, after {@link #leave}. */
+  public boolean isDismissed() {
+    return dismissed;
   }
 
   public void onComputed(Computed computed) {
@@ -131,10 +161,16 @@ public final class WorkerCore {
       return;
     }
     switch (computed) {
-      case Computed.Stepped stepped -> pay(run, stepped);
+      case Computed.Stepped stepped -> {
+        endTrial(run);
+        requireNonNull(run.window).onStepped(run, stepped);
+        pay(run, stepped);
+      }
       case Computed.Interrupted(_, Task rest) -> tasks.add(rest);
+      case Computed.Slow _ -> run.leaveWindow();
       case Computed.Failed(_, String problem, String publicProblem) ->
-          fail(run, problem, publicProblem);
+          fail(run, problem, publicProblem, false);
+      case Computed.Fatal(_, String problem) -> fail(run, problem, problem, true);
     }
   }
 
@@ -147,13 +183,16 @@ public final class WorkerCore {
   /** Lets time pass, and takes all that has become due since the last call. */
   public Output poll(long nowMs) {
     alarms.ring(nowMs, run -> wake(run, nowMs));
+    windows.values().forEach(window -> window.admit(run -> tasks.add(new Task(run))));
+    checkpoints.offer(zone, nowMs);
     var toSink = new ArrayList<ToShard>();
     for (int shard = 0; shard < sinks.size(); shard++) {
       for (Requests requests : sinks.get(shard).poll(nowMs)) {
         toSink.add(new ToShard(shard, requests));
       }
     }
-    var output = new Output(zone.poll(nowMs, this::inventory, runs.values()), toSink, tasks, ready);
+    var output =
+        new Output(zone.poll(nowMs, () -> inventory(nowMs), runs.values()), toSink, tasks, ready);
     tasks = new ArrayList<>();
     ready = new ArrayList<>();
     return output;
@@ -171,6 +210,28 @@ public final class WorkerCore {
     return runs.size();
   }
 
+  public WorkerStatus status(long nowMs) {
+    long dueMs = nowMs;
+    int unreachable = 0;
+    for (SinkWrites sink : sinks) {
+      dueMs = Math.min(dueMs, sink.oldestDueMs());
+      unreachable += sink.isReachable(nowMs) ? 0 : 1;
+    }
+    for (StepWindow window : windows.values()) {
+      dueMs = Math.min(dueMs, window.oldestDueMs());
+    }
+    return new WorkerStatus(
+        runs.size(),
+        failedJobs,
+        usedBytes,
+        roomBytes,
+        paidSteps,
+        nowMs - dueMs,
+        zone.isConnected(),
+        unreachable,
+        leaving);
+  }
+
   /** The epoch at which it has the job, or 0. */
   public long epochOf(String job) {
     Run run = runs.get(job);
@@ -186,8 +247,11 @@ public final class WorkerCore {
       drop(earlier);
     }
     int known = kinds.indexOf(start.getKind());
-    var run = new Run(start, known < 0 ? start.getKind() : kinds.get(known));
+    var run =
+        new Run(
+            start, known < 0 ? start.getKind() : kinds.get(known), shards.indexOf(start.getJob()));
     runs.put(run.job, run);
+    usedBytes += Footprint.of(run.state.size());
     if (known < 0) {
       fail(
           run, "this worker has no job of kind \"" + run.kind + "\": start it with that job's jar");
@@ -218,42 +282,53 @@ public final class WorkerCore {
     Run run = stepped.task().run;
     Write write = stepped.writes().get(deciding);
     Written written = results.get(deciding);
-    String step = "step " + write.getStep();
+    if (written.getResult() != Written.Result.NOT_YET) {
+      run.leaveWindow();
+    }
     boolean skipped = stepped.writes().getFirst().getStep() > run.step + 1;
     switch (written.getResult()) {
       case PAID, REPEATED -> {
         run.lastStep = Math.max(run.lastStep, written.getLastStep());
         if (skipped && written.getReceipt().isEmpty()) {
           // No state's hash was compared, so this step says nothing of those before it.
-          compareEachStep(run);
+          compareEachStep(run, nowMs);
         } else {
           confirm(run, write, stepped.state(), written, nowMs);
         }
       }
       case CONFLICT -> {
         if (skipped) {
-          compareEachStep(run);
+          compareEachStep(run, nowMs);
         } else {
           fail(
               run,
-              "%s differs from the ledger's, which %s: %s"
-                  .formatted(step, written.getProblem(), USE_THE_OLD_CODE));
+              "step %d differs from the ledger's, which %s: %s"
+                  .formatted(write.getStep(), written.getProblem(), USE_THE_OLD_CODE));
         }
       }
       case EARLY -> sleep(run, Math.max(1, written.getWaitMs()), nowMs);
       case NOT_YET -> awaitEpoch(run, stepped, nowMs);
       case OUT_OF_ORDER ->
-          fail(run, step + " cannot follow the sink's last step, " + written.getLastStep());
+          fail(
+              run,
+              "step "
+                  + write.getStep()
+                  + " cannot follow the sink's last step, "
+                  + written.getLastStep());
       case STALE -> {
         zone.add(run.report(FENCED).build());
         drop(run);
       }
       case INVALID -> {
-        String refused = step + " was refused by the sink";
-        fail(run, refused + ": it " + written.getProblem(), refused);
+        String refused = "step " + write.getStep() + " was refused by the sink";
+        fail(run, refused + ": it " + written.getProblem(), refused, false);
       }
       case RESULT_UNSPECIFIED, UNRECOGNIZED ->
-          fail(run, step + " got an unknown answer from the sink: upgrade this worker");
+          fail(
+              run,
+              "step "
+                  + write.getStep()
+                  + " got an unknown answer from the sink: upgrade this worker");
     }
   }
 
@@ -274,24 +349,26 @@ public final class WorkerCore {
     sinkOf(run).add(run, stepped);
   }
 
-  private void compareEachStep(Run run) {
+  private void compareEachStep(Run run, long nowMs) {
     run.comparesEachStep = true;
-    compute(run);
+    compute(run, nowMs);
   }
 
   /** R13: the one place where a run's state changes, once the ledger has agreed with it. */
   private void confirm(Run run, Write write, ByteString state, Written written, long nowMs) {
     if (written.getResult() == Written.Result.PAID) {
+      paidSteps++;
       run.hasPaid = true;
       run.arriving = false;
     }
     if (!write.getFinishes()) {
+      usedBytes += Footprint.of(state.size()) - Footprint.of(run.state.size());
       run.state = state;
       run.step = write.getStep();
       run.receipt = written.getReceipt();
       run.dueMs = written.getDueMs();
       run.delayMs = OptionalLong.of(write.getDelayMs());
-      offerCheckpoint(run);
+      checkpoints.onConfirmed(run);
       goOn(run, written.getWaitMs(), nowMs);
     } else if (write.getStep() < run.lastStep) {
       fail(
@@ -304,26 +381,19 @@ public final class WorkerCore {
     }
   }
 
-  private void offerCheckpoint(Run run) {
-    if (run.step - run.checkpointedStep >= CHECKPOINT_EVERY_STEPS
-        && !run.receipt.isEmpty()
-        && zone.add(run.reportWithState(CHECKPOINT).build())) {
-      run.checkpointedStep = run.step;
-    }
-  }
-
   /** R12: the sink counts each delay from a due time, so no lateness here adds up. */
   private void goOn(Run run, long waitMs, long nowMs) {
     if (run.step < run.lastStep) {
-      compute(run);
+      compute(run, nowMs);
       return;
     }
     announce(run);
     if (waitMs > 0) {
       run.arriving = false;
+      endTrial(run);
       sleep(run, waitMs, nowMs);
     } else {
-      compute(run);
+      compute(run, nowMs);
     }
   }
 
@@ -345,13 +415,28 @@ public final class WorkerCore {
     } else if (run.unsent != null) {
       pay(run, run.unsent);
     } else {
-      compute(run);
+      compute(run, nowMs);
     }
   }
 
-  private void compute(Run run) {
+  private void compute(Run run, long nowMs) {
     run.phase = Phase.COMPUTING;
-    tasks.add(new Task(run));
+    run.dueSinceMs = nowMs;
+    windows
+        .computeIfAbsent(new WindowKey(run.kind, run.shard, run.arriving), _ -> newWindow())
+        .add(run);
+  }
+
+  private StepWindow newWindow() {
+    long shareBytes = roomBytes / 8 / (2L * kinds.size() * shards.count());
+    return new StepWindow(Math.clamp(shareBytes, LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES));
+  }
+
+  private void endTrial(Run run) {
+    if (run.onTrial) {
+      run.onTrial = false;
+      zone.add(run.report(TRIED).build());
+    }
   }
 
   /** No inventory says that a job has finished, so the report repeats until the zone stops it. */
@@ -362,30 +447,49 @@ public final class WorkerCore {
   }
 
   private void fail(Run run, String publicProblem) {
-    fail(run, publicProblem, publicProblem);
+    fail(run, publicProblem, publicProblem, false);
   }
 
-  private void fail(Run run, String problem, String publicProblem) {
+  private void fail(Run run, String problem, String publicProblem, boolean fatal) {
+    endTrial(run);
+    run.leaveWindow();
+    failedJobs++;
     run.phase = Phase.FAILED;
     run.problem = Ascii.truncate(problem, Limits.REASON_CHARS, "");
     run.publicProblem = Ascii.truncate(publicProblem, Limits.REASON_CHARS, "");
     zone.add(
-        run.report(FAILED).setProblem(run.problem).setPublicProblem(run.publicProblem).build());
+        run.report(FAILED)
+            .setProblem(run.problem)
+            .setPublicProblem(run.publicProblem)
+            .setFatal(fatal)
+            .build());
   }
 
   private void drop(Run run) {
     runs.remove(run.job);
     alarms.cancel(run);
     sinkOf(run).cancel(run);
+    checkpoints.cancel(run);
+    run.leaveWindow();
+    usedBytes -= Footprint.of(run.state.size());
+    failedJobs -= run.phase == Phase.FAILED ? 1 : 0;
     run.phase = Phase.DROPPED;
+    // A window or a batch may refer to it for a while yet.
+    run.state = ByteString.EMPTY;
   }
 
   private SinkWrites sinkOf(Run run) {
-    return sinks.get(shards.indexOf(run.job));
+    return sinks.get(run.shard);
   }
 
-  private Inventory.Builder inventory() {
+  private Inventory.Builder inventory(long nowMs) {
+    WorkerStatus status = status(nowMs);
     return Inventory.newBuilder()
+        .setRoomBytes(roomBytes)
+        .setUsedBytes(usedBytes)
+        .setOverdueMs(status.overdueMs())
+        .setUnreachableShards(status.unreachableShards())
+        .setLeaving(leaving)
         .setWorker(worker)
         .setProtocol(PROTOCOL)
         .addAllKinds(kinds)

@@ -33,6 +33,10 @@ import org.slf4j.LoggerFactory;
 final class WorkerLoop {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final long RETRY_FULL_STREAM_MS = 2;
+  private static final long STATUS_EVERY_MS = 250;
+
+  /** A worker that is leaving waits this long for the zone to take another job. */
+  private static final long LEAVING_PATIENCE_MS = 1500;
 
   private final long startNanos = System.nanoTime();
   private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
@@ -46,10 +50,15 @@ final class WorkerLoop {
   /** Reports that the stream had no room for. They belong to that stream, and end with it. */
   private final Queue<WorkerReport> unsent = new ArrayDeque<>();
 
-  private boolean ended;
+  private volatile WorkerStatus status;
+  private long statusAtMs;
+
+  /** Once it is leaving: when it stops waiting for the zone. */
+  private long endAtMs = Long.MAX_VALUE;
 
   WorkerLoop(String id, Map<String, Job> jobs, Dialer dialer, WorkerConfig config) {
-    this.core = new WorkerCore(id, jobs.keySet(), dialer.directory().shards());
+    this.core = new WorkerCore(id, jobs.keySet(), dialer.directory().shards(), config.roomBytes());
+    this.status = core.status(0);
     this.dialer = dialer;
     this.federation = new FederationWatch(config.federationFile(), dialer.directory(), _ -> true);
     jobs.forEach((kind, job) ->
@@ -83,8 +92,8 @@ final class WorkerLoop {
         stream.keepStandbys(true);
         stream.start();
       }
-      while (!ended) {
-        takeInputs(carryOut());
+      while (!core.isDismissed() && nowMs() < endAtMs) {
+        takeInputs(Math.min(carryOut(), endAtMs));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -98,9 +107,18 @@ final class WorkerLoop {
     }
   }
 
-  /** May be called on any thread. */
+  /** Hands its jobs back, if it can, and ends. May be called on any thread. */
   void end() {
-    inbox.add(() -> ended = true);
+    inbox.add(() -> {
+      runners.values().forEach(StepRunner::findExits);
+      core.leave();
+      endAtMs = nowMs() + (core.status(nowMs()).reachesZone() ? LEAVING_PATIENCE_MS : 0);
+    });
+  }
+
+  /** May be called on any thread. */
+  WorkerStatus status() {
+    return status;
   }
 
   private void takeInputs(long untilMs) throws InterruptedException {
@@ -118,6 +136,10 @@ final class WorkerLoop {
   private long carryOut() {
     long nowMs = nowMs();
     WorkerCore.Output output = core.poll(nowMs);
+    if (nowMs >= statusAtMs) {
+      status = core.status(nowMs);
+      statusAtMs = nowMs + STATUS_EVERY_MS;
+    }
     output.ready().forEach(ready -> Starts.log(ready.job(), ready.epoch()));
     unsent.addAll(output.toZone());
     while (!unsent.isEmpty() && zone.send(unsent.element())) {
@@ -127,6 +149,7 @@ final class WorkerLoop {
     output.toSink().forEach(out -> shards.get(out.shard()).send(out.requests()));
     output.tasks().forEach(task -> Objects.requireNonNull(runners.get(task.kind())).add(task));
     long nextMs = unsent.isEmpty() ? core.nextPollMs() : nowMs + RETRY_FULL_STREAM_MS;
+    nextMs = Math.min(nextMs, nowMs + 2 * STATUS_EVERY_MS);
     for (StepRunner runner : runners.values()) {
       nextMs = Math.min(nextMs, runner.supervise(nowMs));
     }
@@ -134,7 +157,11 @@ final class WorkerLoop {
   }
 
   private void onOrders(WorkerOrders orders) {
+    int jobs = core.jobCount();
     core.onOrders(orders, nowMs());
+    if (endAtMs != Long.MAX_VALUE && core.jobCount() < jobs) {
+      endAtMs = nowMs() + LEAVING_PATIENCE_MS;
+    }
   }
 
   private void onZoneLost() {

@@ -42,9 +42,19 @@ final class ZoneReports {
     completeWanted = true;
   }
 
-  /** Returns false, and drops the report, if there is no stream. */
-  boolean add(JobReport report) {
-    return connected && waiting.add(report);
+  void sendInventory() {
+    inventoryAtMs = 0;
+  }
+
+  boolean isConnected() {
+    return connected;
+  }
+
+  /** Drops the report if there is no stream. */
+  void add(JobReport report) {
+    if (connected) {
+      waiting.add(report);
+    }
   }
 
   List<WorkerReport> poll(long nowMs, Supplier<Inventory.Builder> heading, Collection<Run> runs) {

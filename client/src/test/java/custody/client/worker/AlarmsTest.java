@@ -12,8 +12,8 @@ class AlarmsTest {
   @CsvSource({"1, 50", "24751, 24800", "25001, 25250", "60000, 60000"})
   void aRunWakesNeverEarlyAndOnlyALongSleepMuchLate(long dueMs, long wakesMs) {
     var alarms = new Alarms();
-    var run = new Run(Start.getDefaultInstance(), "kind");
-    var cancelled = new Run(Start.getDefaultInstance(), "kind");
+    var run = new Run(Start.getDefaultInstance(), "kind", 0);
+    var cancelled = new Run(Start.getDefaultInstance(), "kind", 0);
     alarms.set(run, 0, dueMs);
     alarms.set(cancelled, 0, dueMs);
     alarms.cancel(cancelled);

@@ -18,12 +18,12 @@ final class BacklogTest {
     assertThat(Stream.generate(backlog::poll).takeWhile(Objects::nonNull))
         .extracting(Task::job)
         .containsExactly("a1", "p1", "a2", "p2", "p3", "p4");
-    assertThat(backlog.isEmpty()).isTrue();
+    assertThat(backlog.hasWork()).isFalse();
   }
 
   private void add(String job, boolean arriving) {
-    var run = new Run(Start.newBuilder().setJob(job).build(), Counter.KIND);
-    run.arriving = arriving;
+    var run = new Run(Start.newBuilder().setJob(job).build(), Counter.KIND, 0);
+    run.hasPaid = !arriving;
     backlog.add(new Task(run));
   }
 }

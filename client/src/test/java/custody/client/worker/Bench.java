@@ -11,13 +11,16 @@ import java.util.List;
 
 /** A connected core with a hand-stepped clock. What it puts out waits until a test passes it on. */
 final class Bench {
-  final WorkerCore core = new WorkerCore("w", List.of(Counter.KIND), Shards.ONE);
+  static final long ROOM_BYTES = 1 << 30;
+
+  final WorkerCore core = new WorkerCore("w", List.of(Counter.KIND), Shards.ONE, ROOM_BYTES);
   final ModelSink sink = new ModelSink(() -> this.nowMs);
   final List<WorkerReport> toZone = new ArrayList<>();
   final List<Requests> toSink = new ArrayList<>();
   final List<Task> tasks = new ArrayList<>();
   final List<WorkerCore.Ready> ready = new ArrayList<>();
   long nowMs;
+  boolean answersProbes = true;
   Job job;
 
   private long sequence;
@@ -50,7 +53,13 @@ final class Bench {
   void poll() {
     WorkerCore.Output output = core.poll(nowMs);
     toZone.addAll(output.toZone());
-    output.toSink().forEach(out -> toSink.add(out.requests()));
+    for (WorkerCore.ToShard out : output.toSink()) {
+      if (out.requests().getRequests(0).getWrite().getWritesCount() > 0) {
+        toSink.add(out.requests());
+      } else if (answersProbes) {
+        core.onReplies(0, sink.answer(out.requests()), nowMs);
+      }
+    }
     tasks.addAll(output.tasks());
     ready.addAll(output.ready());
   }
@@ -58,6 +67,13 @@ final class Bench {
   void compute() {
     take(tasks).forEach(task -> core.onComputed(task.compute(job)));
     poll();
+  }
+
+  /** Computes until the core gives out no more. */
+  void computeAll() {
+    while (!tasks.isEmpty()) {
+      compute();
+    }
   }
 
   void pay() {

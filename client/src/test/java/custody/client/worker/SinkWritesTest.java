@@ -20,7 +20,7 @@ class SinkWritesTest {
   @Test
   void resendsWithBackoffAndTakesALateAnswerToTheFirstCopy() {
     bench.create("j");
-    bench.compute();
+    bench.computeAll();
     Requests first = Bench.take(bench.toSink).getFirst();
     var resentAtMs = new ArrayList<Long>();
     while (resentAtMs.size() < 4) {
@@ -31,14 +31,14 @@ class SinkWritesTest {
 
     bench.core.onReplies(0, bench.sink.answer(first), bench.nowMs);
     bench.skip(1000);
-    bench.compute();
+    bench.computeAll();
     assertThat(bench.writes()).extracting(Write::getStep).containsExactly(2L);
   }
 
   @Test
   void aSilentSinkGetsFewCopiesAndEachAnswerBringsMore() {
     List<String> jobs = startJobs(50_000);
-    bench.compute();
+    bench.computeAll();
     assertThat(bytesOf(Bench.take(bench.toSink))).isGreaterThan(3 * SinkWrites.COPIES_BYTES);
 
     bench.skip(SinkWrites.FIRST_RESEND_MS);
@@ -53,10 +53,10 @@ class SinkWritesTest {
     startJobs(100_000);
     bench.runFor(0);
     bench.skip(60_000);
-    bench.compute();
+    bench.computeAll();
     bench.skip(SinkWrites.FIRST_RESEND_MS);
     bench.create("new");
-    bench.compute();
+    bench.computeAll();
     bench.toSink.clear();
 
     bench.skip(SinkWrites.FIRST_RESEND_MS);
@@ -67,7 +67,7 @@ class SinkWritesTest {
   @Test
   void aRefusedBatchIsSentAgain() {
     bench.create("j");
-    bench.compute();
+    bench.computeAll();
     long id = Bench.take(bench.toSink).getFirst().getRequests(0).getId();
     var overload = Refusal.newBuilder().setCode(Refusal.Code.RESOURCE_EXHAUSTED);
     bench.core.onReplies(
@@ -81,7 +81,7 @@ class SinkWritesTest {
   @Test
   void resendsAtOnceOnANewStreamButNotForStoppedJobs() {
     List.of("a", "b").forEach(bench::create);
-    bench.compute();
+    bench.computeAll();
     Requests first = Bench.take(bench.toSink).getFirst();
     bench.core.onSinkDisconnected(0);
     bench.order(Orders.stop("a", 1));
@@ -100,7 +100,7 @@ class SinkWritesTest {
     }
     bench.runFor(1000);
     bench.skip(10);
-    bench.compute();
+    bench.computeAll();
     assertThat(bench.toSink).hasSize(1);
     assertThat(bench.writes()).hasSize(40);
   }
@@ -111,7 +111,7 @@ class SinkWritesTest {
     bench.runFor(0);
     bench.core.onSinkDisconnected(0);
     bench.skip(60_000);
-    bench.compute();
+    bench.computeAll();
     assertThat(bench.toSink).isEmpty();
 
     bench.core.onSinkConnected(0);
@@ -120,7 +120,7 @@ class SinkWritesTest {
     assertThat(bytesOf(backlog)).isLessThan(SinkWrites.WINDOW_BYTES / 4 + SinkWrites.BATCH_BYTES);
 
     bench.create("new");
-    bench.compute();
+    bench.computeAll();
     assertThat(bench.writes()).extracting(Write::getJob).containsExactly("new");
     assertThat(bench.toSink).allMatch(sent -> sent.getRequests(0).getWrite().getArrivals());
     assertThat(backlog).noneMatch(sent -> sent.getRequests(0).getWrite().getArrivals());

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class StepRunnerTest {
   private static final ByteString HANG = ByteString.copyFromUtf8("hang");
+  private static final ByteString SLEEP = ByteString.copyFromUtf8("sleep");
 
   private final CompletableFuture<Step> release = new CompletableFuture<>();
   private final Semaphore hanging = new Semaphore(0);
@@ -26,6 +27,9 @@ class StepRunnerTest {
       new ScriptedJob(
           Counter.KIND,
           (state, number) -> {
+            if (state.equals(SLEEP)) {
+              return release.get();
+            }
             if (!state.equals(HANG)) {
               return Counter.every(1).step(state, number);
             }
@@ -61,7 +65,7 @@ class StepRunnerTest {
       nowMs += 60_000;
       runner.supervise(nowMs);
     }
-    runner.collect(results::add);
+    collect();
     assertThat(results).isEmpty();
 
     superviseUntil(1);
@@ -78,9 +82,47 @@ class StepRunnerTest {
     assertThat(((Computed.Failed) results.getLast()).problem()).contains("restart the worker");
   }
 
+  @Test
+  void aThousandHangingStepsHoldUpNeitherAPayingJobNorANewOne() throws Exception {
+    for (int i = 0; i < 1000; i++) {
+      add("asleep-" + i, SLEEP, i % 2 == 0);
+    }
+    add("paying", Counter.stateAfter(0), true);
+    add("new", Counter.stateAfter(0), false);
+    superviseUntil(2);
+    assertThat(results).hasSize(2).hasOnlyElementsOfType(Computed.Stepped.class);
+  }
+
+  @Test
+  void newcomersThatIgnoreInterruptsLeaveThreadsForPayingJobs() throws Exception {
+    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    for (int i = 0; i < 1000; i++) {
+      add("hung-" + i, HANG);
+    }
+    superviseUntil(1000);
+    add("paying", Counter.stateAfter(0), true);
+    // The clock stands still, or a slow machine could make this step seem to hang too.
+    while (results.size() == 1000) {
+      runner.supervise(nowMs);
+      wakes.tryAcquire(5, TimeUnit.MILLISECONDS);
+      collect();
+    }
+    assertThat(results.getLast()).isInstanceOf(Computed.Stepped.class);
+  }
+
   private void add(String name, ByteString state) {
-    var start = Start.newBuilder().setJob(name).setState(state).build();
-    runner.add(new Task(new Run(start, Counter.KIND)));
+    add(name, state, false);
+  }
+
+  private void add(String name, ByteString state, boolean hasPaid) {
+    var run = new Run(Start.newBuilder().setJob(name).setState(state).build(), Counter.KIND, 0);
+    run.hasPaid = hasPaid;
+    runner.add(new Task(run));
+  }
+
+  private void collect() {
+    runner.collect(results::add);
+    results.removeIf(Computed.Slow.class::isInstance);
   }
 
   private void superviseUntil(int count) throws InterruptedException {
@@ -88,7 +130,7 @@ class StepRunnerTest {
       nowMs += StepRunner.CHECK_EVERY_MS;
       runner.supervise(nowMs);
       wakes.tryAcquire(5, TimeUnit.MILLISECONDS);
-      runner.collect(results::add);
+      collect();
     }
   }
 }

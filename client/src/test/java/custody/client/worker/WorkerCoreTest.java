@@ -238,7 +238,7 @@ class WorkerCoreTest {
     assertThat(bench.reports(CHECKPOINT))
         .allMatch(report -> report.getState().equals(Counter.stateAfter(report.getStep())))
         .extracting(JobReport::getStep)
-        .containsExactly(100L, 251L);
+        .containsExactly(100L, 250L);
   }
 
   @Test

@@ -235,7 +235,8 @@ final class Drain {
       return true;
     }
     boolean isOnlyFull =
-        allowed.stream().anyMatch(to -> !isSilent(to) && zones.couldPay(job, to.zone()));
+        allowed.stream()
+            .anyMatch(to -> !isSilent(to) && zones.whyNotYet(row.getHead(), to.zone()) == null);
     if (isOnlyFull || routes().allMatch(Drain::isSilent)) {
       return false;
     }
@@ -244,7 +245,7 @@ final class Drain {
   }
 
   private boolean mayGo(JobRow row, String to) {
-    return objection(row, to) == null && zones.couldPay(row.getHead().getJob(), to);
+    return objection(row, to) == null && zones.whyNotYet(row.getHead(), to) == null;
   }
 
   private Stream<Route> routes() {
@@ -348,9 +349,8 @@ final class Drain {
       return "the sink is not answering";
     }
     return routes()
-        .filter(to ->
-            !isSilent(to) && !zones.couldPay(job, to.zone()) && objection(row, to.zone()) == null)
-        .map(to -> Destinations.unknownToSink(to.zone()))
+        .filter(to -> !isSilent(to) && objection(row, to.zone()) == null)
+        .flatMap(to -> Stream.ofNullable(zones.whyNotYet(row.getHead(), to.zone())))
         .findFirst()
         .orElse("no destination that may admit it is answering");
   }

@@ -116,7 +116,7 @@ public final class Evictor {
         && forbidden.test(row.getHead())
         && term.state().otherZones().stream()
             .anyMatch(
-                to -> destinations.objection(row.getHead(), to, term.state().policy()) == null);
+                to -> destinations.objection(row.getHead(), to, term.state().policy(), 0) == null);
   }
 
   /** A zone can refuse what its advert allows, and each refusal lengthens the job's chain. */

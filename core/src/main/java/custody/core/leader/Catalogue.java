@@ -80,8 +80,8 @@ record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers,
   }
 
   @Override
-  public @Nullable String objection(Head job, String to, Policy own) {
-    return moves.destinations().objection(job, to, own);
+  public @Nullable String objection(Head job, String to, Policy own, long aheadBytes) {
+    return moves.destinations().objection(job, to, own, aheadBytes);
   }
 
   @Override

@@ -66,6 +66,9 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
     Head job = Succession.headAfter(null, HashedRecord.parse(seal));
     Parcel parcel = run.getEnvelopesOrBuilder().getParcels(offset);
     String refusal = zone.routing().objectionToArrival(job, job.getZone(), !parcel.hasState());
+    if (refusal == null && workers.isFull(job, parcel.getState().size())) {
+      refusal = WorkerPool.fullMessage(zone.name());
+    }
     run.addRefusals(Objects.requireNonNullElse(refusal, ""))
         .addWorkers(refusal == null ? workers.choose(job, parcel.getState().size()) : "");
     if (refusal != null) {

@@ -27,6 +27,7 @@ final class Reception {
   private final Arrivals arrivals;
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
+  private long workerChanges;
 
   Reception(Term term, SinkLinks sink, Queries queries) {
     this.term = term;
@@ -78,9 +79,10 @@ final class Reception {
         () -> queries.onRequest(new Caller(zone, Caller.Role.PEER, ""), request, answer));
   }
 
-  /** Tells peers of a new policy or roster without waiting for them to ask. */
+  /** Tells peers of a new policy, roster or worker without waiting for them to ask. */
   void flush() {
-    if (advertised != term.state().advertVersion()) {
+    if (advertised != term.state().advertVersion() || workerChanges != term.pool().changes()) {
+      workerChanges = term.pool().changes();
       advertised = term.state().advertVersion();
       listeners.values().forEach(this::pong);
     }
@@ -90,7 +92,8 @@ final class Reception {
     var pong =
         Pong.newBuilder()
             .setSentMs(listener.ping().getSentMs())
-            .setShardsReachable(sink.reachable());
+            .setShardsReachable(sink.reachable())
+            .addAllRooms(term.pool().rooms());
     if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
       pong.setAdvert(term.state().advert());
     }

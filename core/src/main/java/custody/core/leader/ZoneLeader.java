@@ -121,6 +121,7 @@ public final class ZoneLeader implements Leader {
       case MOVE -> requests.move(caller, request.getMove(), answer);
       case CREATE_JOB -> jobs.create(caller, request.getCreateJob(), answer);
       case RETIRE_JOB -> jobs.retire(caller, request.getRetireJob(), answer);
+      case RETRY_JOB -> workers.retry(request.getRetryJob(), answer);
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
       case UPDATE_DRAIN -> drains.update(request.getUpdateDrain(), answer);
       case WATCH_DRAIN -> drains.watch(request.getWatchDrain(), answer);

@@ -1,45 +1,86 @@
 package custody.core.moves;
 
+import custody.api.Footprint;
 import custody.api.Head;
+import custody.api.Limits;
 import custody.api.MoveReply.Outcome;
 import custody.api.Policy;
 import custody.api.Site;
 import custody.core.leader.Term;
 import custody.core.peers.Neighbours;
+import custody.core.peers.PeerRoom;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
+import custody.core.workers.WorkerPool;
 import custody.core.zone.Obstacle;
 import org.jspecify.annotations.Nullable;
 
-/** Where a job may be sealed to: by the zones' policies, and by what the sink says of each zone. */
+/** Where a job may be sealed to: by the zones' policies and workers, and by what the sink says. */
 public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
   /** Why a move there is refused. */
   public @Nullable Obstacle obstacle(Head job, String to) {
-    return obstacle(job, to, term.state().policy());
+    return obstacle(job, to, term.state().policy(), 0);
   }
 
-  /** The same, if this zone had that policy. */
-  public @Nullable Obstacle obstacle(Head job, String to, Policy own) {
-    return isWrittenOff(to)
-        ? new Obstacle(Outcome.DESTINATION_CLOSED, to + " is written off", false)
-        : term.state().routing().obstacle(job, to, own);
-  }
-
-  /** Why the job could not be sealed there now: an obstacle, or a reason to wait. */
-  public @Nullable String objection(Head job, String to, Policy own) {
-    Obstacle obstacle = obstacle(job, to, own);
+  /**
+   * Why the job could not be sealed there now: an obstacle, or a reason to wait. It is judged as if
+   * this zone had that policy, and had first sent jobs that take so much room.
+   */
+  public @Nullable String objection(Head job, String to, Policy own, long aheadBytes) {
+    Obstacle obstacle = obstacle(job, to, own, aheadBytes);
     if (obstacle != null) {
       return obstacle.detail();
     }
-    if (neighbours.get(to).isSilent()) {
-      return to + " is silent";
-    }
-    return couldPay(job.getJob(), to) ? null : unknownToSink(to);
+    return neighbours.get(to).isSilent() ? to + " is silent" : whyNotYet(job, to);
   }
 
-  /** Until this holds, a move waits unsealed. */
-  public boolean couldPay(String job, String zone) {
-    return sink.of(job).accepts(zone);
+  /** Why the job could not pay there yet. Until this is null, a move waits unsealed. */
+  public @Nullable String whyNotYet(Head job, String zone) {
+    if (!sink.of(job.getJob()).accepts(zone)) {
+      return "the sink has not said that it knows " + zone;
+    }
+    return neighbours.get(zone).room().hasNoWorker() && term.pool().has(job.getKind())
+        ? zone + " has no worker"
+        : null;
+  }
+
+  /** How much more its workers can take, in bytes of {@link Footprint}. */
+  public long room(String zone) {
+    return neighbours.get(zone).room().freeBytes(null);
+  }
+
+  private @Nullable Obstacle obstacle(Head job, String to, Policy own, long aheadBytes) {
+    if (isWrittenOff(to)) {
+      return new Obstacle(Outcome.DESTINATION_CLOSED, to + " is written off", false);
+    }
+    Obstacle byPolicy = term.state().routing().obstacle(job, to, own);
+    if (byPolicy != null) {
+      return byPolicy;
+    }
+    String unfit = whyItCouldNotRun(job, to, aheadBytes);
+    return unfit == null ? null : new Obstacle(Outcome.DESTINATION_CLOSED, unfit, true);
+  }
+
+  /** A job that no zone can run loses nothing by moving. */
+  private @Nullable String whyItCouldNotRun(Head job, String to, long aheadBytes) {
+    PeerRoom room = neighbours.get(to).room();
+    String kind = job.getKind();
+    if (room.lacks(kind)) {
+      return isRunAnywhere(kind) ? "no worker in " + to + " has the kind " + kind : null;
+    }
+    long freeBytes = room.freeBytes(kind) - aheadBytes;
+    boolean fits =
+        room.hasNoWorker()
+            || freeBytes >= Footprint.of(Limits.STATE_BYTES)
+            || freeBytes
+                >= Footprint.of(term.state().jobs().get(job.getJob()).getStay().getStateBytes());
+    return fits ? null : WorkerPool.fullMessage(to);
+  }
+
+  private boolean isRunAnywhere(String kind) {
+    return term.pool().has(kind)
+        || term.state().otherZones().stream()
+            .anyMatch(zone -> neighbours.get(zone).room().runs(kind));
   }
 
   public boolean isWrittenOff(String zone) {
@@ -49,9 +90,5 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
       writtenOff |= shard.writtenOff().contains(zone);
     }
     return writtenOff;
-  }
-
-  public static String unknownToSink(String zone) {
-    return "the sink has not said that it knows " + zone;
   }
 }

@@ -109,6 +109,7 @@ public final class Route {
   private void weigh(Move move) {
     move.weighs = true;
     load.add(move);
+    neighbour.room().onSent(move.stateBytes);
   }
 
   /** The move has its verdict, or will never get one. */
@@ -116,6 +117,7 @@ public final class Route {
     if (move.weighs) {
       move.weighs = false;
       load.remove(move);
+      neighbour.room().onDecided(move.stateBytes);
     }
   }
 

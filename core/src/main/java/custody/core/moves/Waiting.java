@@ -87,7 +87,7 @@ final class Waiting {
     if (route.neighbour().isSilent()) {
       return zone + ", which is silent";
     }
-    String sink = awaitedFromSink(job, term.state().jobs().get(job));
+    String sink = awaitedToPay(job, term.state().jobs().get(job));
     if (sink != null) {
       return sink;
     } else if (route.neighbour().hasUnheardPolicy()) {
@@ -96,13 +96,12 @@ final class Waiting {
     return "earlier moves to " + zone;
   }
 
-  private @Nullable String awaitedFromSink(String job, JobRow row) {
+  private @Nullable String awaitedToPay(String job, JobRow row) {
     if (!Confirmations.hasRoom(row) && !Confirmations.hasRoom(term.jobs().get(job))) {
       return "the sink, which has not confirmed the job's last records";
     }
-    return all.destinations().couldPay(job, route.zone())
-        ? null
-        : "the sink, which has not said that it knows " + route.zone();
+    String notYet = all.destinations().whyNotYet(row.getHead(), route.zone());
+    return notYet == null ? null : route.zone() + " to be able to pay: " + notYet;
   }
 
   void flush() {
@@ -124,7 +123,7 @@ final class Waiting {
       if (hasEnded(move, row)) {
         continue;
       }
-      if (awaitedFromSink(move.job, row) != null) {
+      if (awaitedToPay(move.job, row) != null) {
         append(forSink, run.cause, move);
       } else if (vacancies-- > 0) {
         count--;

@@ -35,6 +35,7 @@ public final class Neighbour {
   private final Term term;
   private final String zone;
   private final Pulse pulse;
+  private final PeerRoom room = new PeerRoom();
   private final Map<Lane, Channel<PeerCall, PeerAnswer>> channels = new EnumMap<>(Lane.class);
   private final Queue<Refresh> refreshes = new ArrayDeque<>();
   private final long metMs;
@@ -75,6 +76,10 @@ public final class Neighbour {
 
   public String zone() {
     return zone;
+  }
+
+  public PeerRoom room() {
+    return room;
   }
 
   public Pulse pulse() {
@@ -155,6 +160,9 @@ public final class Neighbour {
   }
 
   private void onPong(Pong pong) {
+    if (pong.getSentMs() >= pulse.echoedMs()) {
+      room.onHeard(pong.getRoomsList());
+    }
     pulse.onEcho(pong.getSentMs());
     shardsReached = pong.getShardsReachable();
     Advert advert = pong.getAdvert();

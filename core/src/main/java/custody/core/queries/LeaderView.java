@@ -22,8 +22,11 @@ public interface LeaderView {
 
   ZoneInfo.Builder zone();
 
-  /** Why the job could not be sealed there now, if this zone had that policy. */
-  @Nullable String objection(Head job, String to, Policy own);
+  /**
+   * Why the job could not be sealed there now, if this zone had that policy and had first sent so
+   * much.
+   */
+  @Nullable String objection(Head job, String to, Policy own, long aheadBytes);
 
   /** Runs the action once every record written so far is certified. */
   void whenCertified(Consumer<Certificate> action);

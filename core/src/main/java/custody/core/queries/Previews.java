@@ -2,6 +2,7 @@ package custody.core.queries;
 
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
+import custody.api.Footprint;
 import custody.api.Head;
 import custody.api.LeftJob;
 import custody.api.Limits;
@@ -12,8 +13,10 @@ import custody.core.zone.Routing;
 import custody.core.zone.Rules;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -68,6 +71,7 @@ public final class Previews {
     Predicate<Head> selector = routing.selector(plan);
     Function<Head, @Nullable LeftJob> failures = routing.failures(plan);
     var preview = DrainPreview.newBuilder();
+    var plannedBytes = new HashMap<String, Long>();
     return scan(
         job -> {
           LeftJob failed = failures.apply(job);
@@ -77,20 +81,32 @@ public final class Previews {
               preview.addRuleFailedJobs(failed);
             }
           } else if (selector.test(job)) {
-            place(job, destinations, policy, preview.setMatching(preview.getMatching() + 1));
+            place(
+                job,
+                destinations,
+                policy,
+                plannedBytes,
+                preview.setMatching(preview.getMatching() + 1));
           }
         },
         () -> next.accept(preview));
   }
 
   private void place(
-      Head job, List<String> destinations, Policy policy, DrainPreview.Builder preview) {
+      Head job,
+      List<String> destinations,
+      Policy policy,
+      Map<String, Long> plannedBytes,
+      DrainPreview.Builder preview) {
     var objections = new ArrayList<String>();
     String emptiest = null;
     long fewest = Long.MAX_VALUE;
     for (String zone : destinations) {
       long count = preview.getDestinationsOrDefault(zone, 0);
-      String objection = count < fewest ? leader.objection(job, zone, policy) : null;
+      String objection =
+          count < fewest
+              ? leader.objection(job, zone, policy, plannedBytes.getOrDefault(zone, 0L))
+              : null;
       if (objection != null) {
         objections.add(objection);
       } else if (count < fewest) {
@@ -100,6 +116,8 @@ public final class Previews {
     }
     if (emptiest != null) {
       preview.putDestinations(emptiest, fewest + 1);
+      int stateBytes = state.jobs().get(job.getJob()).getStay().getStateBytes();
+      plannedBytes.merge(emptiest, Footprint.of(stateBytes), Long::sum);
       if (preview.getMovableJobsCount() < Limits.PAGE_ITEMS) {
         preview.addMovableJobs(job.getJob());
       }

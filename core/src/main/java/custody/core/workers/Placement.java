@@ -1,13 +1,27 @@
 package custody.core.workers;
 
-/** A job that a worker is known to have. Its problem, if any, may quote its state. */
-record Placement(WorkerLink worker, long epoch, String problem, String publicProblem) {
-  Placement(WorkerLink worker, long epoch) {
-    this(worker, epoch, "", "");
+/** A job that the log gives to a live worker, whose room it takes whether or not it has started. */
+final class Placement {
+  final WorkerLink worker;
+  final long epoch;
+  final long bytes;
+
+  /** Whether the worker is known to have it. */
+  boolean started;
+
+  /** Why it has failed, if it has. This may quote its state. */
+  String problem = "";
+
+  String publicProblem = "";
+
+  Placement(WorkerLink worker, long epoch, long bytes) {
+    this.worker = worker;
+    this.epoch = epoch;
+    this.bytes = bytes;
   }
 
-  boolean isAt(WorkerLink other, long otherEpoch) {
-    return worker.equals(other) && epoch == otherEpoch;
+  boolean hasFailed() {
+    return !problem.isEmpty();
   }
 
   /** R16: what a caller from this zone, or from another site, is told. */
@@ -16,10 +30,5 @@ record Placement(WorkerLink worker, long epoch, String problem, String publicPro
       return problem;
     }
     return publicProblem.isEmpty() ? "only its own zone's operators are told why" : publicProblem;
-  }
-
-  void count(int change) {
-    worker.jobs += change;
-    worker.failed += problem.isEmpty() ? 0 : change;
   }
 }

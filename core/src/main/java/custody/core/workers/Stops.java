@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import custody.api.JobReport;
 import custody.api.Limits;
 import custody.core.log.Checkpoint;
+import custody.core.log.Command;
+import custody.core.log.StoreCheckpoint;
 import custody.core.rows.JobRow;
 import custody.core.zone.Confirmations;
 import custody.lineage.Hashes;
@@ -36,6 +38,11 @@ final class Stops {
 
   boolean has(String job) {
     return slots.containsKey(job);
+  }
+
+  boolean isIn(String job, StoppedRun run) {
+    Slot slot = slots.get(job);
+    return slot != null && slot.run.equals(run);
   }
 
   /** Adds a job of the run. If its worker was asked to stop it, the run waits for the answer. */
@@ -90,6 +97,18 @@ final class Stops {
           .setDueMs(report.getDueMs());
     }
     return checkpoint;
+  }
+
+  static Command.Builder storing(JobRow row, Checkpoint proved) {
+    return Command.newBuilder()
+        .setCheckpoint(
+            StoreCheckpoint.newBuilder()
+                .setJob(row.getHead().getJob())
+                .setEpoch(row.getHead().getEpoch())
+                .setState(proved.getState())
+                .setStateHash(proved.getStateHash())
+                .setStep(proved.getStep())
+                .setDueMs(proved.getDueMs()));
   }
 
   void onSalted(StoppedRun run) {

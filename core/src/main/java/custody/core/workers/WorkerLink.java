@@ -1,10 +1,14 @@
 package custody.core.workers;
 
+import com.google.protobuf.ByteString;
 import custody.api.Inventory;
 import custody.api.Order;
+import custody.api.Stop;
+import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,11 +27,26 @@ final class WorkerLink {
   /** Jobs whose Start waits until the worker has taken in earlier ones. */
   final Set<String> deferred = new LinkedHashSet<>();
 
+  final Load load = new Load();
+  Trials.Docket docket = new Trials.Docket();
+  List<String> kinds = List.of();
+
+  /** How many jobs it has started, and how many of those have failed. */
   int jobs;
+
   int failed;
   long silentMs;
+
+  /** When no other worker was last better able to pay. */
+  long fitMs;
+
+  /** How often it has been dropped for its silence. */
+  int drops;
+
+  /** Whether a command that joins or drops it has yet to be applied. */
   boolean changing;
-  boolean knowsDueTimes;
+
+  boolean leaving;
 
   private final Queue<Order> orders = new ArrayDeque<>();
   private final Queue<Sent> unobeyed = new ArrayDeque<>();
@@ -35,6 +54,11 @@ final class WorkerLink {
   private long unobeyedBytes;
   private boolean ready;
   private boolean inventoryWanted;
+  private boolean dismissed;
+  private boolean dismissalWanted;
+  private int protocol;
+  private int unreachableShards;
+  private long overdueMs;
 
   WorkerLink(String id) {
     this.id = id;
@@ -49,8 +73,41 @@ final class WorkerLink {
     return stream != null;
   }
 
-  boolean hasRoom() {
-    return unobeyedBytes < UNOBEYED_BYTES;
+  boolean isBehind() {
+    return unobeyedBytes >= UNOBEYED_BYTES;
+  }
+
+  boolean knowsDueTimes() {
+    return protocol >= 1;
+  }
+
+  boolean answersTrials() {
+    return protocol >= 2;
+  }
+
+  /** 0 if it can pay every job. The higher, the fewer. */
+  int handicap() {
+    return ready ? unreachableShards : Integer.MAX_VALUE;
+  }
+
+  void hear(Inventory inventory) {
+    silentMs = 0;
+    kinds = inventory.getKindsList();
+    protocol = inventory.getProtocol();
+    leaving |= inventory.getLeaving();
+    unreachableShards = Math.max(0, inventory.getUnreachableShards());
+    overdueMs = inventory.getOverdueMs();
+    load.setRoom(inventory);
+  }
+
+  WorkerInfo describe(WorkerInfo logged) {
+    return logged.toBuilder()
+        .setRunning(jobs - failed)
+        .setUsedBytes(load.usedBytes())
+        .setRoomBytes(load.roomBytes())
+        .setUnreachableShards(unreachableShards)
+        .setOverdueMs(overdueMs)
+        .build();
   }
 
   boolean isOn(Consumer<WorkerOrders> candidate) {
@@ -61,6 +118,7 @@ final class WorkerLink {
     stream = next;
     ready = next != null;
     inventoryWanted = false;
+    dismissed = false;
     orders.clear();
     unobeyed.clear();
     unobeyedBytes = 0;
@@ -70,6 +128,16 @@ final class WorkerLink {
     Order order = builder.build();
     orders.add(order);
     unobeyedBytes += order.getSerializedSize();
+  }
+
+  void stop(String job, long epoch, ByteString token) {
+    order(
+        Order.newBuilder().setStop(Stop.newBuilder().setJob(job).setEpoch(epoch).setToken(token)));
+  }
+
+  void dismiss() {
+    dismissalWanted |= !dismissed;
+    dismissed = true;
   }
 
   /**
@@ -86,25 +154,30 @@ final class WorkerLink {
         && unobeyed.element().sequence() <= inventory.getSequence()) {
       unobeyedBytes -= unobeyed.remove().bytes();
     }
-    if (!ready || (orders.isEmpty() && unobeyed.isEmpty() && inventory.getCount() != jobs)) {
+    boolean upToDate = orders.isEmpty() && unobeyed.isEmpty();
+    if (!ready || (upToDate && inventory.getCount() != jobs)) {
       ready = false;
       inventoryWanted = true;
+    } else if (upToDate) {
+      load.setUsed(inventory);
     }
   }
 
   void flush(long term, LongSupplier nextSequence) {
-    while (stream != null && (inventoryWanted || !orders.isEmpty())) {
+    while (stream != null && (inventoryWanted || dismissalWanted || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
               .setTerm(term)
               .setSequence(nextSequence.getAsLong())
-              .setSendInventory(inventoryWanted);
+              .setSendInventory(inventoryWanted)
+              .setDismissed(dismissed);
       int bytes = 0;
       while (bytes < MESSAGE_BYTES && !orders.isEmpty()) {
         bytes += orders.element().getSerializedSize();
         message.addOrders(orders.remove());
       }
       inventoryWanted = false;
+      dismissalWanted = false;
       unobeyed.add(new Sent(message.getSequence(), bytes));
       stream.accept(message.build());
     }

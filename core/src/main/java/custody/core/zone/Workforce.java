@@ -1,21 +1,36 @@
 package custody.core.zone;
 
-import custody.api.Head;
 import custody.api.WorkerInfo;
+import custody.core.log.Quarantine;
+import custody.core.rows.QuarantinedJob;
+import custody.core.rows.ZoneRow;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The worker processes that the log names as live. */
+/** The worker processes that the log names as live, and the jobs that it keeps from them. */
 public final class Workforce {
+  private static final int MAX_QUARANTINED = 1000;
+
   private final Map<String, WorkerInfo> live = new TreeMap<>();
   private final Map<String, List<String>> idsByKind = new HashMap<>();
+  private final Map<String, String> quarantined = new TreeMap<>();
+  private final Map<String, String> quarantinedView = Collections.unmodifiableMap(quarantined);
 
-  Workforce(List<WorkerInfo> workers) {
-    workers.forEach(this::join);
+  Workforce(ZoneRow stored) {
+    stored.getWorkersList().forEach(this::join);
+    stored.getQuarantinedList().forEach(each -> quarantined.put(each.getJob(), each.getProblem()));
+  }
+
+  ZoneRow.Builder writeTo(ZoneRow.Builder row) {
+    row.clearWorkers().addAllWorkers(all()).clearQuarantined();
+    quarantined.forEach((job, problem) ->
+        row.addQuarantined(QuarantinedJob.newBuilder().setJob(job).setProblem(problem)));
+    return row;
   }
 
   public Collection<WorkerInfo> all() {
@@ -26,10 +41,9 @@ public final class Workforce {
     return live.containsKey(worker);
   }
 
-  /** A live worker that has the job's kind, or "" if there is none. */
-  public String choose(Head job) {
-    List<String> able = having(job.getKind());
-    return able.isEmpty() ? "" : able.get(Math.floorMod(job.getJob().hashCode(), able.size()));
+  /** The jobs that no worker may be given, each with the reason. */
+  public Map<String, String> quarantined() {
+    return quarantinedView;
   }
 
   /** The live workers that have this kind of job, in order of id. */
@@ -45,6 +59,14 @@ public final class Workforce {
   void drop(String worker) {
     live.remove(worker);
     index();
+  }
+
+  void quarantine(Quarantine command) {
+    if (command.getProblem().isEmpty()) {
+      quarantined.remove(command.getJob());
+    } else if (quarantined.size() < MAX_QUARANTINED) {
+      quarantined.put(command.getJob(), command.getProblem());
+    }
   }
 
   private void index() {

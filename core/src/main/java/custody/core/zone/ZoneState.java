@@ -71,7 +71,7 @@ public final class ZoneState {
     states = new States(store);
     jobs = new Jobs(store, states, cacheBytes);
     transfers = new Transfers(store);
-    workers = new Workforce(stored.getWorkersList());
+    workers = new Workforce(stored);
     peers = new Peers(store);
     drains = new Drains(store);
     dates = new Dates(store);
@@ -112,7 +112,7 @@ public final class ZoneState {
   private void writeRow() {
     if (changed) {
       row.setTreeSize(archive.tree().size()).setCopies(archive.copies());
-      store.put(Keys.ZONE, row.clearWorkers().addAllWorkers(workers.all()).build());
+      store.put(Keys.ZONE, workers.writeTo(row).build());
       changed = false;
     }
   }
@@ -174,6 +174,7 @@ public final class ZoneState {
       case SALT -> holder.salt(command.getSalt());
       case RETIRE -> holder.retire(command.getRetire());
       case JOIN_WORKER -> workers.join(command.getJoinWorker());
+      case QUARANTINE -> workers.quarantine(command.getQuarantine());
       case DROP_WORKER -> workers.drop(command.getDropWorker());
       case ADOPT_POLICY -> governance.adopt(command.getAdoptPolicy());
       case USE_FORMAT -> {

@@ -251,7 +251,7 @@ class QueriesTest {
     }
 
     @Override
-    public @Nullable String objection(Head job, String to, Policy own) {
+    public @Nullable String objection(Head job, String to, Policy own, long aheadBytes) {
       return null;
     }
 

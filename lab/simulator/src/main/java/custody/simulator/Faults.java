@@ -33,6 +33,8 @@ final class Faults {
         this::stopSinkFollower,
         this::reconnect,
         this::killWorker,
+        this::restartWorker,
+        this::cutWorkerFromSink,
         this::pauseWorker,
         this::cutOffWorker,
         this::slowWorker,
@@ -157,9 +159,24 @@ final class Faults {
   }
 
   private void killWorker() {
+    endWorker(SimulatedWorker::kill);
+  }
+
+  private void restartWorker() {
+    endWorker(SimulatedWorker::leave);
+  }
+
+  private void cutWorkerFromSink() {
+    withWorker(worker -> {
+      worker.cutFromSink();
+      later(duration(), worker::resume);
+    });
+  }
+
+  private void endWorker(Consumer<SimulatedWorker> end) {
     SimulatedZone zone = anyZone();
     if (!zone.workers().isEmpty()) {
-      dice.pick(zone.workers()).kill();
+      end.accept(dice.pick(zone.workers()));
       later(duration(), zone::addWorker);
     }
   }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** The real worker's core, with a stream to its zone's leader and calls to the sink. */
 final class SimulatedWorker {
   private static final int REDIAL_MS = 200;
+  private static final int LEAVING_MS = 1500;
+  private static final long ROOM_BYTES = 1L << 34;
 
   final String id;
   private final World world;
@@ -35,12 +37,17 @@ final class SimulatedWorker {
   private int delayMs = 1;
   private boolean nextDialStalls;
   private boolean cutOff;
+  private boolean cutFromSink;
+  private boolean leaving;
+  private String fatalJob = "";
+  private int reportEveryMs;
+  private long reportedMs;
 
   SimulatedWorker(World world, SimulatedZone zone, String id) {
     this.world = world;
     this.zone = zone;
     this.id = id;
-    this.core = new WorkerCore(id, List.of(PayingJob.KIND), world.shards);
+    this.core = new WorkerCore(id, List.of(PayingJob.KIND), world.shards, ROOM_BYTES);
     this.loop = new Loop(world.time, this::poll);
   }
 
@@ -51,6 +58,10 @@ final class SimulatedWorker {
 
   long epochOf(String job) {
     return core.epochOf(job);
+  }
+
+  int jobCount() {
+    return core.jobCount();
   }
 
   boolean isKilled() {
@@ -85,6 +96,33 @@ final class SimulatedWorker {
     disconnect();
   }
 
+  /** As on SIGTERM. */
+  void leave() {
+    world.trace.note("%s leaves", id);
+    leaving = true;
+    loop.run(core::leave);
+    world.time.after(LEAVING_MS, this::kill);
+  }
+
+  /** Its process ends when it computes this job. */
+  void dieOf(String job) {
+    fatalJob = job;
+  }
+
+  /** It drops the reports in between. */
+  void reportEvery(int ms) {
+    reportEveryMs = ms;
+  }
+
+  void cutFromSink() {
+    world.trace.note("%s is cut off from the sink", id);
+    cutFromSink = true;
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
   void pause() {
     world.trace.note("%s is paused", id);
     loop.pause();
@@ -108,6 +146,8 @@ final class SimulatedWorker {
   void resume() {
     world.trace.note("%s is well", id);
     cutOff = false;
+    cutFromSink = false;
+    reportEveryMs = 0;
     delayMs = 1;
     loop.resume();
   }
@@ -149,8 +189,11 @@ final class SimulatedWorker {
       batch.requests().getRequestsList().forEach(request -> write(batch.shard(), request));
     }
     for (Task task : output.tasks()) {
-      world.time.after(
-          world.dice.between(0, 2), () -> loop.run(() -> core.onComputed(task.compute(job))));
+      world.time.after(world.dice.between(0, 2), () -> loop.run(() -> compute(task)));
+    }
+    if (core.isDismissed()) {
+      world.trace.reachIf(true, Rarity.WORKER_LEFT);
+      kill();
     }
     long dueMs = core.nextPollMs();
     if (dueMs < nextPollMs || nextPollMs <= nowMs) {
@@ -158,6 +201,14 @@ final class SimulatedWorker {
       if (dueMs < Long.MAX_VALUE) {
         world.time.after(Math.max(dueMs - nowMs, 1), () -> loop.run(() -> {}));
       }
+    }
+  }
+
+  private void compute(Task task) {
+    if (task.job().equals(fatalJob)) {
+      world.time.after(0, this::kill);
+    } else {
+      core.onComputed(task.compute(job));
     }
   }
 
@@ -173,6 +224,9 @@ final class SimulatedWorker {
   }
 
   private void write(int shard, Request request) {
+    if (cutFromSink) {
+      return;
+    }
     world
         .sinks
         .get(shard)
@@ -206,7 +260,8 @@ final class SimulatedWorker {
     }
 
     void send(WorkerReport report) {
-      if (carries()) {
+      if (carries() && world.time.nowMs() - reportedMs >= reportEveryMs) {
+        reportedMs = world.time.nowMs();
         up.after(
             delayMs,
             () -> {

@@ -133,7 +133,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   @Override
   void heal() {
     super.heal();
-    if (workers().isEmpty()) {
+    if (workers().stream().allMatch(SimulatedWorker::isLeaving)) {
       addWorker();
     }
     workers().forEach(SimulatedWorker::resume);

@@ -37,13 +37,16 @@ class HandoffTest extends Script {
   @Test
   void onceDoneIsHeardAWriteWithTheOldEpochIsRejected() {
     Network.Tap writes =
-        network.hold(packet -> packet.body() instanceof Request request && request.hasWrite());
+        network.hold(packet ->
+            packet.body() instanceof Request request && request.getWrite().getWritesCount() > 0);
     awaitPacket(writes);
     moveAndWait(z1, z2);
     writes.remove();
     Network.Tap replies =
         network.record(packet ->
-            packet.goes(SINK, "z1") && packet.body() instanceof Reply reply && reply.hasWrite());
+            packet.goes(SINK, "z1")
+                && packet.body() instanceof Reply reply
+                && reply.getWrite().getResultsCount() > 0);
 
     writes.deliver();
 
@@ -56,7 +59,9 @@ class HandoffTest extends Script {
   void aPaymentThatLandedUnconfirmedAtTheSealIsNotRepeated() {
     var _ =
         network.hold(packet ->
-            packet.goes(SINK, "z1") && packet.body() instanceof Reply reply && reply.hasWrite());
+            packet.goes(SINK, "z1")
+                && packet.body() instanceof Reply reply
+                && reply.getWrite().getResultsCount() > 0);
     awaitPayment(JOB);
     long paid = world.books.steps(JOB);
 

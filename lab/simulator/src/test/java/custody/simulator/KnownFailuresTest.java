@@ -148,7 +148,8 @@ class KnownFailuresTest extends Script {
   @Test
   void aRestartedSinkStillRejectsWritesOfEndedEpochsAndRetiredJobs() {
     Network.Tap writes =
-        network.record(packet -> packet.body() instanceof Request request && request.hasWrite());
+        network.record(packet ->
+            packet.body() instanceof Request request && request.getWrite().getWritesCount() > 0);
     assertPaysIn(z1);
     moveAndWait(z1, z2);
     assertPaysIn(z2);
@@ -156,7 +157,8 @@ class KnownFailuresTest extends Script {
     seconds(1);
     world.sinks.getFirst().replaceLeader();
     Network.Tap replies =
-        network.record(packet -> packet.body() instanceof Reply reply && reply.hasWrite());
+        network.record(packet ->
+            packet.body() instanceof Reply reply && reply.getWrite().getResultsCount() > 0);
 
     writes.deliver();
 

@@ -28,7 +28,7 @@ class OrderingsTest {
     OLD_WRITE(packet ->
         packet.from().equals("z1")
             && packet.body() instanceof Request request
-            && request.hasWrite());
+            && request.getWrite().getWritesCount() > 0);
 
     @SuppressWarnings("ImmutableEnumChecker") // The lambdas have no state.
     private final Predicate<Packet> matches;

@@ -237,7 +237,7 @@ final class WorkersTest extends Script {
     return ((Step.Continue) PayingJob.next(report.getState(), report.getStep() + 1)).state();
   }
 
-  private static Job job(BiFunction<ByteString, Long, Step> step) {
+  static Job job(BiFunction<ByteString, Long, Step> step) {
     return new Job() {
       @Override
       public String kind() {

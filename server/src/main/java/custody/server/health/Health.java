@@ -11,11 +11,13 @@ import static custody.server.health.Problem.Kind.NO_WORKER;
 import static custody.server.health.Problem.Kind.SINK_HALTED;
 import static custody.server.health.Problem.Kind.SINK_UNREACHABLE;
 import static custody.server.health.Problem.Kind.TRANSFER_STUCK;
+import static custody.server.health.Problem.Kind.WORKER_NOT_PAYING;
 import static java.util.Comparator.comparing;
 
 import custody.api.LinkInfo;
 import custody.api.Losses;
 import custody.api.SinkInfo;
+import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.function.Predicate;
 /** The one judge of sites' health. It asks nothing itself, so all who call it agree. */
 public final class Health {
   private static final long LONG_UNSETTLED_MS = 30_000;
+  private static final long OVERDUE_MS = 10_000;
   private static final long DATABASE_LAG_PAYMENTS = 100_000;
 
   private final Map<String, Long> newestVersions;
@@ -58,8 +61,16 @@ public final class Health {
     } else if (zone.getWithoutWorker() > 0) {
       problems.add(
           NO_WORKER.saying(
-              "no worker has the kind of %s. See `custody job list`",
+              "no worker has the kind of %s, or none that has it has room. See `custody job list`",
               jobs(zone.getWithoutWorker())));
+    }
+    for (WorkerInfo worker : zone.getWorkersList()) {
+      if (worker.getOverdueMs() >= OVERDUE_MS && zone.getSinkReachable()) {
+        problems.add(
+            WORKER_NOT_PAYING.saying(
+                "worker %s has had a step unpaid for %d s. Check its load, and its link to the sink",
+                worker.getId(), worker.getOverdueMs() / 1000));
+      }
     }
     if (zone.getFailed() > 0) {
       problems.add(JOBS_FAILED.saying("%s failed. See `custody job list`", jobs(zone.getFailed())));

@@ -22,6 +22,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     CANNOT_SIGN(Severity.FAILING),
     SINK_UNREACHABLE(Severity.FAILING),
     NO_WORKER(Severity.FAILING),
+    WORKER_NOT_PAYING(Severity.FAILING),
     JOBS_FAILED(Severity.FAILING),
     TRANSFER_STUCK(Severity.FAILING),
     REPLICA_DOWN(Severity.WARNING),

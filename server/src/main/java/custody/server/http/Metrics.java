@@ -130,7 +130,9 @@ final class Metrics {
     out.gauge("jobs_held", "Jobs that the zone holds.", zone.getHeld());
     out.gauge("jobs_running", "Jobs that a worker runs.", zone.getRunning());
     out.gauge(
-        "jobs_without_worker", "Jobs of a kind that no live worker has.", zone.getWithoutWorker());
+        "jobs_without_worker",
+        "Jobs that no live worker has the kind or room for.",
+        zone.getWithoutWorker());
     out.gauge("jobs_failed", "Jobs that threw, hung or were not deterministic.", zone.getFailed());
     out.gauge("jobs_disputed", "Jobs of which the sink holds another branch.", zone.getDisputed());
     out.gauge(

@@ -1,0 +1,118 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.client.CustodyClient;
+import custody.client.worker.Job;
+import custody.client.worker.Step;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A worker's process, as a service manager and its jobs see it. */
+@ExtendWith(Cluster.Shared.class)
+class WorkerProcessIT {
+  /** Ends its process at step 3, for as long as the file that its state names is there. */
+  public static final class Quitter implements Job {
+    @Override
+    public String kind() {
+      return "quitter";
+    }
+
+    @Override
+    @SuppressWarnings("SystemExitOutsideMain")
+    public Step step(ByteString state, long number) {
+      if (number == 3 && Files.exists(Path.of(state.toStringUtf8()))) {
+        System.exit(7);
+      }
+      return new Step.Continue(List.of(), state, Duration.ofMillis(100));
+    }
+  }
+
+  @Test
+  void aJobThatExitsIsHeldUntilItIsRetriedAndTheRestAreHandedOver(Cluster cluster)
+      throws IOException {
+    Path jar = jar(cluster.file("quitter.jar"));
+    Path flaw = Files.createFile(cluster.file("flaw"));
+    String health = freeAddress();
+    try (CustodyClient client = cluster.client();
+        var first = worker(cluster, jar, freeAddress())) {
+      create(cluster, "stayer", cluster.file("absent"));
+      eventually(() -> assertThat(client.sink().payments("stayer")).isNotEmpty());
+      create(cluster, "quitter", flaw);
+      first.await();
+      cluster.ok("job", "show", "quitter").says("failed", "ended its worker's process");
+
+      try (var second = worker(cluster, jar, health)) {
+        eventually(
+            () -> assertThat(get(health, "/metrics")).contains("worker_jobs{site=\"z02\"} 1"));
+        eventually(() -> assertThat(get(health, "/readyz")).isEqualTo("ok\n"));
+        cluster.run("job", "retry", "stayer").says("has not failed");
+
+        Files.delete(flaw);
+        cluster.ok("job", "retry", "quitter");
+        eventually(() -> assertThat(client.sink().payments("quitter")).hasSizeGreaterThan(3));
+        cluster.ok("lineage", "show", "stayer").says("left");
+        List.of("stayer", "quitter").forEach(job -> cluster.ok("job", "retire", job));
+        second.terminate();
+      }
+    }
+  }
+
+  private static Custody.Running worker(Cluster cluster, Path jar, String health) {
+    Path directory = cluster.home().resolve("z02/worker");
+    Path federation = cluster.home().resolve("federation.json");
+    return cluster
+        .custody()
+        .start(
+            "worker",
+            "--dir",
+            directory,
+            "--federation",
+            federation,
+            "--jobs",
+            jar,
+            "--health",
+            health);
+  }
+
+  private static void create(Cluster cluster, String job, Path state) {
+    cluster.ok("job", "create", job, "--zone", "z02", "--kind", "quitter", "--state", state);
+  }
+
+  private static Path jar(Path file) throws IOException {
+    String entry = Quitter.class.getName().replace('.', '/') + ".class";
+    try (var out = new JarOutputStream(Files.newOutputStream(file));
+        var in = Quitter.class.getResourceAsStream("/" + entry)) {
+      out.putNextEntry(new JarEntry(entry));
+      in.transferTo(out);
+      out.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
+      out.write(Quitter.class.getName().getBytes(UTF_8));
+    }
+    return file;
+  }
+
+  private static String freeAddress() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return "127.0.0.1:" + socket.getLocalPort();
+    }
+  }
+
+  private static String get(String address, String path) throws IOException {
+    try (var in = URI.create("http://" + address + path).toURL().openStream()) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package custody.client.worker;
+
+import custody.api.JobReport;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/** Offers states to the zone in turn, at a pace that leaves its log free for moves. */
+final class Checkpoints {
+  static final long EVERY_STEPS = 100;
+  static final long BYTES_PER_MS = 2 << 10;
+
+  private static final long BURST_BYTES = 1000 * BYTES_PER_MS;
+
+  private final SequencedSet<Run> due = new LinkedHashSet<>();
+  private long creditBytes = BURST_BYTES;
+  private long creditedMs;
+
+  void onConfirmed(Run run) {
+    if (run.step - run.checkpointedStep >= EVERY_STEPS && !run.receipt.isEmpty()) {
+      due.add(run);
+    }
+  }
+
+  void cancel(Run run) {
+    if (!due.isEmpty()) {
+      due.remove(run);
+    }
+  }
+
+  void offer(ZoneReports zone, long nowMs) {
+    creditBytes = Math.min(BURST_BYTES, creditBytes + (nowMs - creditedMs) * BYTES_PER_MS);
+    creditedMs = nowMs;
+    while (creditBytes > 0 && !due.isEmpty() && zone.isConnected()) {
+      Run run = due.removeFirst();
+      JobReport report = run.reportWithState(JobReport.Event.CHECKPOINT).build();
+      zone.add(report);
+      creditBytes -= report.getSerializedSize();
+      run.checkpointedStep = run.step;
+    }
+  }
+}

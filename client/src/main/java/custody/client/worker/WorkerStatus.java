@@ -1,0 +1,27 @@
+package custody.client.worker;
+
+/**
+ * How a worker fares.
+ *
+ * @param jobs all that it has, failed ones included
+ * @param usedBytes what they take of {@code roomBytes}
+ * @param paidSteps since it started
+ * @param overdueMs how long its oldest due step has waited to be paid
+ * @param unreachableShards the sink's shards that do not answer it
+ */
+public record WorkerStatus(
+    int jobs,
+    int failedJobs,
+    long usedBytes,
+    long roomBytes,
+    long paidSteps,
+    long overdueMs,
+    boolean reachesZone,
+    int unreachableShards,
+    boolean leaving) {
+
+  /** Whether it can take jobs and pay them. */
+  public boolean isReady() {
+    return reachesZone && unreachableShards == 0 && !leaving;
+  }
+}

@@ -1,0 +1,120 @@
+package custody.client.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.JobReport;
+import custody.api.Order;
+import custody.api.Replies;
+import custody.api.Reply;
+import custody.api.WriteReply;
+import custody.api.Written;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a worker may hold and send while the sink is slow or its jobs are big. */
+class WorkerLimitsTest {
+  private static final ByteString BIG = ByteString.copyFrom(new byte[1 << 20]);
+
+  private final List<Long> computed = new ArrayList<>();
+  private final Bench bench =
+      new Bench(
+          new ScriptedJob(
+              Counter.KIND,
+              (state, number) -> {
+                computed.add(number);
+                ByteString next = ByteString.copyFrom(state.asReadOnlyByteBuffer());
+                return new Step.Continue(Counter.pay(1), next, Duration.ofMillis(10));
+              }));
+
+  @Test
+  void whileTheSinkIsDownOnlyAWindowOfStepsIsComputed() {
+    bench.core.onSinkDisconnected(0);
+    List<String> jobs = startBig(200);
+    bench.computeAll();
+    bench.skip(60_000);
+    // Each job's first step is computed twice.
+    assertThat(computed.size() / 2).isBetween(1, 32);
+    assertThat(bench.core.status(bench.nowMs).overdueMs()).isEqualTo(60_000);
+
+    bench.core.onSinkConnected(0);
+    bench.runFor(0);
+    assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) >= 1);
+  }
+
+  @Test
+  void bigCheckpointsKeepToTheirPaceAndEachJobGetsItsTurn() {
+    List<String> jobs = startBig(8);
+    bench.runFor(1100);
+    assertThat(bench.reports(JobReport.Event.CHECKPOINT)).hasSizeBetween(1, 3);
+    bench.job = new ScriptedJob(Counter.KIND, (state, _) -> asleep(state));
+    bench.runFor(4000);
+    assertThat(bench.reports(JobReport.Event.CHECKPOINT))
+        .extracting(JobReport::getJob)
+        .containsExactlyElementsOf(jobs);
+  }
+
+  @Test
+  void aWriteThatCameBeforeItsEpochIsRepeatedAtOnceAndThenLessOftenButNotComputedAgain() {
+    startBig(1);
+    bench.computeAll();
+    computed.clear();
+    var sentAtMs = new ArrayList<Long>();
+    while (sentAtMs.size() < 5) {
+      if (bench.toSink.isEmpty()) {
+        bench.skip(bench.core.nextPollMs() - bench.nowMs);
+        continue;
+      }
+      sentAtMs.add(bench.nowMs);
+      var notYet =
+          WriteReply.newBuilder()
+              .addResults(Written.newBuilder().setResult(Written.Result.NOT_YET));
+      var reply = Reply.newBuilder().setId(bench.toSink.removeFirst().getRequests(0).getId());
+      bench.core.onReplies(
+          0, Replies.newBuilder().addReplies(reply.setWrite(notYet)).build(), bench.nowMs);
+      bench.poll();
+    }
+    assertThat(sentAtMs).containsExactly(0L, 0L, 50L, 150L, 350L);
+    assertThat(bench.tasks).isEmpty();
+    assertThat(computed).isEmpty();
+  }
+
+  @Test
+  void aTrialCoversTheStepAfterAReplayAndWaitsForNoSink() {
+    Order start = Orders.start("j", 2, 0, 3);
+    bench.order(start.toBuilder().setStart(start.getStart().toBuilder().setTrial(true)).build());
+    assertThat(bench.reports(JobReport.Event.TRIED)).isEmpty();
+    bench.compute();
+    assertThat(computed).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(bench.reports(JobReport.Event.TRIED)).hasSize(1);
+  }
+
+  @Test
+  void anIdleWorkerNoticesASilentSink() {
+    bench.runFor(10_000);
+    assertThat(bench.core.status(bench.nowMs).isReady()).isTrue();
+    bench.answersProbes = false;
+    bench.runFor(SinkWrites.PROBE_EVERY_MS + SinkWrites.UNREACHABLE_AFTER_MS);
+    assertThat(bench.core.status(bench.nowMs).unreachableShards()).isOne();
+    bench.answersProbes = true;
+    bench.runFor(SinkWrites.PROBE_EVERY_MS);
+    assertThat(bench.core.status(bench.nowMs).isReady()).isTrue();
+  }
+
+  private static Step asleep(ByteString state) {
+    return new Step.Continue(Counter.pay(1), state, Duration.ofDays(1));
+  }
+
+  private List<String> startBig(int count) {
+    List<String> jobs = IntStream.range(0, count).mapToObj(i -> "big-" + i).toList();
+    for (String job : jobs) {
+      bench.sink.open(job, 1);
+      Order start = Orders.start(job, 1, 0, 0);
+      bench.order(start.toBuilder().setStart(start.getStart().toBuilder().setState(BIG)).build());
+    }
+    return jobs;
+  }
+}

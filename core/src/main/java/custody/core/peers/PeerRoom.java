@@ -1,0 +1,68 @@
+package custody.core.peers;
+
+import custody.api.Footprint;
+import custody.api.Room;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What another zone's workers can still take: what it last said, less what has been sent since. */
+public final class PeerRoom {
+  /** Until it has said, nothing is held against it. */
+  private static final long UNKNOWN_BYTES = 1L << 48;
+
+  private @Nullable List<Room> rooms;
+  private long onTheWayBytes;
+  private long spentBytes;
+
+  /** Jobs that still have no verdict may be counted twice, which errs on the safe side. */
+  void onHeard(List<Room> said) {
+    rooms = said;
+    spentBytes = onTheWayBytes;
+  }
+
+  public void onSent(int stateBytes) {
+    onTheWayBytes += Footprint.of(stateBytes);
+    spentBytes += Footprint.of(stateBytes);
+  }
+
+  public void onDecided(int stateBytes) {
+    onTheWayBytes -= Footprint.of(stateBytes);
+  }
+
+  public boolean hasNoWorker() {
+    return rooms != null && rooms.isEmpty();
+  }
+
+  /** Whether it has said that a worker has this kind. */
+  public boolean runs(String kind) {
+    for (Room room : rooms == null ? List.<Room>of() : rooms) {
+      if (takes(room, kind)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it has said that it has workers, and that none has this kind. */
+  public boolean lacks(String kind) {
+    return rooms != null && !rooms.isEmpty() && !runs(kind);
+  }
+
+  /** For jobs of this kind or, with null, of any. */
+  public long freeBytes(@Nullable String kind) {
+    if (rooms == null) {
+      return UNKNOWN_BYTES;
+    }
+    long bytes = 0;
+    for (Room room : rooms) {
+      if (kind == null || takes(room, kind)) {
+        bytes = Math.min(UNKNOWN_BYTES, bytes + Math.clamp(room.getFreeBytes(), 0, UNKNOWN_BYTES));
+      }
+    }
+    return Math.max(0, bytes - spentBytes);
+  }
+
+  private static boolean takes(Room room, String kind) {
+    return room.getKindsCount() == 0 || room.getKindsList().contains(kind);
+  }
+}

@@ -1,0 +1,250 @@
+package custody.core.workers;
+
+import custody.api.Footprint;
+import custody.core.log.Checkpoint;
+import custody.core.log.Command;
+import custody.core.rows.JobRow;
+import custody.core.zone.Confirmations;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Takes jobs, with their states, from a worker that is leaving, cannot pay or has too many. */
+final class Handovers {
+  /** Workers lose and find a sink that restarts at slightly different times. */
+  static final int CUT_OFF_FOR_MS = 3000;
+
+  /** Jobs are evened out only after this long without a change. Each mishap doubles it. */
+  static final int CALM_MS = 5000;
+
+  private static final int MOST_DOUBLINGS = 7;
+  private static final int FORGET_MISHAPS_MS = 30 * 60_000;
+
+  /** Each job that changes hands costs a signed record, so a small difference is left alone. */
+  private static final double UNEVEN = 1.25;
+
+  private static final long UNEVEN_BYTES = 16 * Footprint.JOB_BYTES;
+  private static final int RUN_JOBS = 256;
+  private static final int RUN_BYTES = 2 << 20;
+
+  private enum Cause {
+    LEAVING("left", 8, 0),
+    CUT_OFF("could not reach the sink", 8, 0),
+    UNEVEN("had more than its share", 1, 250);
+
+    final String reason;
+    final int runsAtOnce;
+    final int pauseMs;
+
+    Cause(String reason, int runsAtOnce, int pauseMs) {
+      this.reason = reason;
+      this.runsAtOnce = runsAtOnce;
+      this.pauseMs = pauseMs;
+    }
+  }
+
+  /** One pass over a worker's jobs. */
+  private static final class Pass {
+    final Cause cause;
+    final Queue<String> jobs;
+    int runs;
+    long nextRunMs = Long.MIN_VALUE;
+
+    Pass(Cause cause, Queue<String> jobs) {
+      this.cause = cause;
+      this.jobs = jobs;
+    }
+  }
+
+  private final WorkerPool pool;
+  private final Scheduler scheduler;
+  private final Map<WorkerLink, Pass> passes = new LinkedHashMap<>();
+  private long changedMs;
+  private long mishapMs;
+  private int mishaps;
+
+  Handovers(WorkerPool pool, Scheduler scheduler) {
+    this.pool = pool;
+    this.scheduler = scheduler;
+    this.changedMs = nowMs();
+  }
+
+  /** A mishap is a change that nobody asked for. */
+  void onChange(boolean mishap) {
+    changedMs = nowMs();
+    if (mishap) {
+      mishaps = Math.min(mishaps + 1, MOST_DOUBLINGS);
+      mishapMs = changedMs;
+    }
+  }
+
+  void tick() {
+    long nowMs = nowMs();
+    mishaps = nowMs - mishapMs > FORGET_MISHAPS_MS ? 0 : mishaps;
+    List<WorkerLink> ready =
+        pool.all().stream().filter(it -> it.isReady() && pool.isLive(it) && !it.leaving).toList();
+    for (WorkerLink worker : ready) {
+      if (worker.handicap() == 0
+          || passes.containsKey(worker)
+          || ready.stream()
+              .noneMatch(other -> paysBetter(other, worker) && shareAKind(worker, other))) {
+        worker.fitMs = nowMs;
+      } else if (nowMs - Math.max(worker.fitMs, changedMs) >= CUT_OFF_FOR_MS && worker.jobs > 0) {
+        begin(worker, Cause.CUT_OFF);
+      }
+    }
+    if (passes.isEmpty() && nowMs - changedMs >= (long) CALM_MS << mishaps) {
+      changedMs = nowMs;
+      evenOut(ready);
+    }
+  }
+
+  void flush() {
+    for (WorkerLink worker : pool.all()) {
+      if (worker.leaving && worker.isReady() && !worker.changing && !passes.containsKey(worker)) {
+        seeOff(worker);
+      }
+    }
+    passes.entrySet().removeIf(each -> isOver(each.getKey(), each.getValue()));
+  }
+
+  private void seeOff(WorkerLink worker) {
+    if (!pool.isLive(worker)) {
+      worker.dismiss();
+    } else if (worker.jobs == 0) {
+      pool.drop(worker);
+    } else {
+      begin(worker, Cause.LEAVING);
+    }
+  }
+
+  /** A zone that is being drained is left as it is. */
+  private void evenOut(List<WorkerLink> ready) {
+    for (WorkerLink worker : ready) {
+      if (!pool.state.isClosed()
+          && ready.stream()
+              .anyMatch(other -> isUneven(worker, other) && shareAKind(worker, other))) {
+        begin(worker, Cause.UNEVEN);
+      }
+    }
+  }
+
+  /** A worker that states no room does not say what it reaches either. */
+  private static boolean paysBetter(WorkerLink one, WorkerLink other) {
+    return one.load.statesRoom() && one.handicap() < other.handicap();
+  }
+
+  private static boolean isUneven(WorkerLink from, WorkerLink to) {
+    return mayEvenOut(from, to)
+        && from.load.shareWith(-UNEVEN_BYTES) > UNEVEN * to.load.shareWith(0);
+  }
+
+  /** A worker that states no room may be one whose states the zone cannot store. */
+  private static boolean mayEvenOut(WorkerLink from, WorkerLink to) {
+    return from.load.statesRoom() && to.load.statesRoom() && to.handicap() == 0;
+  }
+
+  private static boolean shareAKind(WorkerLink one, WorkerLink other) {
+    return one.kinds.stream().anyMatch(other.kinds::contains);
+  }
+
+  private void begin(WorkerLink worker, Cause cause) {
+    passes.put(worker, new Pass(cause, scheduler.placements.jobsOf(worker)));
+  }
+
+  private boolean isOver(WorkerLink from, Pass pass) {
+    if (!pool.isLive(from) || (from.leaving && pass.cause != Cause.LEAVING)) {
+      pass.jobs.clear();
+    }
+    int places = pass.cause.runsAtOnce - pass.runs;
+    for (; places > 0 && !pass.jobs.isEmpty() && nowMs() >= pass.nextRunMs; places--) {
+      startRun(from, pass);
+    }
+    return pass.jobs.isEmpty() && pass.runs == 0;
+  }
+
+  private void startRun(WorkerLink from, Pass pass) {
+    var jobs = new ArrayList<String>();
+    var rows = new ArrayList<JobRow>();
+    var heirs = new ArrayList<String>();
+    long bytes = 0;
+    for (int seen = 0; seen < RUN_JOBS && bytes < RUN_BYTES && !pass.jobs.isEmpty(); seen++) {
+      String job = pass.jobs.remove();
+      Placement placement = scheduler.placements.get(job);
+      if (placement == null || !placement.worker.equals(from) || scheduler.isBusy(job)) {
+        continue;
+      }
+      JobRow row = scheduler.row(job);
+      WorkerLink heir = Confirmations.hasRoom(row) ? heir(row, placement, pass.cause, bytes) : null;
+      // With no heir, a leaving worker's state is still stored, which spares the next a replay.
+      if (heir != null || pass.cause == Cause.LEAVING) {
+        jobs.add(job);
+        rows.add(row);
+        heirs.add(heir == null ? "" : heir.id);
+        bytes += placement.bytes;
+      }
+      if (heir != null) {
+        heir.load.promise(placement.bytes);
+      }
+    }
+    pass.nextRunMs = nowMs() + pass.cause.pauseMs;
+    if (!jobs.isEmpty()) {
+      pass.runs++;
+      scheduler.stop(jobs, run -> log(pass, run, rows, heirs));
+    }
+  }
+
+  private @Nullable WorkerLink heir(JobRow row, Placement placement, Cause cause, long shedBytes) {
+    WorkerLink from = placement.worker;
+    WorkerLink to = pool.best(row.getHead().getKind(), placement.bytes, from);
+    if (to == null) {
+      return null;
+    }
+    boolean gains =
+        switch (cause) {
+          case LEAVING -> true;
+          case CUT_OFF -> paysBetter(to, from);
+          case UNEVEN ->
+              mayEvenOut(from, to)
+                  && !placement.hasFailed()
+                  && to.load.shareWith(placement.bytes)
+                      <= from.load.shareWith(-shedBytes - placement.bytes);
+        };
+    return gains ? to : null;
+  }
+
+  private void log(Pass pass, StoppedRun run, List<JobRow> rows, List<String> heirs) {
+    var commands = new ArrayList<Command.Builder>();
+    for (int i = 0; i < rows.size(); i++) {
+      Checkpoint checkpoint = run.checkpoints[i];
+      if (checkpoint.getStep() > 0) {
+        commands.add(Stops.storing(rows.get(i), checkpoint));
+      }
+      // A move may have asked for the job meanwhile, and it names this epoch.
+      if (!heirs.get(i).isEmpty() && scheduler.stops.isIn(run.jobs().get(i), run)) {
+        commands.add(scheduler.assignment(rows.get(i), heirs.get(i), pass.cause.reason));
+      }
+    }
+    if (commands.isEmpty()) {
+      end(pass, run);
+      return;
+    }
+    Command.Builder last = commands.removeLast();
+    commands.forEach(command -> pool.proposals.submitBulk(command, _ -> {}));
+    pool.proposals.submitBulk(last, _ -> end(pass, run));
+  }
+
+  private void end(Pass pass, StoppedRun run) {
+    scheduler.release(run);
+    if (--pass.runs == 0 && pass.jobs.isEmpty() && pass.cause == Cause.CUT_OFF) {
+      onChange(true);
+    }
+  }
+
+  private long nowMs() {
+    return pool.host.monotonicMs();
+  }
+}

@@ -1,0 +1,85 @@
+package custody.core.workers;
+
+import custody.api.Inventory;
+
+/** How full one worker is, in bytes of {@link custody.api.Footprint}. */
+final class Load {
+  /** Jobs are spread as if a worker that states no room had this much. */
+  private static final long USUAL_ROOM_BYTES = 700L << 20;
+
+  private static final long MOST_BYTES = 1L << 48;
+
+  private long roomBytes;
+  private long placedBytes;
+  private long startedBytes;
+
+  /** By how much its states have grown since the zone stored them. */
+  private long grownBytes;
+
+  /** For jobs that it was chosen for, in commands that have yet to be applied. */
+  private long promisedBytes;
+
+  private long newlyPromisedBytes;
+
+  boolean statesRoom() {
+    return roomBytes > 0;
+  }
+
+  long roomBytes() {
+    return roomBytes;
+  }
+
+  long usedBytes() {
+    return Math.max(0, placedBytes + grownBytes);
+  }
+
+  /** What is left of this share of its room, once promises are kept. */
+  long freeBytes(int percent) {
+    return statesRoom() ? roomBytes / 100 * percent - usedBytes() - promisedBytes : MOST_BYTES;
+  }
+
+  boolean canPlace(long bytes) {
+    return !statesRoom() || usedBytes() + bytes <= roomBytes;
+  }
+
+  /** How full it would be with so many bytes more. */
+  double shareWith(long bytes) {
+    return (double) (usedBytes() + promisedBytes + bytes)
+        / (statesRoom() ? roomBytes : USUAL_ROOM_BYTES);
+  }
+
+  void setRoom(Inventory inventory) {
+    roomBytes = Math.clamp(inventory.getRoomBytes(), 0, MOST_BYTES);
+  }
+
+  /** Call this only while the worker has obeyed every order, so that both count the same jobs. */
+  void setUsed(Inventory inventory) {
+    grownBytes =
+        statesRoom() ? Math.clamp(inventory.getUsedBytes(), 0, MOST_BYTES) - startedBytes : 0;
+  }
+
+  void promise(long bytes) {
+    promisedBytes += bytes;
+    newlyPromisedBytes += bytes;
+  }
+
+  /** Forgets what was promised before the last call, since a command may have been refused. */
+  void expirePromises() {
+    promisedBytes = Math.min(promisedBytes, newlyPromisedBytes);
+    newlyPromisedBytes = 0;
+  }
+
+  void onPlaced(long bytes) {
+    placedBytes += bytes;
+    promisedBytes = Math.max(0, promisedBytes - bytes);
+  }
+
+  void onStarted(long bytes) {
+    startedBytes += bytes;
+  }
+
+  void onRemoved(long bytes, boolean started) {
+    placedBytes -= bytes;
+    startedBytes -= started ? bytes : 0;
+  }
+}

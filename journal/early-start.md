@@ -1,0 +1,40 @@
+# Starting a job before the sink has its Admit
+
+**Problem.** After a move a job paid nothing until the receiver had sent its Admit to the sink and heard back, and its worker had
+written: three crossings of a link of up to 340 ms, where one would do. A prototype of 20 lines had cut the median blackout from 320 to 147 ms.
+
+## When it is safe
+
+Money never depended on the wait, since the sink checks epoch, opening record and step in one action. What the wait gave was that two workers
+never run a job at once, unless the sink has fenced one.
+
+| Rule | In the model, `lab/models` (`start.cc`) |
+| --- | --- |
+| Always start on the Admit | Pays once, but a silent worker runs on beside the new one |
+| Start if the sender's worker answered a Stop | A zombie of an earlier epoch, whose Reassign the sink lacks, runs on. So may a worker that answered an earlier Stop and was started again |
+| **Start if it answered the latest Stop, and the sink had the sender's opening record** | Holds |
+
+A Stop carries a token that its answer repeats. Counting answers in order would need no field, but an answer can cross from an old stream or term.
+A worker that repeats no token, as those of 0.2.0 do not, simply gets the old wait. The fact goes into the log with the Seal and travels in the parcel,
+so it outlives either leader.
+
+## The write that comes first
+
+The Admit needs its signatures before it leaves, so the write often overtakes it. Refusing it would cost the round trip that was just saved. The sink's leader
+holds the request until its epochs have opened, for 250 ms at most, and then treats it like any other. Holding decides nothing, so it needs no proof.
+
+A write that has waited in vain is answered without being logged, since a zone that is cut off from the sink may have thousands. The worker
+sends it again at once, and then backs off. It used to sleep until its next 50 ms alarm and compute the step again.
+
+## What it gained
+
+One machine of 8 cores ran three zones, the sink and the drill, with 100 ms round trips on every link and 40 moves a second. So no first payment can take less than 100 ms. Each
+row is one run of the same build, with and without the rule.
+
+| From the job's stop, in ms | Blackout p50 / p99 | First payment p50 / p99 | Jobs that were due |
+| --- | --- | --- | --- |
+| Waiting for the sink | 181 / 321 | 229 / 386 | 1,253 |
+| Early start | 67 / 109 | 126 / 194 | 101 |
+
+Fewer jobs are due by the time that they can step because that time is sooner, so the second p99 rests on few. The handoff's own overhead in these runs was 66 to 72 ms at p99,
+which is most of what is left above the two trips. A first try, with 6,000 payments and 125 moves a second, saturated the machine: 347 / 729 ms before, and 171 / 355 after.

@@ -1,0 +1,236 @@
+package custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainPlan;
+import custody.api.Footprint;
+import custody.api.Inventory;
+import custody.api.JobInfo;
+import custody.api.MoveReply;
+import custody.api.RecordType;
+import custody.api.Request;
+import custody.api.RetryJobRequest;
+import custody.api.StartDrainRequest;
+import custody.api.WorkerReport;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Which worker, and which zone, gets a job; and when it changes hands. */
+final class WorkerPoolTest extends Script {
+  private static final long TEN_JOBS = 10 * Footprint.of(100);
+
+  @Test
+  void aWorkerThatLeavesHandsOverItsJobsAndTheirStatesAtOnce() {
+    List<String> jobs = createJobs(z1, "eu", 30, 200);
+    SimulatedWorker old = worker(z1);
+    z1.addWorker();
+    seconds(2);
+    old.leave();
+    within(300, () -> old.isKilled() && jobs.stream().allMatch(job -> worker(z1).epochOf(job) > 1));
+    worker(z1).pause();
+    assertThat(z1.operator.move(jobs.getFirst(), "z2").outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    assertThat(world.lineages.of(jobs.getFirst()))
+        .filteredOn(record -> record.getType() == RecordType.SEAL)
+        .allMatch(seal -> seal.getStep() >= 5);
+  }
+
+  @Test
+  void theOnlyWorkerLeavesAtOnceAndItsSuccessorWaitsForNoTimeout() {
+    SimulatedWorker old = worker(z1);
+    old.leave();
+    within(200, old::isKilled);
+    z1.addWorker();
+    within(500, () -> worker(z1).epochOf(JOB) == 2);
+  }
+
+  @Test
+  void jobsEvenOutWhenAWorkerJoinsAndThenStay() {
+    createJobs(z1, "eu", 120, 5000);
+    z1.addWorker();
+    z1.addWorker();
+    seconds(20);
+    assertThat(z1.workers()).allMatch(worker -> worker.jobCount() >= 30);
+    long reassigned = countReassigns();
+    assertThat(reassigned).isLessThan(90);
+    seconds(60);
+    assertThat(countReassigns()).isEqualTo(reassigned);
+  }
+
+  @Test
+  void aWorkerThatCannotPayLosesItsJobsButNotIfNoneCan() {
+    SimulatedWorker first = worker(z1);
+    z1.addWorker();
+    seconds(2);
+    network.cut("z1", SINK);
+    seconds(30);
+    network.heal();
+    assertPaysIn(z1);
+    assertThat(countReassigns()).isZero();
+
+    first.cutFromSink();
+    within(10_000, () -> worker(z1).epochOf(JOB) == 2);
+    assertPaysIn(z1);
+    List<String> later = createJobs(z1, "eu", 40, 5000);
+    seconds(60);
+    assertThat(later).allMatch(job -> first.epochOf(job) == 0);
+  }
+
+  @Test
+  void workersThatReportSeldomDoNotTradeAJobForEver() {
+    z1.addWorker();
+    seconds(1);
+    for (SimulatedWorker worker : z1.workers()) {
+      worker.reportEvery(5000);
+      seconds(2);
+    }
+    seconds(90);
+    assertThat(countReassigns()).isBetween(1L, 3L);
+  }
+
+  @Test
+  void aJobThatKillsItsWorkersIsFoundAndHeldUntilItIsRetried() {
+    List<String> others = createJobs(z1, "eu", 600, 2000);
+    int deaths = 0;
+    for (int second = 0; second < 30; second++) {
+      if (z1.workers().isEmpty()) {
+        deaths++;
+        z1.addWorker();
+      }
+      worker(z1).dieOf(JOB);
+      seconds(1);
+    }
+    assertThat(deaths).isEqualTo(3);
+    z1.elect();
+    seconds(5);
+    assertThat(info(z1, JOB).getStatus()).isEqualTo(JobInfo.Status.FAILED);
+    assertThat(info(z1, JOB).getProblem()).contains("three workers died");
+    assertThat(others).allMatch(job -> worker(z1).epochOf(job) > 0);
+
+    worker(z1).dieOf("");
+    assertThat(retry(JOB)).isTrue();
+    assertPaysIn(z1);
+    assertThat(retry(JOB)).isFalse();
+  }
+
+  @Test
+  void workersThatDieTogetherGetNoJobBlamed() {
+    for (int i = 0; i < 3; i++) {
+      z1.addWorker();
+    }
+    seconds(2);
+    for (SimulatedWorker worker : z1.workers()) {
+      worker.kill();
+      world.time.runFor(300);
+    }
+    seconds(10);
+    z1.addWorker();
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aFailedJobIsRetriedOnTheSameWorker() {
+    worker(z1).setJob(WorkersTest.job((_, _) -> null));
+    until(() -> info(z1, JOB).getStatus() == JobInfo.Status.FAILED);
+    worker(z1).setJob(new PayingJob());
+    assertThat(retry(JOB)).isTrue();
+    assertPaysIn(z1);
+    assertThat(countReassigns()).isZero();
+  }
+
+  @Test
+  void noJobIsStoppedForAZoneThatLacksItsKind() {
+    replaceWorker(z2, inventory -> inventory.clearKinds().addKinds("other"));
+    MoveReply reply = z1.operator.move(JOB, "z2").await().getMove();
+    assertThat(reply.getDetail()).contains("no worker in z2 has the kind");
+    List<String> jobs = createJobs(z1, "eu", 20, 5000);
+    awaitEnd(z1, drain(z1));
+    assertThat(jobs).allMatch(z3.view()::holds);
+    assertThat(z2.view().countHeld()).isZero();
+  }
+
+  @Test
+  void aMoveWaitsUnsealedForAZoneWhoseWorkerIsAway() {
+    worker(z2).leave();
+    seconds(1);
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(5);
+    assertPaysIn(z1);
+    z2.addWorker();
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DONE);
+  }
+
+  @Test
+  void aDrainSendsNoMoreThanFitsAndNamesTheRest() {
+    replaceWorker(z2, inventory -> inventory.setRoomBytes(TEN_JOBS));
+    replaceWorker(z3, inventory -> inventory.setRoomBytes(TEN_JOBS));
+    createJobs(z1, "eu", 29, 5000);
+    var left = awaitEnd(z1, drain(z1)).getLeftJobsList();
+    assertThat(List.of(z2, z3)).allMatch(zone -> Math.abs(zone.view().countHeld() - 9) <= 1);
+    assertThat(left).hasSize((int) z1.view().countHeld());
+    assertThat(left).allMatch(job -> job.getReason().contains("no room"));
+    assertThat(count(RecordType.ABORT)).isZero();
+  }
+
+  @Test
+  void aDeadWorkersJobsWaitRatherThanOverfillAnother() {
+    SimulatedWorker big = worker(z1);
+    List<String> jobs = createJobs(z1, "eu", 29, 5000);
+    addWorker(z1, inventory -> inventory.setRoomBytes(TEN_JOBS));
+    big.kill();
+    seconds(10);
+    assertThat(worker(z1).jobCount()).isBetween(9, 11);
+    assertThat(jobs).anyMatch(job -> info(z1, job).getProblem().contains("no worker has room"));
+    z1.addWorker();
+  }
+
+  private String drain(SimulatedZone zone) {
+    var plan = DrainPlan.newBuilder().setId("all");
+    var start = StartDrainRequest.newBuilder().setPlan(plan);
+    zone.operator.call(Request.newBuilder().setStartDrain(start)).await();
+    return plan.getId();
+  }
+
+  private void replaceWorker(SimulatedZone zone, Consumer<Inventory.Builder> change) {
+    worker(zone).leave();
+    seconds(1);
+    addWorker(zone, change);
+    seconds(2);
+  }
+
+  private static void addWorker(SimulatedZone zone, Consumer<Inventory.Builder> change) {
+    zone.addWorker();
+    worker(zone)
+        .setMistake(report -> {
+          WorkerReport.Builder changed = report.toBuilder();
+          if (report.hasInventory()) {
+            change.accept(changed.getInventoryBuilder());
+          }
+          return changed.build();
+        });
+  }
+
+  private boolean retry(String job) {
+    var request = Request.newBuilder().setRetryJob(RetryJobRequest.newBuilder().setJob(job));
+    return z1.operator.call(request).await().getRetryJob().getRetried();
+  }
+
+  private long countReassigns() {
+    return count(RecordType.REASSIGN);
+  }
+
+  private long count(RecordType type) {
+    return world.lineages.chains().stream()
+        .flatMap(chain -> chain.records().stream())
+        .filter(record -> record.record().getType() == type)
+        .count();
+  }
+
+  private static JobInfo info(SimulatedZone zone, String job) {
+    return zone.operator.getJob(job).await().getGetJob();
+  }
+
+  private static SimulatedWorker worker(SimulatedZone zone) {
+    return zone.workers().getLast();
+  }
+}
