@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class Advancer {
   private static final int STRANDED_SWEEP_MS = 1000;
 
+  /**
+   * A first try of this many jobs leaves out the Seals that its verdicts cite. Their sender took
+   * them to the sink at the same time as to this zone, and if they are late, the retry has them.
+   */
+  private static final int BACKLOG_JOBS = 64;
+
   /** Who hears what the sink says. */
   public interface Listener {
     /** The sink has taken records. The log may not say so yet. */
@@ -38,7 +44,11 @@ public final class Advancer {
   }
 
   /** A job whose records all lie below this size of the tree. */
-  private record Due(String job, long size) {}
+  private record Due(String job, long size, boolean isFirstTry) {
+    Due(String job, long size) {
+      this(job, size, false);
+    }
+  }
 
   private final Term term;
   private final Shards shards;
@@ -71,7 +81,7 @@ public final class Advancer {
 
   /** Call it for each job that an entry gave new records. */
   public void add(String job) {
-    outbox.add(new Due(job, term.state().archive().tree().size()));
+    outbox.add(new Due(job, term.state().archive().tree().size(), true));
   }
 
   public void tick() {
@@ -115,7 +125,7 @@ public final class Advancer {
     if (certificate == null || line.getFirst().size() > certificate.getSize()) {
       return null;
     }
-    var batch = new Batch(certificate);
+    var batch = new Batch(certificate, line.size() >= BACKLOG_JOBS);
     while (!line.isEmpty() && batch.takes(line.getFirst())) {
       batch.add(line.removeFirst());
     }
@@ -137,8 +147,12 @@ public final class Advancer {
     /** The hash of each job's last record here. The sink may take only the ones before it. */
     final Set<ByteString> awaited = new HashSet<>();
 
-    Batch(Certificate certificate) {
+    final boolean isBacklog;
+    boolean lacksSeals;
+
+    Batch(Certificate certificate, boolean isBacklog) {
       this.certificate = certificate;
+      this.isBacklog = isBacklog;
     }
 
     /** One entry's jobs go together, since cutting a peer's bundle means hashing it again. */
@@ -152,7 +166,12 @@ public final class Advancer {
     /** Records that the certificate does not cover are due again, from their own entry. */
     void add(Due due) {
       ByteString last = null;
-      for (Unconfirmed record : term.jobs().get(due.job()).getUnconfirmedList()) {
+      List<Unconfirmed> records = term.jobs().get(due.job()).getUnconfirmedList();
+      if (isBacklog && due.isFirstTry() && areSealAndVerdict(records)) {
+        records = records.subList(1, 2);
+        lacksSeals = true;
+      }
+      for (Unconfirmed record : records) {
         if (!Archive.covers(certificate, record.getPlace())) {
           break;
         }
@@ -166,7 +185,7 @@ public final class Advancer {
         }
       }
       if (last != null) {
-        jobs.add(due);
+        jobs.add(new Due(due.job(), due.size()));
         awaited.add(last);
       }
     }
@@ -181,8 +200,8 @@ public final class Advancer {
           term.jobs().onTaken(answer);
           listener.onTaken(answer);
           closeIfMovedOn(answer);
-        } else if (isFinal(answer) && !said.relayed()) {
-          // Only the sink itself may put a job in dispute, or strand it.
+        } else if (isFinal(answer) && !said.relayed() && !lacksSeals) {
+          // Only the sink itself, having seen every record, may put a job in dispute or strand it.
           believed.addJobs(answer);
         }
       }
@@ -191,6 +210,12 @@ public final class Advancer {
       }
       return awaited.isEmpty();
     }
+  }
+
+  private static boolean areSealAndVerdict(List<Unconfirmed> records) {
+    return records.size() == 2
+        && records.getFirst().getPlace().getCopy() != 0
+        && records.getLast().getPlace().getCopy() == 0;
   }
 
   private static boolean isFinal(Advanced answer) {
