@@ -9,6 +9,7 @@ import custody.cli.evidence.PaymentsCommand;
 import custody.cli.evidence.VerifyCommand;
 import custody.cli.job.JobCommand;
 import custody.cli.job.MoveCommand;
+import custody.cli.ledger.LedgerCommand;
 import custody.cli.local.DemoCommand;
 import custody.cli.local.DownCommand;
 import custody.cli.local.UpCommand;
@@ -64,6 +65,7 @@ public final class Main {
           FederationCommand.class,
           ReplicaCommand.class,
           KeysCommand.class,
+          LedgerCommand.class,
           ConsoleCommand.class,
           // Evidence
           LineageCommand.class,

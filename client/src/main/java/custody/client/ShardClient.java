@@ -1,5 +1,7 @@
 package custody.client;
 
+import custody.api.ArchivePaymentsReply;
+import custody.api.ArchivePaymentsRequest;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.HeadsReply;
@@ -14,6 +16,7 @@ import custody.api.SetSiteRequest;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -58,6 +61,13 @@ public final class ShardClient {
    */
   public Stream<Payment> paymentsAfter(long sequence) {
     return payments("", sequence);
+  }
+
+  /** Archives one file of the payments made before this time. The reply says if more are left. */
+  public CompletableFuture<ArchivePaymentsReply> archivePayments(Instant before) {
+    var archive =
+        ArchivePaymentsRequest.newBuilder().setBeforeMs(Math.max(0, before.toEpochMilli()));
+    return call(Request.newBuilder().setArchivePayments(archive), Reply::getArchivePayments);
   }
 
   public CompletableFuture<SetSiteReply> setSite(Site site) {

@@ -93,6 +93,7 @@ public final class SinkClient {
       total
           .setJobs(total.getJobs() + shard.getJobs())
           .setPayments(total.getPayments() + shard.getPayments())
+          .setArchived(total.getArchived() + shard.getArchived())
           .setStaleRejected(total.getStaleRejected() + shard.getStaleRejected())
           .setForksRefused(total.getForksRefused() + shard.getForksRefused())
           .setHalted(total.getHalted().isEmpty() ? shard.getHalted() : total.getHalted())

@@ -46,6 +46,14 @@ public final class Pages {
         .getItems((int) (index % itemsInPage));
   }
 
+  /** Deletes the pages whose items are all below {@code to}, given those below {@code from} are. */
+  public void deleteBelow(long from, long to) {
+    for (long number = from / itemsInPage; number < to / itemsInPage; number++) {
+      store.delete(Key.of(table, number));
+      recent.remove(number);
+    }
+  }
+
   private void writeLast() {
     if (changed) {
       store.put(Key.of(table, lastNumber), last.build());

@@ -23,8 +23,11 @@ public enum Setting {
   /** The sink's cache of jobs, which takes at most a third of the heap, and only as it fills. */
   JOB_CACHE_MIB(1024, 1);
 
-  /** The one setting that is not a number: the JDBC URL of a database that the sink feeds. */
+  /** Not a number: the JDBC URL of a database that the sink feeds. */
   public static final String LEDGER = "ledger";
+
+  /** Not a number: a directory for the sink's old payments, which all its replicas share. */
+  public static final String ARCHIVE = "archive";
 
   private final int byDefault;
   private final int least;
@@ -43,6 +46,7 @@ public enum Setting {
     var values = new EnumMap<Setting, Integer>(Setting.class);
     var unknown = new TreeSet<>(overrides.keySet());
     unknown.remove(LEDGER);
+    unknown.remove(ARCHIVE);
     for (Setting setting : values()) {
       String text = overrides.get(setting.toString());
       values.put(setting, text == null ? setting.byDefault : setting.parse(text));
@@ -50,12 +54,8 @@ public enum Setting {
     }
     if (!unknown.isEmpty()) {
       throw new IllegalArgumentException(
-          "there is no setting "
-              + unknown.first()
-              + "; use "
-              + LEDGER
-              + " or one of "
-              + values.keySet());
+          "there is no setting %s; use %s, %s or one of %s"
+              .formatted(unknown.first(), LEDGER, ARCHIVE, values.keySet()));
     }
     return values;
   }

@@ -33,6 +33,9 @@ public interface Store {
   /** Has the values that are deleted from this table leave every file within minutes. */
   default void purgeDeletedFrom(char table) {}
 
+  /** The same, given that all deletions so far were below a key. The rest is not rewritten. */
+  default void purgeDeletedFrom(char table, ByteString soFarBelow) {}
+
   /**
    * Lets the state machine keep changed rows in memory, so that a row which changes often is
    * written once. The writer puts them all. It is run between entries, before rows are stored, and

@@ -102,7 +102,7 @@ final class Compactor {
 
   private void purgeIfDue() {
     try {
-      if (rows.sincePurge().compareTo(retention.purgeAge()) > 0) {
+      if (rows.sincePurge().compareTo(retention.purgeEvery()) > 0) {
         rows.purge();
       }
       purging.set(false);

@@ -23,7 +23,12 @@ public interface Database {
   void delete(ByteString key);
 
   /** Has the values deleted from a table, which is a key's first byte, leave the disk promptly. */
-  void purgeDeletedFrom(char table);
+  default void purgeDeletedFrom(char table) {
+    purgeDeletedFrom(table, ByteString.copyFrom(new byte[] {(byte) (table + 1)}));
+  }
+
+  /** The same, given that all deletions so far were below a key. The rest is not rewritten. */
+  void purgeDeletedFrom(char table, ByteString soFarBelow);
 
   /**
    * Adds a writer of rows that the machine keeps in memory. It runs before each batch is stored.

@@ -17,4 +17,9 @@ record Retention(long logBytes, Duration logAge, Duration purgeAge) {
       new Retention(32 << 20, Duration.ofMinutes(1), Duration.ofSeconds(150));
   static final Retention WITHOUT_PURGE =
       new Retention(DEFAULT.logBytes, DEFAULT.logAge, ChronoUnit.MILLENNIA.getDuration());
+
+  /** Even where nothing is secret, rows that are deleted to make room must give it back. */
+  Duration purgeEvery() {
+    return purgeAge.compareTo(DEFAULT.purgeAge) < 0 ? purgeAge : DEFAULT.purgeAge;
+  }
 }

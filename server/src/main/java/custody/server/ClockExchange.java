@@ -1,8 +1,7 @@
 package custody.server;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import custody.core.log.ClockReading;
+import custody.core.log.SinkMessage;
 import custody.core.sink.Clocks;
 import custody.core.sink.SinkLeader;
 import java.time.Duration;
@@ -52,23 +51,21 @@ final class ClockExchange implements Clocks {
   @Override
   public void ask(long round) {
     var question = ClockReading.newBuilder().setTerm(term).setRound(round).build();
-    replicas().forEach(replica -> siblings.tell(replica, question));
+    replicas().forEach(replica -> tell(replica, question));
   }
 
-  void onMessage(int from, ByteString message) {
-    ClockReading reading;
-    try {
-      reading = ClockReading.parseFrom(message);
-    } catch (InvalidProtocolBufferException _) {
-      return;
-    }
+  void onMessage(int from, ClockReading reading) {
     long nowMs = System.currentTimeMillis();
     if (!reading.hasTimeMs()) {
-      siblings.tell(from, reading.toBuilder().setTimeMs(nowMs).build());
+      tell(from, reading.toBuilder().setTimeMs(nowMs).build());
     } else if (leader != null && reading.getTerm() == term) {
       leader.onClock(from, reading.getRound(), reading.getTimeMs());
       warnIfApart(from, reading.getTimeMs() - nowMs);
     }
+  }
+
+  private void tell(int replica, ClockReading reading) {
+    siblings.tell(replica, SinkMessage.newBuilder().setClock(reading).build());
   }
 
   private void warnIfApart(int replica, long aheadMs) {

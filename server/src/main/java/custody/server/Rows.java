@@ -36,6 +36,11 @@ record Rows(Database database) implements Store {
   }
 
   @Override
+  public void purgeDeletedFrom(char table, ByteString soFarBelow) {
+    database.purgeDeletedFrom(table, soFarBelow);
+  }
+
+  @Override
   public void holdBack(Runnable writer) {
     database.holdBack(writer);
   }

@@ -126,12 +126,7 @@ public final class Server implements AutoCloseable {
             loop,
             siblings ->
                 self.isOfSink()
-                    ? sink(
-                        Shard.named(site),
-                        federation,
-                        config.settings().get(Setting.LEDGER),
-                        settings,
-                        siblings)
+                    ? sink(Shard.named(site), federation, config.settings(), settings, siblings)
                     : new ZoneMachine(
                         site,
                         federation,
@@ -188,16 +183,22 @@ public final class Server implements AutoCloseable {
   private static Machine sink(
       Shard shard,
       Federation federation,
-      @Nullable String ledger,
+      Map<String, String> given,
       Map<Setting, Integer> settings,
       Siblings siblings) {
     long cacheBytes = (long) Setting.JOB_CACHE_MIB.in(settings) << 20;
+    String archive = given.get(Setting.ARCHIVE);
+    if (archive != null && !Path.of(archive).isAbsolute()) {
+      throw new IllegalArgumentException(
+          "archive is \"%s\"; give a directory's absolute path".formatted(archive));
+    }
     return new MigratingSink(
         new SinkMachine(
             shard,
             federation,
             Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3),
-            ledger,
+            given.get(Setting.LEDGER),
+            archive == null ? null : Path.of(archive),
             siblings));
   }
 

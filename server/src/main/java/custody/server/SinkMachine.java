@@ -3,19 +3,23 @@ package custody.server;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Federation;
 import custody.core.Committed;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Store;
 import custody.core.Trust;
+import custody.core.log.SinkMessage;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.core.sink.StoredLedger;
+import custody.server.archive.SharedArchive;
 import custody.server.postgres.Connector;
 import custody.server.postgres.FeedingLeader;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,7 @@ public final class SinkMachine implements Machine {
   private final Federation federation;
   private final long cacheBytes;
   private final ClockExchange clocks;
+  private final SharedArchive archive;
   private final @Nullable Connector database;
   private @Nullable SinkState state;
 
@@ -34,9 +39,11 @@ public final class SinkMachine implements Machine {
       Federation federation,
       long cacheBytes,
       @Nullable String databaseUrl,
+      @Nullable Path archive,
       Siblings siblings) {
     this.database = databaseUrl == null ? null : new Connector(databaseUrl);
     this.clocks = new ClockExchange(siblings);
+    this.archive = new SharedArchive(archive, shard.site(), siblings);
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -75,7 +82,12 @@ public final class SinkMachine implements Machine {
     new SecureRandom().nextBytes(secret);
     var leader =
         new SinkLeader(
-            requireNonNull(state), federation, host, clocks, ByteString.copyFrom(secret));
+            requireNonNull(state),
+            federation,
+            host,
+            clocks,
+            archive.filesFor(loop),
+            ByteString.copyFrom(secret));
     clocks.onLeading(term, leader);
     return database == null ? leader : new FeedingLeader(leader, database, loop);
   }
@@ -86,7 +98,17 @@ public final class SinkMachine implements Machine {
   }
 
   @Override
-  public void onMessage(int from, ByteString message) {
-    clocks.onMessage(from, message);
+  public void onMessage(int from, ByteString bytes) {
+    SinkMessage message;
+    try {
+      message = SinkMessage.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException _) {
+      return;
+    }
+    if (message.hasClock()) {
+      clocks.onMessage(from, message.getClock());
+    } else if (message.hasArchive()) {
+      archive.onMessage(from, message.getArchive());
+    }
   }
 }

@@ -90,7 +90,7 @@ class InboundTest {
         config,
         new Directory(federation),
         loop,
-        siblings -> new SinkMachine(Shard.WHOLE, federation, 1 << 20, null, siblings));
+        siblings -> new SinkMachine(Shard.WHOLE, federation, 1 << 20, null, null, siblings));
   }
 
   /** Its outcome is OK once it is accepted. */

@@ -1,7 +1,11 @@
 package custody.cli.e2e;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import custody.api.ArchivePaymentsReply;
+import custody.api.Caller;
 import custody.api.Site;
+import custody.client.CustodyClient;
+import custody.client.ShardClient;
 import custody.drill.ClusterLayout;
 import custody.drill.ClusterPlan;
 import custody.drill.Footprint;
@@ -10,8 +14,10 @@ import custody.drill.check.Spread;
 import custody.keys.SiteKeys;
 import custody.transport.FederationFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +27,9 @@ import java.util.stream.IntStream;
 
 /**
  * Loads a sink of three processes a shard, with the launcher's flags, from stand-ins for the zones.
- * Takes the launcher, an empty directory, the numbers of shards, zones and jobs, and then rates in
- * payments a second, each of which it offers for 20 s. The word "drain" in last place moves the
- * first zone's jobs to the second.
+ * Takes the launcher, an empty directory, the numbers of shards, zones and jobs, and then loads. A
+ * number offers so many payments a second for 20 s, "archive" archives them all, and "drain", in
+ * last place, moves the first zone's jobs to the second.
  */
 final class SinkBenchmark {
   private static final int SECONDS = 20;
@@ -49,10 +55,10 @@ final class SinkBenchmark {
     try {
       benchmark.start(args[0], layout, Integer.parseInt(args[4]));
       for (String load : List.of(args).subList(5, args.length)) {
-        if (load.equals("drain")) {
-          benchmark.drain(Integer.parseInt(args[4]) / plan.zones());
-        } else {
-          benchmark.offer(Integer.parseInt(load));
+        switch (load) {
+          case "drain" -> benchmark.drain(Integer.parseInt(args[4]) / plan.zones());
+          case "archive" -> benchmark.archive(layout);
+          default -> benchmark.offer(Integer.parseInt(load));
         }
       }
     } finally {
@@ -74,7 +80,11 @@ final class SinkBenchmark {
       Path home = layout.home(replica);
       replicas.add(
           new ProcessBuilder(
-                  launcher, "sink", "--dir=" + home, "--federation=" + layout.federationFile())
+                  launcher,
+                  "sink",
+                  "--dir=" + home,
+                  "--federation=" + layout.federationFile(),
+                  "--set=archive=" + Files.createDirectories(archiveIn(layout)))
               .redirectErrorStream(true)
               .redirectOutput(home.resolve("log").toFile())
               .start());
@@ -148,6 +158,42 @@ final class SinkBenchmark {
         seconds,
         (double) duringUs / jobs / plan.replicas(),
         (double) (cpuUs() - cpuUsBefore) / jobs / plan.replicas());
+  }
+
+  /** Then watches the disk come back, and reads the archive through the sink. */
+  private void archive(ClusterLayout layout) throws IOException {
+    String site = plan.shards().site(0);
+    Path rows = layout.home(Node.replica(site, 1)).resolve("data");
+    try (var client =
+        CustodyClient.open(
+            layout.federationFile(), layout.credentials(site, Caller.Role.OPERATOR))) {
+      ShardClient shard = client.sink().shard(site);
+      long beganNanos = System.nanoTime();
+      ArchivePaymentsReply reply;
+      do {
+        reply = CustodyClient.await(shard.archivePayments(Instant.now()));
+      } while (reply.getNext() == ArchivePaymentsReply.Next.MORE);
+      System.out.printf(
+          "Archived %,d payments in %.1f s, to %d MiB%n",
+          reply.getArchived(), secondsSince(beganNanos), mibIn(archiveIn(layout)));
+      beganNanos = System.nanoTime();
+      long read = shard.paymentsAfter(0).count();
+      System.out.printf("  read %,d back in %.1f s%n", read, secondsSince(beganNanos));
+    }
+    for (int minute = 0; minute <= 5; minute++) {
+      System.out.printf("  after %d min a replica has %d MiB%n", minute, mibIn(rows));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMinutes(minute < 5 ? 1 : 0));
+    }
+  }
+
+  private static Path archiveIn(ClusterLayout layout) {
+    return layout.federationFile().toAbsolutePath().resolveSibling("archive");
+  }
+
+  private static long mibIn(Path directory) throws IOException {
+    try (var paths = Files.walk(directory)) {
+      return paths.mapToLong(path -> path.toFile().length()).sum() >> 20;
+    }
   }
 
   private static CompletableFuture<Long> microsOf(CompletableFuture<?> call) {

@@ -221,7 +221,8 @@ final class StandInZone implements AutoCloseable {
         List<HashedRecord> seals = run.stream().map(index -> seal(index, to.name)).toList();
         var sealed = AdvanceRequest.newBuilder().addBundles(certified(seals));
         var admitted =
-            (System.getenv("WHOLE") != null ? sealed.clone() : AdvanceRequest.newBuilder()).addBundles(to.certified(seals.stream().map(to::admit).toList()));
+            AdvanceRequest.newBuilder()
+                .addBundles(to.certified(seals.stream().map(to::admit).toList()));
         runs.add(() -> sender.advance(sealed).thenCompose(_ -> receiver.advance(admitted)));
       }
     }

@@ -19,6 +19,14 @@ public final class Format1Ledger {
     return requireNonNull(store.get(Key.of(PAYMENTS, sequence), Payment.parser()));
   }
 
+  public static void deletePayment(Store store, long sequence) {
+    store.delete(Key.of(PAYMENTS, sequence));
+  }
+
+  public static void purgePayments(Store store, long deletedThrough) {
+    store.purgeDeletedFrom(PAYMENTS, Key.of(PAYMENTS, deletedThrough + 1));
+  }
+
   public static ByteString recordHash(Store store, String job, long position) {
     return requireNonNull(store.get(Key.of(HASHES, job, position), BytesValue.parser())).getValue();
   }

@@ -94,6 +94,13 @@ final class Calendar {
     return agreed;
   }
 
+  /**
+   * Whether a majority has been heard and does not agree, as opposed to not having answered yet.
+   */
+  boolean isInDispute() {
+    return reachedMs > 0 && !agreed;
+  }
+
   void onReading(int replica, long ofRound, long timeMs) {
     Reading known = readings.get(replica);
     if (timeMs > 0 && ofRound <= round && (known == null || known.round() < ofRound)) {

@@ -5,6 +5,8 @@ import custody.api.Mark;
 import custody.api.Payment;
 import custody.core.Refused;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Says which payments a database lacks. It holds a copy of the ledger, and decides nothing. */
 public final class Feed {
@@ -16,10 +18,17 @@ public final class Feed {
 
   private final Ledger ledger;
   private final MarkDesk marks;
+  private final ArchiveReader archive;
 
-  Feed(Ledger ledger, MarkDesk marks) {
+  Feed(Ledger ledger, MarkDesk marks, ArchiveReader archive) {
+    this.archive = archive;
     this.ledger = ledger;
     this.marks = marks;
+  }
+
+  /** Call it before each read. Goes on when the next payment is at hand, or says why it is not. */
+  public void prepare(long after, Consumer<Optional<Refused>> next) {
+    archive.prepare(ListPaymentsRequest.newBuilder().setAfter(after).build(), next);
   }
 
   /** Throws {@link Refused} if the cursor is not in this shard's history. */

@@ -57,7 +57,14 @@ final class Listings {
             return true;
           }
         };
-    visit(ledger, request, page);
+    try {
+      visit(ledger, request, page);
+    } catch (InArchive _) {
+      if (reply.getPaymentsCount() == 0) {
+        throw Refused.unavailable("these payments are in the archive; try again shortly");
+      }
+      reply.setNext(page.last);
+    }
     return reply;
   }
 

@@ -38,6 +38,7 @@ final class Payers {
 
   private final Steps steps;
   private final Calendar calendar;
+  private final ArchiveReader archive;
   private final Proposals<Reply.Builder> proposals;
   private final Barriers barriers;
   private final Queue<Screened> awaitingClocks = new ArrayDeque<>();
@@ -46,9 +47,15 @@ final class Payers {
   private final Line periodic = new Line();
   private long submittedBytes;
 
-  Payers(Steps steps, Calendar calendar, Proposals<Reply.Builder> proposals, Barriers barriers) {
+  Payers(
+      Steps steps,
+      Calendar calendar,
+      ArchiveReader archive,
+      Proposals<Reply.Builder> proposals,
+      Barriers barriers) {
     this.steps = steps;
     this.calendar = calendar;
+    this.archive = archive;
     this.proposals = proposals;
     this.barriers = barriers;
   }
@@ -81,7 +88,8 @@ final class Payers {
   private void submit(Waiting next) {
     submittedBytes += next.request().getSerializedSize();
     var screened =
-        new Screened(next, new Screening(steps, calendar, next.label().zone(), next.request()));
+        new Screened(
+            next, new Screening(steps, calendar, archive, next.label().zone(), next.request()));
     if (screened.screening().isReady()) {
       decide(screened);
     } else {

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.api.SinkJob;
 import custody.core.Key;
+import custody.core.Lru;
 import custody.core.Pages;
 import custody.core.Store;
+import custody.core.log.ArchiveFile;
 import custody.core.log.PaymentsRow;
 import custody.core.migration.Format1Ledger;
 import java.util.ArrayList;
@@ -14,19 +16,27 @@ import java.util.function.Predicate;
 
 /**
  * The payments in order of sequence, so that they are only ever appended, and cost the same however
- * many there are. Each links to its job's one before.
+ * many there are. Each links to its job's one before. The oldest may be only in the archive, and a
+ * read that needs one of those throws {@link InArchive} unless it is at hand.
  */
 public final class Payments {
   private static final ByteString EXTENT = Key.of('o');
   private static final char PAGES = 'q';
   private static final char MILESTONES = 'i';
+  private static final char FILES = 'a';
   private static final int IN_PAGE = 32;
+  private static final int AT_HAND_BYTES = 64 << 20;
+
+  /** Roughly what a payment's objects take beside its bytes. */
+  private static final int PARSED_BYTES = 600;
 
   private final Store store;
   private final Pages pages;
   private final Milestones milestones;
   private final PaymentsRow.Builder extent = PaymentsRow.newBuilder();
   private final HeldRow<PaymentsRow> storedExtent;
+  private final Lru<Long, Payment> atHand =
+      new Lru<>(AT_HAND_BYTES, payment -> PARSED_BYTES + payment.getSerializedSize());
 
   /** If there are no pages yet, the count is of payments that 0.2.0 wrote. */
   Payments(Store store, long count) {
@@ -36,6 +46,9 @@ public final class Payments {
         storedExtent.read(PaymentsRow.newBuilder().setLast(count).setUnpaged(count).build()));
     pages = new Pages(store, PAGES, IN_PAGE, extent.getLast() - extent.getUnpaged());
     milestones = new Milestones(store, MILESTONES);
+    if (freed() > 0) {
+      purgeFreed();
+    }
   }
 
   void add(Payment payment) {
@@ -45,10 +58,68 @@ public final class Payments {
     storedExtent.onChanged();
   }
 
+  long archived() {
+    return extent.getArchived();
+  }
+
+  long freed() {
+    return extent.getFreed();
+  }
+
+  /** Ignores a file that does not follow the last, so the archive has no gap. */
+  void addFile(ArchiveFile file) {
+    if (file.getFirst() == archived() + 1 && file.getLast() <= extent.getLast()) {
+      store.put(Key.of(FILES, file.getLast()), file);
+      extent.setArchived(file.getLast());
+      storedExtent.onChanged();
+    }
+  }
+
+  /** Frees no payment that is not in the archive. */
+  void free(long through) {
+    long from = freed();
+    long to = Math.clamp(through, from, archived());
+    long unpaged = extent.getUnpaged();
+    for (long sequence = from + 1; sequence <= Math.min(to, unpaged); sequence++) {
+      Format1Ledger.deletePayment(store, sequence);
+    }
+    pages.deleteBelow(Math.max(0, from - unpaged), Math.max(0, to - unpaged));
+    extent.setFreed(to);
+    storedExtent.onChanged();
+    if (from == 0 && to > 0) {
+      purgeFreed();
+    }
+  }
+
+  /** Deleted rows would otherwise take their room until a compaction happened to reach them. */
+  private void purgeFreed() {
+    Format1Ledger.purgePayments(store, Math.min(freed(), extent.getUnpaged()));
+    store.purgeDeletedFrom(
+        PAGES, Key.of(PAGES, Math.max(0, freed() - extent.getUnpaged()) / IN_PAGE));
+  }
+
+  /** Of a payment that is in the archive. */
+  ArchiveFile fileOf(long sequence) {
+    var found = new ArrayList<ArchiveFile>();
+    store.scan(
+        Key.of(FILES),
+        Key.of(FILES, sequence),
+        ArchiveFile.parser(),
+        (_, file) -> {
+          found.add(file);
+          return false;
+        });
+    return found.getFirst();
+  }
+
+  void keepAtHand(Payment archived) {
+    atHand.put(archived.getSequence(), archived);
+  }
+
   /** Visits those after a sequence, in order, until the visitor returns false. */
   void visit(long afterSequence, Predicate<Payment> visitor) {
     long sequence = afterSequence;
-    while (sequence < extent.getLast() && visitor.test(get(sequence + 1))) {
+    while (sequence < extent.getLast() && visitor.test(get(sequence + 1, 0))) {
       sequence++;
     }
   }
@@ -72,13 +143,20 @@ public final class Payments {
         end == job.getLastStep() ? job.getLastSequence() : milestones.link(job.getJob(), end);
     var payments = new ArrayList<Payment>();
     for (long at = end; at >= step; at--) {
-      payments.add(get(sequence));
+      payments.add(get(sequence, step));
       sequence = payments.getLast().getPreviousSequence();
     }
     return payments.reversed();
   }
 
-  private Payment get(long sequence) {
+  private Payment get(long sequence, long downToStep) {
+    if (sequence <= freed()) {
+      return atHand.get(
+          sequence,
+          _ -> {
+            throw new InArchive(sequence, downToStep);
+          });
+    }
     return sequence <= extent.getUnpaged()
         ? Format1Ledger.payment(store, sequence)
         : Store.parse(pages.get(sequence - extent.getUnpaged() - 1), Payment.parser());

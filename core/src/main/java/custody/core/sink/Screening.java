@@ -1,7 +1,6 @@
 package custody.core.sink;
 
 import custody.api.Effects;
-import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
@@ -14,8 +13,10 @@ import custody.core.Refused;
 import custody.core.log.Command;
 import custody.lineage.Hashes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +30,11 @@ final class Screening {
   /** A write with no hash may hold up its request for this long. */
   private static final long UNHASHED_WAIT_MS = 3000;
 
-  /** How many past payments show a job's pace. */
-  private static final int PACE_STEPS = 8;
-
   private static final class Item {
-    Write write;
+    final Write write;
     long dueMs;
     boolean needsAnchor;
+    boolean awaitsArchive;
     Written.@Nullable Builder answer;
 
     Item(Write write) {
@@ -49,16 +48,24 @@ final class Screening {
   private final Request request;
   private final List<Item> items = new ArrayList<>();
   private final long round;
-  private boolean altered;
+  private final Map<Long, Long> dueAfter = new HashMap<>();
 
-  Screening(Steps steps, Calendar calendar, String zone, Request request) {
+  Screening(Steps steps, Calendar calendar, ArchiveReader archive, String zone, Request request) {
     this.steps = steps;
     this.calendar = calendar;
     this.zone = zone;
     this.request = request;
     boolean needsClocks = calendar.isOld();
     for (Write write : request.getWrite().getWritesList()) {
-      Item item = screen(write);
+      var item = new Item(write);
+      SinkJob job = steps.job(write.getJob());
+      try {
+        screen(item, job);
+      } catch (InArchive missing) {
+        archive.fetch(missing.wanted(), _ -> {});
+        item.awaitsArchive = true;
+        item.answer = Steps.notYet(job);
+      }
       items.add(item);
       needsClocks |= item.needsAnchor || item.dueMs > calendar.reachedMs();
     }
@@ -86,10 +93,14 @@ final class Screening {
     if (logged.getWritesCount() == 0) {
       return null;
     }
-    boolean whole = !altered && logged.getWritesCount() == items.size();
+    boolean whole = logged.getWritesCount() == items.size();
     Request rest = whole ? request : request.toBuilder().setWrite(logged).build();
     Command.Builder command = SinkRequests.command(zone, rest);
-    command.getSinkCallBuilder().setCalendarMs(calendar.reachedMs()).setAnchorMs(anchorMs);
+    command
+        .getSinkCallBuilder()
+        .setCalendarMs(calendar.reachedMs())
+        .setAnchorMs(anchorMs)
+        .putAllDueAfter(dueAfter);
     return command;
   }
 
@@ -102,6 +113,8 @@ final class Screening {
       complete(item.write, written);
       if (Steps.isHashed(item.write)) {
         reply.addResults(written);
+      } else if (item.awaitsArchive) {
+        return Refused.unavailable("a step of " + item.write.getJob() + " is archived").reply();
       } else if (written.getResult() == Result.EARLY && written.getWaitMs() <= UNHASHED_WAIT_MS) {
         return Refused.unavailable("a step of " + item.write.getJob() + " is not due yet").reply();
       } else {
@@ -111,9 +124,8 @@ final class Screening {
     return Reply.newBuilder().setWrite(reply);
   }
 
-  private Item screen(Write write) {
-    var item = new Item(write);
-    SinkJob job = steps.job(write.getJob());
+  private void screen(Item item, SinkJob job) {
+    Write write = item.write;
     Written.Builder verdict = steps.judge(job, zone, write);
     Result result = verdict.getResult();
     if (result == Result.REPEATED || result == Result.CONFLICT || result == Result.INVALID) {
@@ -129,38 +141,20 @@ final class Screening {
       if (objection != null) {
         item.answer = verdict.setResult(Result.INVALID).setProblem(objection);
       } else if (write.getStep() == job.getLastStep() + 1 && job.hasHead()) {
-        if (Steps.followsUnhashed(job, write) && !write.hasPreviousDelayMs()) {
-          item.write = write.toBuilder().setPreviousDelayMs(guessDelayMs(job, write)).build();
-          altered = true;
+        item.dueMs = job.getDueMs();
+        if (Steps.followsUnhashed(job, write)) {
+          item.dueMs = steps.dueAfterUnhashedMs(job, write);
+          dueAfter.merge(job.getLastSequence(), item.dueMs, Math::max);
         }
-        item.dueMs = steps.dueMs(job, item.write);
         item.needsAnchor = Steps.needsAnchor(job, write);
       }
     }
-    return item;
   }
 
   private static @Nullable String objection(Write write) {
     return Steps.isHashed(write) && write.getStateHash().size() != Hashes.BYTES
         ? "has a state hash of " + write.getStateHash().size() + " bytes: use SHA-256"
         : Effects.objection(write.getEffectsList());
-  }
-
-  /**
-   * A delay that nobody recorded is taken to be the job's pace: the longest recent gap between its
-   * payments. An outage lengthens a gap, so the write's own delay is a cap.
-   */
-  private long guessDelayMs(SinkJob job, Write write) {
-    long fromStep = Math.max(1, job.getLastStep() - PACE_STEPS + 1);
-    List<Payment> paid = steps.payments(job, fromStep, PACE_STEPS);
-    if (paid.size() == 1) {
-      return Steps.delayMs(write);
-    }
-    long gapMs = 0;
-    for (int i = 1; i < paid.size(); i++) {
-      gapMs = Math.max(gapMs, paid.get(i).getTimeMs() - paid.get(i - 1).getTimeMs());
-    }
-    return write.getFinishes() ? gapMs : Math.min(gapMs, Steps.delayMs(write));
   }
 
   /** Adds what only the caller needs, and followers therefore leave out. */

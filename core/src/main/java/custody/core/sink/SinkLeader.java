@@ -19,6 +19,7 @@ import custody.core.log.Command;
 import custody.core.queries.Turns;
 import custody.lineage.Roster;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the sink's calls into its log, with advances ahead of queued payments. */
@@ -31,24 +32,35 @@ public final class SinkLeader implements Leader {
   private final Barriers barriers;
   private final Turns turns;
   private final MarkDesk marks;
+  private final ArchiveReader archive;
+  private final Archiver archiver;
 
   /** The secret must be random. It becomes the key of the shard's marks, if there is none yet. */
   public SinkLeader(
-      SinkState state, Federation federation, Host host, Clocks clocks, ByteString secret) {
+      SinkState state,
+      Federation federation,
+      Host host,
+      Clocks clocks,
+      ArchiveFiles files,
+      ByteString secret) {
     this.state = state;
     this.proposals = new Proposals<>(host);
     this.barriers = new Barriers(host);
     this.turns = new Turns(host, barriers);
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret);
     this.calendar = new Calendar(host, clocks);
-    this.payers = new Payers(state.steps(), calendar, proposals, barriers);
+    this.archive = new ArchiveReader(state.ledger(), files, host);
+    this.archiver = new Archiver(state.ledger(), files, proposals, host);
+    this.payers = new Payers(state.steps(), calendar, archive, proposals, barriers);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     proposals.submit(learn(Shards.sinksIn(federation).getFirst()), _ -> barriers.release());
   }
 
-  public Feed feed() {
-    return new Feed(state.ledger(), marks);
+  /** From now on, nothing is archived past the last payment that the database is known to have. */
+  public Feed feed(LongSupplier delivered) {
+    archiver.awaitDelivery(delivered);
+    return new Feed(state.ledger(), marks, archive);
   }
 
   private Command.Builder learn(Site site) {
@@ -69,8 +81,16 @@ public final class SinkLeader implements Leader {
             request,
             answer,
             to -> new HeadPage(state.ledger(), request.getListHeads(), to));
+      } else if (request.hasArchivePayments()) {
+        archiver.start(request.getArchivePayments().getBeforeMs(), answer);
+      } else if (request.hasListPayments()) {
+        archive.prepare(
+            request.getListPayments(),
+            failure ->
+                failure.ifPresentOrElse(
+                    refused -> answer.send(refused.reply()), () -> read(caller, request, answer)));
       } else if (!SinkRequests.changesState(request)) {
-        turns.read(caller, request, answer, () -> state.read(request));
+        read(caller, request, answer);
       } else if (request.hasWrite()) {
         early.hold(
             request.getWrite(),
@@ -88,6 +108,21 @@ public final class SinkLeader implements Leader {
             });
       }
     });
+  }
+
+  private void read(Caller caller, Request request, Answer answer) {
+    answer.attempt(() -> turns.read(caller, request, answer, () -> withOwn(state.read(request))));
+  }
+
+  /** Adds what only the leader knows. */
+  private Reply.Builder withOwn(Reply.Builder reply) {
+    if (reply.hasGetSink()) {
+      reply
+          .getGetSinkBuilder()
+          .setClocksDisagree(calendar.isInDispute())
+          .setArchiveProblem(archive.problem());
+    }
+    return reply;
   }
 
   /**
@@ -122,6 +157,7 @@ public final class SinkLeader implements Leader {
   public void flush() {
     early.flush();
     payers.flush();
+    archiver.flush();
     proposals.flush();
     barriers.flush();
     turns.runSlice();

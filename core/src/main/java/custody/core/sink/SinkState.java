@@ -73,10 +73,7 @@ public final class SinkState {
     var replies = new ArrayList<Reply.Builder>(entry.commands().size());
     for (Command command : entry.commands()) {
       try {
-        replies.add(
-            ledger.history().apply(command)
-                ? Reply.newBuilder()
-                : apply(command.getSinkCall(), entry));
+        replies.add(apply(command, entry));
       } catch (Refused refused) {
         replies.add(refused.reply());
       }
@@ -84,6 +81,17 @@ public final class SinkState {
     ledger.putTotals(totals.build());
     ledger.history().add(entry);
     return replies;
+  }
+
+  private Reply.Builder apply(Command command, Committed entry) {
+    if (command.hasAddArchiveFile()) {
+      ledger.payments().addFile(command.getAddArchiveFile());
+    } else if (command.hasFreePayments()) {
+      ledger.payments().free(command.getFreePayments());
+    } else if (!ledger.history().apply(command)) {
+      return apply(command.getSinkCall(), entry);
+    }
+    return Reply.newBuilder();
   }
 
   private Reply.Builder apply(SinkCall call, Committed entry) {
@@ -117,6 +125,7 @@ public final class SinkState {
           reply.setGetSink(
               totals
                   .clone()
+                  .setArchived(ledger.payments().freed())
                   .setFederation(Shards.federationOf(trust.sites()))
                   .setLateness(steps.lateness().describe()));
       default -> throw new IllegalArgumentException(request.getCallCase() + " is not a read");

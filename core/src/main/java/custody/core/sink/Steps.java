@@ -28,6 +28,9 @@ final class Steps {
   /** A replay asks for consecutive steps, and the ledger finds many as fast as one. */
   private static final int READ_AHEAD_STEPS = 64;
 
+  /** How many past payments show a job's pace. */
+  private static final int PACE_STEPS = 8;
+
   private final Ledger ledger;
   private final Trust trust;
   private final SinkInfo.Builder totals;
@@ -60,7 +63,14 @@ final class Steps {
     var reply = WriteReply.newBuilder();
     for (Write write : call.getRequest().getWrite().getWritesList()) {
       SinkJob job = job(write.getJob());
-      Written.Builder written = judge(job, call.getSite(), write);
+      Written.Builder written;
+      try {
+        written = judge(job, call.getSite(), write);
+      } catch (InArchive _) {
+        // Only a repeat reads a payment, and that changes nothing whether or not it is at hand.
+        reply.addResults(notYet(job));
+        continue;
+      }
       Result result = written.getResult();
       if (result == Result.PAID) {
         payIfDue(call, job, write, timeMs, written);
@@ -92,14 +102,25 @@ final class Steps {
     return compare(payment(job, write.getStep()), write, written);
   }
 
+  static Written.Builder notYet(SinkJob job) {
+    return Written.newBuilder().setResult(Result.NOT_YET).setLastStep(job.getLastStep());
+  }
+
   /**
-   * When the job's next step falls due, or 0 if at once. A step with no hash set no due time, so
-   * the write after it says what its delay was.
+   * When the step after one with no hash falls due. That one set no due time, so the write may say
+   * what its delay was. Failing that, it errs late: the longest of the write's own delay and of the
+   * recent gaps between payments, even if an outage made that gap.
    */
-  long dueMs(SinkJob job, Write write) {
-    return followsUnhashed(job, write)
-        ? payment(job, job.getLastStep()).getTimeMs() + bounded(write.getPreviousDelayMs())
-        : job.getDueMs();
+  long dueAfterUnhashedMs(SinkJob job, Write write) {
+    if (write.hasPreviousDelayMs()) {
+      return payment(job, job.getLastStep()).getTimeMs() + bounded(write.getPreviousDelayMs());
+    }
+    List<Payment> paid = payments(job, Math.max(1, job.getLastStep() - PACE_STEPS + 1), PACE_STEPS);
+    long delayMs = delayMs(write);
+    for (int i = 1; i < paid.size(); i++) {
+      delayMs = Math.max(delayMs, paid.get(i).getTimeMs() - paid.get(i - 1).getTimeMs());
+    }
+    return paid.getLast().getTimeMs() + delayMs;
   }
 
   /** Whether the write's delay has no due time to count from. */
@@ -166,11 +187,14 @@ final class Steps {
   /** R12. */
   private void payIfDue(
       SinkCall call, SinkJob job, Write write, long timeMs, Written.Builder written) {
-    long dueMs = dueMs(job, write);
+    long dueMs =
+        followsUnhashed(job, write)
+            ? call.getDueAfterOrDefault(job.getLastSequence(), 0)
+            : job.getDueMs();
     // The leader supplies these unless the job changed after it looked.
     boolean unprepared =
         (needsAnchor(job, write) && call.getAnchorMs() == 0)
-            || (followsUnhashed(job, write) && !write.hasPreviousDelayMs());
+            || (followsUnhashed(job, write) && dueMs == 0);
     if (dueMs > call.getCalendarMs() || unprepared) {
       written.setResult(Result.EARLY).setDueMs(dueMs);
       return;

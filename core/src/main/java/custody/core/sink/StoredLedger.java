@@ -12,8 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ledger in the sink's own replicated rows. With its parts it has the tables c, e, f, i, j, k,
- * n, o, q, r and z. 0.2.0 also had h, m, p and s.
+ * The ledger in the sink's own replicated rows. With its parts it has the tables a, c, e, f, i, j,
+ * k, n, o, q, r and z. 0.2.0 also had h, m, p and s.
  */
 public class StoredLedger implements Ledger {
   /** So small that any test makes it forget. */

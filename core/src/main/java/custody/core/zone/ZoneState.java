@@ -200,6 +200,8 @@ public final class ZoneState {
           COPY_ROWS,
           START_MARKS,
           JUDGE_MARK,
+          ADD_ARCHIVE_FILE,
+          FREE_PAYMENTS,
           UNDECIDED_SEAL,
           UNDECIDED_RECEIVE,
           UNDECIDED_SETTLE,

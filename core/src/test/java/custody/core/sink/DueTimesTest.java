@@ -10,9 +10,11 @@ import static custody.core.sink.PayingSink.step;
 import static custody.core.sink.PayingSink.unhashed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.GetSinkRequest;
 import custody.api.RecordType;
 import custody.api.Refusal;
 import custody.api.Reply;
+import custody.api.Request;
 import custody.api.Write;
 import custody.api.Written;
 import java.util.List;
@@ -92,8 +94,10 @@ final class DueTimesTest {
     Written refused = sink.write(step("a", 1, DAY_MS));
     assertThat(refused.getResult()).isEqualTo(EARLY);
     assertThat(refused.getWaitMs()).isEqualTo(1000);
+    assertThat(clocksDisagree()).isTrue();
     sink.skewMs[1] = 0;
     assertThat(sink.write(step("a", 1, DAY_MS)).getDueMs()).isEqualTo(sink.nowMs() + DAY_MS);
+    assertThat(clocksDisagree()).isFalse();
   }
 
   @Test
@@ -144,8 +148,8 @@ final class DueTimesTest {
 
   /** Each case: the gaps between the old payments, the next write's delay, and the guess. */
   @ParameterizedTest
-  @CsvSource({"'', 900, 900", "700 3, 900, 700", "700 50000, 700, 700", "700 3, , 700"})
-  void aDelayThatNobodyRecordedIsTakenFromTheJobsPace(String gaps, Long delayMs, long guessMs) {
+  @CsvSource({"'', 900, 900", "700 3, 900, 900", "50000 700, 700, 50000", "700 3, , 700"})
+  void aDelayThatNobodyRecordedIsGuessedOnTheLateSide(String gaps, Long delayMs, long guessMs) {
     long step = 1;
     sink.write(unhashed("a", step));
     for (String gap : gaps.isEmpty() ? List.<String>of() : List.of(gaps.split(" "))) {
@@ -157,6 +161,13 @@ final class DueTimesTest {
     assertThat(sink.write(next).getResult()).isEqualTo(EARLY);
     sink.pass(guessMs);
     assertThat(sink.write(next).getResult()).isEqualTo(PAID);
+  }
+
+  private boolean clocksDisagree() {
+    List<Reply> replies =
+        sink.ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
+    sink.settle();
+    return replies.getFirst().getGetSink().getClocksDisagree();
   }
 
   static List<Written.Result> results(Reply reply) {

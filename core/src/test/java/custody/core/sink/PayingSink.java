@@ -17,12 +17,15 @@ import custody.api.Written;
 import custody.core.Committed;
 import custody.core.Host;
 import custody.core.MemoryStore;
+import custody.core.log.ArchiveFile;
 import custody.core.log.Entry;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 
@@ -35,21 +38,46 @@ final class PayingSink implements Host, Clocks {
   final long[] skewMs = new long[3];
   final Set<Integer> down = new HashSet<>();
   final List<Entry> log = new ArrayList<>();
-  final Ledger ledger = new StoredLedger(new MemoryStore());
-  final SinkState state = new SinkState(Shard.WHOLE, ledger);
+  final MemoryStore rows;
+  final Map<ArchiveFile, List<ByteString>> archived;
+  final Ledger ledger;
+  final SinkState state;
+  final SinkLeader leader;
 
   /** Commits, barriers and readings that have yet to reach the leader. */
   private final Queue<Runnable> pending = new ArrayDeque<>();
 
-  private final SinkLeader leader;
   private long elapsedMs;
   private long lastId;
 
   PayingSink() {
+    this(new MemoryStore(), new HashMap<>(), 0);
+  }
+
+  PayingSink(MemoryStore rows, Map<ArchiveFile, List<ByteString>> archived, long elapsedMs) {
+    this.rows = rows;
+    this.archived = archived;
+    this.elapsedMs = elapsedMs;
+    ledger = new StoredLedger(rows);
+    state = new SinkState(Shard.WHOLE, ledger);
     var federation = Federation.newBuilder().setSink(Site.newBuilder().setName(Caller.SINK));
-    leader = new SinkLeader(state, federation.build(), this, this, hash("secret"));
+    leader =
+        new SinkLeader(
+            state,
+            federation.build(),
+            this,
+            this,
+            new MemoryArchive(archived, pending),
+            hash("secret"));
     settle();
     log.clear();
+  }
+
+  /** A new leader, with a copy of the rows and the same archive. What was pending is lost. */
+  PayingSink restarted() {
+    var copy = new MemoryStore();
+    copy.rows().putAll(rows.rows());
+    return new PayingSink(copy, archived, elapsedMs);
   }
 
   static Effect.Builder effect(long amount) {
@@ -107,6 +135,15 @@ final class PayingSink implements Host, Clocks {
     return replies;
   }
 
+  /** The same, for a call of the sink's operator. */
+  List<Reply> ask(Request.Builder request) {
+    var replies = new ArrayList<Reply>();
+    var operator = new Caller(Caller.SINK, Caller.Role.OPERATOR, "admin");
+    leader.onRequest(operator, request.setId(++lastId).build(), replies::add);
+    leader.flush();
+    return replies;
+  }
+
   /** Lets a second pass at most, and only if the reply waits for a silent replica. */
   Reply call(Write.Builder... writes) {
     List<Reply> replies = send(writes);
@@ -123,9 +160,20 @@ final class PayingSink implements Host, Clocks {
   }
 
   void settle() {
-    for (leader.flush(); !pending.isEmpty(); leader.flush()) {
-      pending.remove().run();
+    leader.flush();
+    while (!pending.isEmpty()) {
+      step();
     }
+  }
+
+  void step() {
+    pending.remove().run();
+    leader.flush();
+  }
+
+  @Override
+  public void askForTurn() {
+    pending.add(() -> {});
   }
 
   @Override

@@ -53,6 +53,7 @@ final class SinkLeaderTest implements Host, Clocks {
           Federation.newBuilder().setSink(Site.newBuilder().setName(Caller.SINK)).build(),
           this,
           this,
+          ArchiveFiles.NONE,
           ByteString.copyFromUtf8("secret"));
 
   @Test

@@ -3,6 +3,7 @@ package custody.simulator;
 import com.google.protobuf.ByteString;
 import custody.api.Federation;
 import custody.core.Leader;
+import custody.core.sink.ArchiveFiles;
 import custody.core.sink.Clocks;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
@@ -26,7 +27,13 @@ final class SinkTerm extends Term implements Clocks {
     this.site = site;
     this.wrongReplica = world.dice.between(LEADER, FOLLOWERS.size());
     this.leader =
-        new SinkLeader(state, federation, this, this, ByteString.copyFromUtf8(site.name + number));
+        new SinkLeader(
+            state,
+            federation,
+            this,
+            this,
+            ArchiveFiles.NONE,
+            ByteString.copyFromUtf8(site.name + number));
   }
 
   @Override

@@ -23,10 +23,10 @@ final class Erasures {
   private final Set<Byte> watched = new HashSet<>();
   private final Map<Byte, Span> pending = new HashMap<>();
 
-  /** Nothing is known of what earlier starts deleted, so all of the table is suspect. */
-  synchronized void watch(byte table) {
+  /** Nothing is known of what earlier starts deleted, so the table is suspect up to the key. */
+  synchronized void watch(byte table, byte[] soFarBelow) {
     watched.add(table);
-    onDeleted(new Span(new byte[] {table}, new byte[] {(byte) (table + 1)}));
+    onDeleted(new Span(new byte[] {table}, soFarBelow));
   }
 
   /** Only once the deletions are written, or a purge could miss them. */

@@ -155,8 +155,8 @@ final class Rocks implements AutoCloseable {
     }
   }
 
-  void purgeDeletedFrom(byte table) {
-    erasures.watch(table);
+  void purgeDeletedFrom(byte table, byte[] soFarBelow) {
+    erasures.watch(table, soFarBelow);
   }
 
   /** Rewrites the files that may hold values which have been deleted from those tables. */

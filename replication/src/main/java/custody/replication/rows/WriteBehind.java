@@ -117,8 +117,8 @@ public final class WriteBehind implements Database {
   }
 
   @Override
-  public void purgeDeletedFrom(char table) {
-    rocks.purgeDeletedFrom((byte) table);
+  public void purgeDeletedFrom(char table, ByteString soFarBelow) {
+    rocks.purgeDeletedFrom((byte) table, soFarBelow.toByteArray());
   }
 
   @Override

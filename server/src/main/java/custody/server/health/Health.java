@@ -1,7 +1,9 @@
 package custody.server.health;
 
 import static custody.server.health.Problem.Kind.ALARM;
+import static custody.server.health.Problem.Kind.ARCHIVE_UNREADABLE;
 import static custody.server.health.Problem.Kind.CHANGE_UNFINISHED;
+import static custody.server.health.Problem.Kind.CLOCKS_DISAGREE;
 import static custody.server.health.Problem.Kind.DATABASE_BEHIND;
 import static custody.server.health.Problem.Kind.JOBS_DISPUTED;
 import static custody.server.health.Problem.Kind.JOBS_FAILED;
@@ -121,6 +123,12 @@ public final class Health {
 
   private static void checkSink(SinkInfo sink, List<Problem> problems) {
     Losses.in(sink).ifPresent(loss -> problems.add(SINK_HALTED.saying("%s", loss)));
+    if (sink.getClocksDisagree()) {
+      problems.add(CLOCKS_DISAGREE.saying("no majority of its clocks agrees, so steps may wait"));
+    }
+    if (!sink.getArchiveProblem().isEmpty()) {
+      problems.add(ARCHIVE_UNREADABLE.saying("%s", sink.getArchiveProblem()));
+    }
     long lag = sink.getPayments() - sink.getDatabase().getSequence();
     if (!sink.getDatabase().getProblem().isEmpty()) {
       problems.add(

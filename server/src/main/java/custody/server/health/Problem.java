@@ -33,6 +33,8 @@ public record Problem(Kind kind, Severity severity, String text) {
     DISK_LOW(Severity.WARNING),
     CERTIFICATE_EXPIRING(Severity.WARNING),
     DATABASE_BEHIND(Severity.WARNING),
+    ARCHIVE_UNREADABLE(Severity.WARNING),
+    CLOCKS_DISAGREE(Severity.WARNING),
     JOBS_OUT_OF_PLACE(Severity.WARNING),
     CHANGE_UNFINISHED(Severity.WARNING);
 

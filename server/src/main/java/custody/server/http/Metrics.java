@@ -216,6 +216,11 @@ final class Metrics {
         "sink_strangers",
         "Callers refused for a mark that this sink never gave.",
         sink.getStrangersCount());
+    out.flag(
+        "sink_clocks_disagree",
+        "1 if no majority of the replicas' clocks agrees within a second.",
+        sink.getClocksDisagree());
+    out.counter("sink_archived_payments", "Steps moved to the archive.", sink.getArchived());
     if (sink.hasDatabase()) {
       out.gauge(
           "sink_database_lag_payments",

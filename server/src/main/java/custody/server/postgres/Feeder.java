@@ -2,11 +2,14 @@ package custody.server.postgres;
 
 import custody.api.DatabaseInfo;
 import custody.api.Payment;
+import custody.core.Refused;
 import custody.core.sink.Feed;
 import custody.core.sink.Feed.Cursor;
 import custody.core.sink.Feed.Page;
+import custody.core.sink.SinkLeader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /**
@@ -28,8 +31,8 @@ final class Feeder implements AutoCloseable {
   private final Errand errand;
   private volatile long sequence;
 
-  Feeder(Connector connector, Feed feed, Executor loop) {
-    this.feed = feed;
+  Feeder(Connector connector, SinkLeader leader, Executor loop) {
+    feed = leader.feed(() -> sequence);
     errand = new Errand(connector, loop, this::run);
     errand.start();
   }
@@ -72,6 +75,9 @@ final class Feeder implements AutoCloseable {
   }
 
   private void checkLast(List<Payment> last) throws InterruptedException {
+    for (Payment payment : last) {
+      prepare(payment.getSequence() - 1);
+    }
     errand.<Boolean>onLoop(done -> {
       last.forEach(feed::requireOwn);
       done.accept(true);
@@ -117,6 +123,14 @@ final class Feeder implements AutoCloseable {
   }
 
   private Page pageAfter(Cursor cursor) throws InterruptedException {
+    prepare(cursor.sequence());
     return errand.onLoop(done -> done.accept(feed.after(cursor)));
+  }
+
+  private void prepare(long after) throws InterruptedException {
+    Optional<Refused> failure = errand.onLoop(done -> feed.prepare(after, done));
+    if (failure.isPresent()) {
+      throw failure.get();
+    }
   }
 }

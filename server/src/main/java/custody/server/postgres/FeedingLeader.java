@@ -16,7 +16,7 @@ public final class FeedingLeader implements Leader {
 
   public FeedingLeader(SinkLeader leader, Connector connector, Executor loop) {
     this.leader = leader;
-    feeder = new Feeder(connector, leader.feed(), loop);
+    feeder = new Feeder(connector, leader, loop);
   }
 
   @Override

@@ -126,6 +126,14 @@ class HealthTest {
   }
 
   @Test
+  void anUnreadableArchiveAndClocksThatDisagreeWarn() {
+    var sink = SinkInfo.newBuilder().setArchiveProblem("gone").setClocksDisagree(true);
+    assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
+        .extracting(Problem::kind)
+        .containsExactlyInAnyOrder(Kind.ARCHIVE_UNREADABLE, Kind.CLOCKS_DISAGREE);
+  }
+
+  @Test
   void theRunbookHasEveryKind() throws IOException {
     String runbook = Files.readString(Path.of("../docs/runbook.md"));
     assertThat(Kind.values())

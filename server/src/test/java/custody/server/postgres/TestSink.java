@@ -19,6 +19,7 @@ import custody.core.sink.StoredLedger;
 import custody.server.Siblings;
 import custody.server.SinkMachine;
 import custody.server.migration.MigratingSink;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class TestSink implements AutoCloseable {
   final Notary z1 = new Notary("z01");
   final Notary z2 = new Notary("z02");
   final MemoryStore rows = new MemoryStore();
+  @Nullable Path archive;
   private final Federation federation =
       Federation.newBuilder()
           .addZones(z1.site())
@@ -92,7 +94,12 @@ final class TestSink implements AutoCloseable {
       var machine =
           new MigratingSink(
               new SinkMachine(
-                  Shard.WHOLE, federation, StoredLedger.TINY_CACHE_BYTES, url, new NoSiblings()));
+                  Shard.WHOLE,
+                  federation,
+                  StoredLedger.TINY_CACHE_BYTES,
+                  url,
+                  archive,
+                  new NoSiblings()));
       rows.writeHeldBack();
       machine.load(rows);
       leader = machine.lead(number, this, this::run);
@@ -143,6 +150,11 @@ final class TestSink implements AutoCloseable {
     @Override
     public void propose(Entry entry) {
       afterBarrier(() -> leader.apply(Committed.parse(entry.toByteString())));
+    }
+
+    @Override
+    public void askForTurn() {
+      run(() -> {});
     }
 
     @Override

@@ -1,0 +1,101 @@
+package custody.cli.ledger;
+
+import static custody.client.CustodyClient.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import custody.api.ArchivePaymentsReply;
+import custody.api.ArchivePaymentsReply.Next;
+import custody.cli.Connection;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.Text;
+import custody.cli.input.Times;
+import custody.cli.output.Output;
+import custody.client.CustodyClient;
+import custody.client.ShardClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Needs the certificate of the sink's operator. */
+@Command(
+    name = "archive",
+    description = "Move old payments to the sink's archive, check them, and free their disk.",
+    footer =
+        "%nThe archive is the directory in the sink's setting `archive`, which all its replicas"
+            + " share. The sink still reads payments there. It is safe to stop this at any time.")
+final class ArchiveCommand implements Runnable {
+  /** Longer than the sink waits for a file to be written, and then for it to be checked. */
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @Option(
+      names = "--older-than",
+      paramLabel = "TIME",
+      required = true,
+      converter = Times.AsDuration.class,
+      description = "Like 90d.")
+  Duration age = Duration.ZERO;
+
+  @Option(
+      names = "--every",
+      paramLabel = "TIME",
+      converter = Times.AsDuration.class,
+      description = "Keep running, and do it again this long after each time, even a failed one.")
+  @Nullable Duration every;
+
+  @Mixin Connection connection = new Connection();
+  @Mixin Output output = new Output();
+
+  @Override
+  public void run() {
+    if (every == null) {
+      archive();
+      return;
+    }
+    while (true) {
+      try {
+        archive();
+      } catch (Failure failure) {
+        System.err.println("custody: " + Text.printable(String.valueOf(failure.getMessage())));
+      }
+      Uninterruptibles.sleepUninterruptibly(every);
+    }
+  }
+
+  /** Connects each time, so that it takes up new certificates and addresses. */
+  private void archive() {
+    Instant before = Instant.now().minus(age);
+    List<String> behind = new ArrayList<>();
+    try (CustodyClient client = connection.open(TIMEOUT)) {
+      Sites.each(
+          client.directory().shards().sites(),
+          shard -> {
+            if (archive(client.sink().shard(shard), before) == Next.UNDELIVERED) {
+              behind.add(shard);
+            }
+          });
+    }
+    if (!behind.isEmpty()) {
+      throw Failure.failed(
+          "the rest stays at %s until the database has it. See `custody status`",
+          String.join(", ", behind));
+    }
+  }
+
+  private Next archive(ShardClient shard, Instant before) {
+    ArchivePaymentsReply reply;
+    do {
+      reply = await(shard.archivePayments(before));
+    } while (reply.getNext() == Next.MORE);
+    output.say(
+        reply,
+        "%s has %s in its archive."
+            .formatted(shard.name(), Text.count(reply.getArchived(), "payment")));
+    return reply.getNext();
+  }
+}

@@ -1,0 +1,5 @@
+/** Commands that look after the sink's ledger. */
+@NullMarked
+package custody.cli.ledger;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,93 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Payment;
+import custody.cli.local.LedgerCheck;
+import custody.client.CustodyClient;
+import custody.drill.LocalCluster;
+import custody.drill.Node;
+import custody.drill.job.SettlementJob;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveIT {
+  private static final int JOBS = 200;
+
+  @Test
+  void paymentsAuditsAndReplaysOutliveArchivingAndCrashesDuringIt(@TempDir Path mounts)
+      throws IOException {
+    Path archive = mounts.resolve("archive");
+    try (Cluster cluster = Cluster.up("--zones=2", "--set=archive=" + archive);
+        CustodyClient client = cluster.client();
+        LocalCluster processes = cluster.processes()) {
+      IntStream.range(0, JOBS)
+          .mapToObj(
+              i -> client.create("z01", "j" + i, SettlementJob.KIND, Map.of(), state("j" + i)))
+          .toList()
+          .forEach(CustodyClient::await);
+      eventually(() -> assertThat(await(client.sink().info()).getPayments()).isGreaterThan(JOBS));
+      cluster.run("ledger", "archive", "--older-than=1ms").exits(1).says("is not a directory");
+      Files.createDirectory(archive);
+
+      try (var _ =
+          cluster.custody().start("ledger", "archive", "--older-than=1ms", "--every=1ms")) {
+        for (int crash = 0; crash < 3; crash++) {
+          long archived = archived(client);
+          eventually(() -> assertThat(archived(client)).isGreaterThan(archived));
+          Node leader = processes.leader("sink");
+          processes.kill(leader);
+          processes.start(leader);
+          processes.awaitReady();
+        }
+      }
+
+      // Its successor must replay steps that are only in the archive.
+      List<Node> workers = processes.nodes("z01").stream().filter(it -> !it.isReplica()).toList();
+      workers.forEach(processes::kill);
+      eventually(() -> {
+        cluster.ok("ledger", "archive", "--older-than=1ms").says("in its archive");
+        assertThat(archived(client)).isEqualTo(await(client.sink().info()).getPayments());
+      });
+      long archived = archived(client);
+      workers.forEach(processes::start);
+      eventually(() ->
+          assertThat(
+                  client
+                      .sink()
+                      .shard("sink")
+                      .paymentsAfter(archived)
+                      .map(Payment::getJob)
+                      .distinct())
+              .hasSize(JOBS));
+
+      client
+          .sink()
+          .payments("")
+          .collect(groupingBy(Payment::getJob))
+          .forEach((job, payments) -> LedgerCheck.check(state(job), payments));
+      assertThat(
+              cluster.ok("payments", "j7", "--json").jsonLines().getFirst().get("step").getAsLong())
+          .isOne();
+      cluster.ok("audit");
+    }
+  }
+
+  private static long archived(CustodyClient client) {
+    return await(client.sink().info()).getArchived();
+  }
+
+  private static ByteString state(String job) {
+    return SettlementJob.initialState(job, 64, 200);
+  }
+}

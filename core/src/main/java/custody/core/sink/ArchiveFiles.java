@@ -1,0 +1,41 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.Payment;
+import custody.core.Refused;
+import custody.core.log.ArchiveFile;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Where old payments are kept, outside the replicas. Each call ends in one of its callbacks, on the
+ * loop, unless the term ends first.
+ */
+public interface ArchiveFiles {
+  /** For a sink that has no such place. */
+  ArchiveFiles NONE =
+      new ArchiveFiles() {
+        @Override
+        public void write(
+            ArchiveFile file, List<ByteString> blocks, Runnable done, Consumer<Refused> failed) {
+          failed.accept(unset());
+        }
+
+        @Override
+        public void read(
+            ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
+          failed.accept(unset());
+        }
+      };
+
+  /** Done once the file is durable, and every replica has read it back and checked it. */
+  void write(ArchiveFile file, List<ByteString> blocks, Runnable done, Consumer<Refused> failed);
+
+  /** Gives a block's payments, if they are what the file's description says. */
+  void read(ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed);
+
+  static Refused unset() {
+    return Refused.notNow(
+        "a replica of the sink has no archive; start each with --set archive=DIRECTORY");
+  }
+}

@@ -1,0 +1,147 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.ArchivePaymentsReply;
+import custody.api.ArchivePaymentsReply.Next;
+import custody.api.ListPaymentsReply;
+import custody.api.ListPaymentsRequest;
+import custody.api.Payment;
+import custody.api.Reply;
+import custody.core.Answer;
+import custody.core.Host;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.core.log.ArchiveFile;
+import custody.core.log.Command;
+import custody.lineage.Hashes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves one file of the oldest payments to the archive for each call: writes it, logs it, and then
+ * frees its rows. A call that a crash cut short leaves at most a file that the log never names, or
+ * rows that the next call frees.
+ */
+final class Archiver {
+  /** A file is gathered in memory. */
+  private static final int FILE_BYTES = 32 << 20;
+
+  /** In one entry, so that applying it is quick even if each has a row of its own. */
+  static final int FREED_AT_ONCE = 4096;
+
+  private static final class Call {
+    final long beforeMs;
+    final Answer answer;
+    final ArchiveFile.Builder file = ArchiveFile.newBuilder();
+    final List<ByteString> blocks = new ArrayList<>();
+    long bytes;
+
+    /** Null while payments are being gathered. */
+    @Nullable Next next;
+
+    Call(long beforeMs, long archived, Answer answer) {
+      this.beforeMs = beforeMs;
+      this.answer = answer;
+      file.setFirst(archived + 1).setLast(archived);
+    }
+  }
+
+  private final Ledger ledger;
+  private final ArchiveFiles files;
+  private final Proposals<Reply.Builder> proposals;
+  private final Host host;
+  private LongSupplier delivered = () -> Long.MAX_VALUE;
+  private @Nullable Call call;
+
+  Archiver(Ledger ledger, ArchiveFiles files, Proposals<Reply.Builder> proposals, Host host) {
+    this.ledger = ledger;
+    this.files = files;
+    this.proposals = proposals;
+    this.host = host;
+  }
+
+  void awaitDelivery(LongSupplier lastDelivered) {
+    delivered = lastDelivered;
+  }
+
+  void start(long beforeMs, Answer answer) {
+    ledger.history().requireRunning();
+    if (call != null) {
+      throw Refused.unavailable("the sink is archiving for an earlier call; try again shortly");
+    }
+    call = new Call(beforeMs, ledger.payments().archived(), answer);
+  }
+
+  /** Gathers one block a turn, so that other calls wait for little. */
+  void flush() {
+    if (call != null && call.next == null) {
+      gatherBlock(call);
+      if (call.next != null) {
+        write(call);
+      }
+      host.askForTurn();
+    }
+  }
+
+  private void gatherBlock(Call current) {
+    var listing = ListPaymentsRequest.newBuilder().setAfter(current.file.getLast()).build();
+    ListPaymentsReply.Builder page = Listings.payments(ledger, listing);
+    var block = ListPaymentsReply.newBuilder();
+    long lastDelivered = delivered.getAsLong();
+    for (Payment payment : page.getPaymentsList()) {
+      if (payment.getTimeMs() >= current.beforeMs || payment.getSequence() > lastDelivered) {
+        current.next = payment.getTimeMs() >= current.beforeMs ? Next.NOTHING : Next.UNDELIVERED;
+        break;
+      }
+      block.addPayments(payment);
+    }
+    if (block.getPaymentsCount() > 0) {
+      ByteString bytes = block.build().toByteString();
+      long last = current.file.getLast() + block.getPaymentsCount();
+      current.file.setLast(last).addBlocksBuilder().setLast(last).setHash(Hashes.sha256(bytes));
+      current.blocks.add(bytes);
+      current.bytes += bytes.size();
+    }
+    if (current.next == null && (page.getNext() == 0 || current.bytes >= FILE_BYTES)) {
+      current.next = page.getNext() == 0 ? Next.NOTHING : Next.MORE;
+    }
+  }
+
+  private void write(Call current) {
+    if (current.blocks.isEmpty()) {
+      free(current);
+      return;
+    }
+    ArchiveFile file = current.file.build();
+    files.write(
+        file,
+        current.blocks,
+        () -> proposals.submit(Command.newBuilder().setAddArchiveFile(file), _ -> free(current)),
+        refused -> end(current, refused.reply()));
+  }
+
+  /** Always logs once, so that a deposed leader cannot say that nothing is left. */
+  private void free(Call current) {
+    Payments payments = ledger.payments();
+    proposals.submit(
+        Command.newBuilder().setFreePayments(payments.freed() + FREED_AT_ONCE),
+        _ -> {
+          if (payments.freed() < payments.archived()) {
+            free(current);
+          } else {
+            var reply =
+                ArchivePaymentsReply.newBuilder()
+                    .setArchived(payments.freed())
+                    .setNext(current.next);
+            end(current, Reply.newBuilder().setArchivePayments(reply));
+          }
+        });
+  }
+
+  private void end(Call current, Reply.Builder reply) {
+    call = null;
+    current.answer.send(reply);
+  }
+}

@@ -1,0 +1,232 @@
+package custody.core.sink;
+
+import static custody.api.Written.Result.CONFLICT;
+import static custody.api.Written.Result.EARLY;
+import static custody.api.Written.Result.NOT_YET;
+import static custody.api.Written.Result.PAID;
+import static custody.api.Written.Result.REPEATED;
+import static custody.core.sink.DueTimesTest.results;
+import static custody.core.sink.PayingSink.DAY_MS;
+import static custody.core.sink.PayingSink.START_MS;
+import static custody.core.sink.PayingSink.effect;
+import static custody.core.sink.PayingSink.step;
+import static custody.core.sink.PayingSink.unhashed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.ArchivePaymentsReply;
+import custody.api.ArchivePaymentsReply.Next;
+import custody.api.ArchivePaymentsRequest;
+import custody.api.GetSinkRequest;
+import custody.api.ListPaymentsReply;
+import custody.api.ListPaymentsRequest;
+import custody.api.Payment;
+import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkInfo;
+import custody.api.Write;
+import custody.core.Committed;
+import custody.core.Key;
+import custody.core.MemoryStore;
+import custody.core.log.Command;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ArchiveTest {
+  private static final int JOBS = 50;
+
+  private PayingSink sink = new PayingSink();
+
+  ArchiveTest() {
+    IntStream.range(0, JOBS).forEach(job -> sink.open("j" + job));
+  }
+
+  @Test
+  void onlyOldPaymentsLeaveTheRowsAndEveryListingIsAsBefore() {
+    pay(1, 150);
+    List<Payment> all = payments("");
+    List<Payment> own = payments("j7");
+    long pages = rowsIn('q');
+
+    assertThat(archive(START_MS + 100).getArchived()).isEqualTo(100 * JOBS);
+
+    assertThat(rowsIn('q')).isEqualTo(pages - 100 * JOBS / 32);
+    assertThat(payments("j7")).hasSize(150).isEqualTo(own);
+    sink = sink.restarted();
+    assertThat(payments("")).hasSize(150 * JOBS).isEqualTo(all);
+  }
+
+  @Test
+  void aCrashAtAnyStepLosesNothingAndTheNextCallFinishes() {
+    pay(1, 200);
+    List<Payment> all = payments("");
+    PayingSink before = sink;
+    int crashes = 0;
+    for (boolean answered = false; !answered; crashes++) {
+      before.archived.clear();
+      sink = before.restarted();
+      List<Reply> replies = sink.ask(archiving(Long.MAX_VALUE));
+      for (int step = 0; step < crashes; step++) {
+        sink.step();
+      }
+      answered = !replies.isEmpty();
+      sink = sink.restarted();
+      assertThat(payments("")).isEqualTo(all);
+      assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(all.size());
+      assertThat(rowsIn('q')).as("only the page that is still being filled").isEqualTo(1);
+      sink = sink.restarted();
+      assertThat(payments("")).isEqualTo(all);
+    }
+    assertThat(crashes).as("blocks, the file, its entry and three that free").isGreaterThan(15);
+  }
+
+  @Test
+  void theRowsOfRelease020AreFreedToo() {
+    var rows = new MemoryStore();
+    var old = new ArrayList<Payment>();
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      old.add(Payment.newBuilder().setJob("old").setSequence(sequence).build());
+      rows.put(Key.of('p', sequence), old.getLast());
+    }
+    rows.put(Key.of('z'), SinkInfo.newBuilder().setPayments(100).build());
+    sink = new PayingSink(rows, new HashMap<>(), 0);
+    IntStream.range(0, JOBS).forEach(job -> sink.open("j" + job));
+    pay(1, 2);
+    List<Payment> all = payments("");
+
+    assertThat(archive(START_MS + 1).getArchived()).isEqualTo(100 + JOBS);
+
+    assertThat(rowsIn('p')).isZero();
+    assertThat(payments("")).startsWith(old.toArray(Payment[]::new)).isEqualTo(all);
+  }
+
+  @Test
+  void aReplayWaitsForTheArchiveAndIsStillCompared() {
+    pay(1, 70);
+    archive(Long.MAX_VALUE);
+    Write.Builder[] replay = {
+      step("j1", 3, 0), step("j2", 70, 0).setEffects(0, effect(1)), step("j3", 71, 0)
+    };
+    assertThat(results(sink.call(replay))).containsExactly(NOT_YET, NOT_YET, PAID);
+    assertThat(results(sink.call(replay))).endsWith(CONFLICT, REPEATED);
+    assertThat(results(sink.call(replay))).containsExactly(REPEATED, CONFLICT, REPEATED);
+  }
+
+  @Test
+  void aDelayCountsFromAnArchivedStepThatSetNoDueTime() {
+    sink.write(unhashed("j1", 1));
+    sink.pass(10);
+    archive(Long.MAX_VALUE);
+    assertThat(sink.call(unhashed("j1", 1)).getRefusal().getCode())
+        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
+    sink = sink.restarted();
+    PayingSink follower = sink.restarted();
+    Write.Builder next = step("j1", 2, 0).setPreviousDelayMs(DAY_MS);
+    assertThat(sink.write(next).getResult()).isEqualTo(NOT_YET);
+    assertThat(sink.write(next).getResult()).isEqualTo(EARLY);
+    sink.pass(DAY_MS);
+    assertThat(sink.write(next).getResult()).isEqualTo(PAID);
+
+    sink.log.forEach(entry -> follower.state.apply(new Committed(entry)));
+    assertThat(follower.payment("j1", 2)).as("with no archive").isEqualTo(sink.payment("j1", 2));
+  }
+
+  @Test
+  void aMissingFileIsNamedAndHoldsUpOnlyWhatNeedsIt() {
+    pay(1, 2);
+    archive(START_MS + 1);
+    sink.archived.clear();
+    assertThat(call(listing("", 0)).getRefusal().getMessage()).contains("missing");
+    assertThat(results(sink.call(step("j1", 1, 0), step("j1", 2, 0), step("j1", 3, 0))))
+        .containsExactly(NOT_YET, REPEATED, PAID);
+    assertThat(info().getArchiveProblem()).contains("missing");
+    sink.pass(DAY_MS);
+    assertThat(info().getArchiveProblem()).isEmpty();
+  }
+
+  @Test
+  void nothingIsArchivedThatTheDatabaseLacks() {
+    pay(1, 2);
+    var _ = sink.leader.feed(() -> 60);
+    ArchivePaymentsReply reply = archive(Long.MAX_VALUE);
+    assertThat(reply.getArchived()).isEqualTo(60);
+    assertThat(reply.getNext()).isEqualTo(Next.UNDELIVERED);
+  }
+
+  @Test
+  void anEntryCannotFreeWhatIsNotInTheArchive() {
+    pay(1, 2);
+    var free = Command.newBuilder().setFreePayments(100).build();
+    var _ = sink.state.apply(new Committed(Committed.entry(0, List.of(free))));
+    assertThat(payments("")).hasSize(100);
+  }
+
+  @Test
+  void aBigLedgerTakesSeveralFiles() {
+    String wide = "x".repeat(60_000);
+    for (int step = 1; step <= 700; step++) {
+      sink.write(step("j1", step, 0).setEffects(0, effect(1).setReference(wide)));
+    }
+    assertThat(archive(Long.MAX_VALUE).getNext()).isEqualTo(Next.MORE);
+    assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(700);
+    assertThat(payments("j1")).hasSize(700).isEqualTo(payments(""));
+  }
+
+  /** Each step is paid a millisecond after the one before. */
+  private void pay(int from, int to) {
+    for (int step = from; step <= to; step++) {
+      long number = step;
+      Reply reply =
+          sink.call(
+              IntStream.range(0, JOBS)
+                  .mapToObj(job -> step("j" + job, number, 0))
+                  .toArray(Write.Builder[]::new));
+      assertThat(results(reply)).containsOnly(PAID);
+      sink.pass(1);
+    }
+  }
+
+  private long rowsIn(char table) {
+    return sink.rows.rows().keySet().stream().filter(key -> key.byteAt(0) == table).count();
+  }
+
+  private ArchivePaymentsReply archive(long beforeMs) {
+    return call(archiving(beforeMs)).getArchivePayments();
+  }
+
+  private SinkInfo info() {
+    return call(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance())).getGetSink();
+  }
+
+  private List<Payment> payments(String job) {
+    var payments = new ArrayList<Payment>();
+    long after = 0;
+    do {
+      Reply reply = call(listing(job, after));
+      assertThat(reply.getRefusal().getMessage()).isEmpty();
+      ListPaymentsReply page = reply.getListPayments();
+      payments.addAll(page.getPaymentsList());
+      after = page.getNext();
+    } while (after != 0);
+    return payments;
+  }
+
+  private Reply call(Request.Builder request) {
+    List<Reply> replies = sink.ask(request);
+    sink.settle();
+    return replies.getFirst();
+  }
+
+  private static Request.Builder listing(String job, long after) {
+    return Request.newBuilder()
+        .setListPayments(ListPaymentsRequest.newBuilder().setJob(job).setAfter(after));
+  }
+
+  private static Request.Builder archiving(long beforeMs) {
+    return Request.newBuilder()
+        .setArchivePayments(ArchivePaymentsRequest.newBuilder().setBeforeMs(beforeMs));
+  }
+}

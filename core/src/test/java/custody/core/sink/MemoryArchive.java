@@ -1,0 +1,40 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.ListPaymentsReply;
+import custody.api.Payment;
+import custody.core.Refused;
+import custody.core.Store;
+import custody.core.log.ArchiveFile;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * An archive whose every step waits in a test's queue, so that a crash can come between any two.
+ */
+record MemoryArchive(Map<ArchiveFile, List<ByteString>> files, Queue<Runnable> pending)
+    implements ArchiveFiles {
+  @Override
+  public void write(
+      ArchiveFile file, List<ByteString> blocks, Runnable done, Consumer<Refused> failed) {
+    pending.add(() -> {
+      files.put(file, blocks);
+      pending.add(done);
+    });
+  }
+
+  @Override
+  public void read(
+      ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
+    pending.add(() -> {
+      List<ByteString> blocks = files.get(file);
+      if (blocks == null) {
+        failed.accept(Refused.notNow("the file is missing"));
+      } else {
+        done.accept(Store.parse(blocks.get(block), ListPaymentsReply.parser()).getPaymentsList());
+      }
+    });
+  }
+}

@@ -1,0 +1,189 @@
+package custody.server.archive;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import custody.api.Payment;
+import custody.core.Refused;
+import custody.core.log.ArchiveCheck;
+import custody.core.log.ArchiveFile;
+import custody.core.log.SinkMessage;
+import custody.core.sink.ArchiveFiles;
+import custody.server.Siblings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory that all of a shard's replicas mount. Any of them may lead next, so a file counts
+ * only once each has read it. A mount can hang, so the loop never touches it.
+ */
+public final class SharedArchive {
+  private static final int THREADS = 4;
+  private static final int MAX_QUEUED = 1024;
+  private static final int PATIENCE_SECONDS = 25;
+
+  private interface Io<T> {
+    T run(ArchiveDirectory directory) throws IOException;
+  }
+
+  private record Asked(int replica, ArchiveFile file) {}
+
+  private final @Nullable ArchiveDirectory directory;
+  private final Siblings siblings;
+  private final ThreadPoolExecutor threads =
+      new ThreadPoolExecutor(
+          THREADS,
+          THREADS,
+          PATIENCE_SECONDS,
+          SECONDS,
+          new LinkedBlockingQueue<>(MAX_QUEUED),
+          Thread.ofPlatform().name("archive").daemon().factory(),
+          new ThreadPoolExecutor.DiscardOldestPolicy());
+  private final Map<Asked, CompletableFuture<String>> asked = new ConcurrentHashMap<>();
+  private final Set<ArchiveFile> checking = ConcurrentHashMap.newKeySet();
+
+  public SharedArchive(@Nullable Path root, String shard, Siblings siblings) {
+    this.directory = root == null ? null : new ArchiveDirectory(root, shard);
+    this.siblings = siblings;
+    threads.allowCoreThreadTimeOut(true);
+  }
+
+  /** For one term, whose loop this is. */
+  public ArchiveFiles filesFor(Executor loop) {
+    return new ArchiveFiles() {
+      @Override
+      public void write(
+          ArchiveFile file, List<ByteString> blocks, Runnable done, Consumer<Refused> failed) {
+        List<Integer> others = List.copyOf(siblings.others());
+        CompletableFuture<Boolean> written =
+            inBackground(
+                "write",
+                file,
+                to -> {
+                  to.write(file, blocks);
+                  to.check(file);
+                  return true;
+                });
+        var checked =
+            written.thenCompose(_ ->
+                CompletableFuture.allOf(
+                    others.stream().map(it -> ask(it, file)).toArray(CompletableFuture<?>[]::new)));
+        report(checked, loop, _ -> done.run(), failed);
+      }
+
+      @Override
+      public void read(
+          ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
+        report(inBackground("read", file, from -> from.read(file, block)), loop, done, failed);
+      }
+    };
+  }
+
+  public void onMessage(int from, ArchiveCheck check) {
+    ArchiveFile file = check.getFile();
+    if (check.hasProblem()) {
+      var waiting = asked.get(new Asked(from, file));
+      if (waiting != null) {
+        waiting.complete(check.getProblem());
+      }
+    } else if (checking.add(file)) {
+      Consumer<String> answer =
+          problem -> {
+            checking.remove(file);
+            tell(from, check.toBuilder().setProblem(problem));
+          };
+      Io<String> readAll =
+          own -> {
+            own.check(file);
+            return "";
+          };
+      report(
+          inBackground("read", file, readAll),
+          Runnable::run,
+          answer,
+          refused -> answer.accept(refused.reason()));
+    }
+  }
+
+  private CompletableFuture<?> ask(int replica, ArchiveFile file) {
+    var key = new Asked(replica, file);
+    var answer = new CompletableFuture<String>();
+    asked.put(key, answer);
+    repeatUntil(answer, () -> tell(replica, ArchiveCheck.newBuilder().setFile(file)));
+    return answer
+        .completeOnTimeout("it does not answer", PATIENCE_SECONDS, SECONDS)
+        .thenAccept(problem -> {
+          asked.remove(key, answer);
+          if (!problem.isEmpty()) {
+            throw Refused.notNow(
+                "nothing is freed until every replica has read it from the same archive, and replica %d has not: %s"
+                    .formatted(replica, problem));
+          }
+        });
+  }
+
+  /** A replica that is restarting hears nothing. */
+  private static void repeatUntil(CompletableFuture<?> answer, Runnable question) {
+    if (!answer.isDone()) {
+      question.run();
+      CompletableFuture.delayedExecutor(1, SECONDS).execute(() -> repeatUntil(answer, question));
+    }
+  }
+
+  private void tell(int replica, ArchiveCheck.Builder check) {
+    siblings.tell(replica, SinkMessage.newBuilder().setArchive(check).build());
+  }
+
+  /** Fails with a {@link Refused} that names the file. */
+  private <T> CompletableFuture<T> inBackground(String verb, ArchiveFile file, Io<T> io) {
+    ArchiveDirectory own = directory;
+    if (own == null) {
+      return CompletableFuture.failedFuture(ArchiveFiles.unset());
+    }
+    return CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return io.run(own);
+              } catch (IOException e) {
+                throw new CompletionException(e);
+              }
+            },
+            threads)
+        .orTimeout(PATIENCE_SECONDS, SECONDS)
+        .exceptionally(failure -> {
+          Throwable cause = Throwables.getRootCause(failure);
+          throw Refused.notNow(
+              "cannot %s %s: %s"
+                  .formatted(
+                      verb,
+                      own.pathOf(file),
+                      cause instanceof TimeoutException ? "it takes too long" : cause));
+        });
+  }
+
+  private static <T> void report(
+      CompletableFuture<T> work, Executor loop, Consumer<T> done, Consumer<Refused> failed) {
+    var _ =
+        work.whenComplete((result, failure) ->
+            loop.execute(() -> {
+              if (failure == null) {
+                done.accept(result);
+              } else {
+                failed.accept((Refused) Throwables.getRootCause(failure));
+              }
+            }));
+  }
+}

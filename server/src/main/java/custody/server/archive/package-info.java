@@ -1,0 +1,5 @@
+/** The files in which the sink keeps old payments. */
+@NullMarked
+package custody.server.archive;
+
+import org.jspecify.annotations.NullMarked;

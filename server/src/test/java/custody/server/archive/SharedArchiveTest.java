@@ -1,0 +1,147 @@
+package custody.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import custody.api.ListPaymentsReply;
+import custody.api.Payment;
+import custody.core.log.ArchiveFile;
+import custody.core.log.SinkMessage;
+import custody.core.sink.ArchiveFiles;
+import custody.lineage.Hashes;
+import custody.server.Siblings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SharedArchiveTest {
+  private static final List<Payment> PAYMENTS = List.of(payment(1, "a"), payment(2, "b"));
+
+  private final Path shared;
+  private final List<SharedArchive> replicas = new ArrayList<>();
+
+  SharedArchiveTest(@TempDir Path shared) {
+    this.shared = shared;
+  }
+
+  @Test
+  void aFileThatEveryReplicaReadsIsWrittenAndGivesEachBlock() {
+    ArchiveFiles files = start(shared, shared);
+    write(files, PAYMENTS);
+    assertThat(read(files, 1)).containsExactly(PAYMENTS.get(1));
+  }
+
+  @Test
+  void aReplicaWithAnotherDirectoryOrNoneStopsIt(@TempDir Path other) {
+    assertThatThrownBy(() -> write(start(shared, other), PAYMENTS))
+        .hasMessageContaining("replica 2 has not: cannot read " + other);
+    assertThatThrownBy(() -> write(start(shared, null), PAYMENTS))
+        .hasMessageContaining("--set archive=");
+  }
+
+  @Test
+  void aMissingMountIsNotCreated() {
+    Path missing = shared.resolve("missing");
+    assertThatThrownBy(() -> write(start(missing, missing), PAYMENTS))
+        .hasMessageContaining("is not a directory");
+    assertThat(missing).doesNotExist();
+  }
+
+  @Test
+  void otherPaymentsUnderTheSameSequencesReplaceNothing() {
+    ArchiveFiles files = start(shared, shared);
+    write(files, PAYMENTS);
+    write(files, List.of(payment(1, "x"), payment(2, "y")));
+    assertThat(read(files, 0)).containsExactly(PAYMENTS.getFirst());
+  }
+
+  @Test
+  void noDamageGivesAWrongPayment() throws IOException {
+    ArchiveFiles files = start(shared, shared);
+    write(files, PAYMENTS);
+    Path path = new ArchiveDirectory(shared, "sink").pathOf(describe(PAYMENTS));
+    byte[] whole = Files.readAllBytes(path);
+    int refused = 0;
+    for (int at = 0; at < whole.length; at++) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= 4;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, at))) {
+        Files.write(path, damaged);
+        try {
+          assertThat(read(files, 0)).containsExactly(PAYMENTS.getFirst());
+        } catch (RuntimeException e) {
+          assertThat(e).hasMessageContaining("cannot read " + path);
+          refused++;
+        }
+      }
+    }
+    assertThat(refused).isGreaterThan(whole.length);
+  }
+
+  /** Returns the leader's view. */
+  private ArchiveFiles start(Path ofTwo, @Nullable Path ofThird) {
+    replicas.clear();
+    replicas.add(new SharedArchive(ofTwo, "sink", siblingsOf(0)));
+    replicas.add(new SharedArchive(ofTwo, "sink", siblingsOf(1)));
+    replicas.add(new SharedArchive(ofThird, "sink", siblingsOf(2)));
+    return replicas.getFirst().filesFor(Runnable::run);
+  }
+
+  private Siblings siblingsOf(int self) {
+    return new Siblings() {
+      @Override
+      public Set<Integer> others() {
+        return Set.of(1, 2);
+      }
+
+      @Override
+      public void tell(int member, MessageLite message) {
+        replicas.get(member).onMessage(self, ((SinkMessage) message).getArchive());
+      }
+
+      @Override
+      public Set<Integer> all() {
+        return Set.of(0, 1, 2);
+      }
+    };
+  }
+
+  private static void write(ArchiveFiles files, List<Payment> payments) {
+    var done = new CompletableFuture<Boolean>();
+    List<ByteString> blocks = payments.stream().map(SharedArchiveTest::block).toList();
+    files.write(describe(payments), blocks, () -> done.complete(true), done::completeExceptionally);
+    done.join();
+  }
+
+  private static List<Payment> read(ArchiveFiles files, int block) {
+    var done = new CompletableFuture<List<Payment>>();
+    files.read(describe(PAYMENTS), block, done::complete, done::completeExceptionally);
+    return done.join();
+  }
+
+  private static ArchiveFile describe(List<Payment> payments) {
+    var file = ArchiveFile.newBuilder().setFirst(1).setLast(payments.size());
+    for (Payment payment : payments) {
+      file.addBlocksBuilder().setLast(payment.getSequence()).setHash(Hashes.sha256(block(payment)));
+    }
+    return file.build();
+  }
+
+  private static ByteString block(Payment payment) {
+    return ListPaymentsReply.newBuilder().addPayments(payment).build().toByteString();
+  }
+
+  private static Payment payment(long sequence, String job) {
+    return Payment.newBuilder().setSequence(sequence).setJob(job).build();
+  }
+}
