@@ -33,6 +33,8 @@ function figures(now, past, zones) {
   const silent = zones.filter((site) => !site.zone).length;
   const running = `${count(sum(zones.map((site) => site.zone?.running)))} running`;
   const held = silent ? `in the ${count(zones.length - silent)} zones that answer` : running;
+  /** @type {(value: number) => string} */
+  const rate = (value) => (past.length > 1 ? count(value) : "–");
   const slow = now.worstP99Ms > HANDOFF_PROMISE_MS;
   return html(
     "section",
@@ -40,7 +42,7 @@ function figures(now, past, zones) {
     figure("Jobs held", count(sum(zones.map((site) => site.zone?.held))), silent > 0, held),
     figure(
       "Moves a minute",
-      count(now.movesPerMinute),
+      rate(now.movesPerMinute),
       false,
       trend(past.map((it) => it.movesPerMinute)),
     ),
@@ -53,7 +55,7 @@ function figures(now, past, zones) {
     figure("Unsettled", count(now.unsettled), false, trend(past.map((it) => it.unsettled))),
     figure(
       "Payments a second",
-      count(now.paymentsPerSecond),
+      rate(now.paymentsPerSecond),
       false,
       trend(past.map((it) => it.paymentsPerSecond)),
     ),
@@ -80,7 +82,7 @@ function figure(label, value, worrying, detail) {
 /** @type {(values: number[]) => Element} */
 function trend(values) {
   const top = Math.max(1, ...values);
-  const points = values
+  const points = (values.length > 1 ? values : [])
     .map((value, i) => [(100 * i) / Math.max(1, values.length - 1), 24 - (22 * value) / top].join())
     .join(" ");
   return svg(
