@@ -37,7 +37,7 @@ groups:
         annotations:
           summary: "{{ $labels.site }} refused a second branch of a chain. Run `custody audit`."
       - alert: CustodyHandoffSlow
-        expr: max by (site) (custody_handoff_p99_seconds) > 0.5 and sum by (site) (rate(custody_moves_admitted_total[5m])) > 0
+        expr: histogram_quantile(0.99, sum by (site, le) (rate(custody_handoff_seconds_bucket[5m]))) > 0.5
         for: 10m
         labels: {severity: ticket}
         annotations:

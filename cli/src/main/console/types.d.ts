@@ -57,10 +57,19 @@ interface ZoneInfo {
   closed: boolean;
   sink_reachable: boolean;
   policy?: { version: Count; enter: string; leave: string; stay: string };
-  workers: { id: string; kinds: string[]; running: Count }[];
+  workers: ZoneWorker[];
   links: Link[];
   handoff_p50_ms: number;
   handoff_p99_ms: number;
+}
+
+interface ZoneWorker {
+  id: string;
+  kinds: string[];
+  running: Count;
+  used_bytes: Count;
+  room_bytes: Count;
+  overdue_ms: Count;
 }
 
 interface Link {
@@ -70,6 +79,7 @@ interface Link {
   written_off: boolean;
   round_trip_ms: number;
   unsettled: Count;
+  handoff?: { bounds_ms: Count[]; counts: Count[] };
   waiting: Count;
   admitted: Count;
   returned: Count;

@@ -19,8 +19,9 @@ tests:
       # The fork is refused just as the sink's leader changes.
       - {series: 'custody_sink_forks_refused_total{site="sink",instance="e"}', values: 4x14 stale}
       - {series: 'custody_sink_forks_refused_total{site="sink",instance="f"}', values: _x15 5x10}
-      - {series: 'custody_handoff_p99_seconds{site="z01"}', values: 0.4x5 0.9x20}
-      - {series: 'custody_moves_admitted_total{site="z01",peer="z02"}', values: 0+10x26}
+      - {series: 'custody_handoff_seconds_bucket{site="z01",peer="z02",le="0.5"}', values: 0+100x5 590+90x20}
+      - {series: 'custody_handoff_seconds_bucket{site="z01",peer="z02",le="1.0"}', values: 0+100x26}
+      - {series: 'custody_handoff_seconds_bucket{site="z01",peer="z02",le="+Inf"}', values: 0+100x26}
       - {series: 'custody_payment_lateness_seconds_bucket{site="sink",le="5.0"}', values: 0+100x5 590+90x20}
       - {series: 'custody_payment_lateness_seconds_bucket{site="sink",le="30.0"}', values: 0+100x26}
       - {series: 'custody_payment_lateness_seconds_bucket{site="sink",le="+Inf"}', values: 0+100x26}

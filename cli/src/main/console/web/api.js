@@ -27,9 +27,14 @@ export async function signIn(secret) {
   sessionStorage.setItem("key", String(await get("key", secret)));
 }
 
-export const readSites = () =>
+/** @type {(inDetail: string) => Promise<Reading[]>} */
+export const readSites = (inDetail) =>
   /** @type {Promise<Reading[]>} */ (
-    get("overview", key(), AbortSignal.timeout(OVERVIEW_PATIENCE_MS))
+    get(
+      `overview?${encodeURIComponent(inDetail)}`,
+      key(),
+      AbortSignal.timeout(OVERVIEW_PATIENCE_MS),
+    )
   );
 
 /** @type {(job: string) => Promise<Lineage>} */

@@ -95,7 +95,7 @@ async function refresh() {
   if (!document.hidden) {
     const before = failure;
     try {
-      record(await readSites());
+      record(await readSites(address().get("site") ?? ""));
       failure = "";
     } catch (error) {
       moments.length = 0;

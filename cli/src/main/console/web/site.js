@@ -1,7 +1,7 @@
 // One zone, the sink, or a shard of it.
 import { html } from "./dom.js";
 import { attention, condition, dot, leaderOf, linkState, role } from "./health.js";
-import { badge, bytes, count, duration, empty, panel, siteLink, table } from "./parts.js";
+import { badge, bytes, count, duration, empty, panel, siteLink, sum, table } from "./parts.js";
 import { drains, transfers } from "./work.js";
 
 /** @type {(now: Moment, name: string) => Child} */
@@ -18,7 +18,7 @@ export function sitePage(now, name) {
       panel(
         "links",
         "Links",
-        "from this zone",
+        "from this zone; p99 is of all that its leader has moved",
         links(site.zone.links, leaderOf(site)?.carriers ?? []),
       ),
       panel("policy", "Policy", `version ${site.zone.policy?.version ?? "0"}`, policy(site.zone)),
@@ -94,12 +94,23 @@ function links(all, carriers) {
   const carrierTo = (site) => carried(carriers.find((it) => it.site === site));
   const toSink = carriers.filter((it) => !all.some((link) => link.zone === it.site));
   return table(
-    ["To", ">Round trip", "Carrier", ">Loss", ">Waiting", ">Unsettled", ">Admitted", ">Returned"],
+    [
+      "To",
+      ">Round trip",
+      "Carrier",
+      ">Loss",
+      ">p99 handoff",
+      ">Waiting",
+      ">Unsettled",
+      ">Admitted",
+      ">Returned",
+    ],
     [
       ...toSink.map((it) => [
         siteLink(it.site),
         it.why_grpc ? "–" : duration(it.round_trip_ms),
         ...carried(it),
+        "",
         "",
         "",
         "",
@@ -113,10 +124,20 @@ function links(all, carriers) {
         ],
         link.silent ? "–" : duration(link.round_trip_ms),
         ...carrierTo(link.zone),
+        p99(link.handoff),
         ...[link.waiting, link.unsettled, link.admitted, link.returned].map(count),
       ]),
     ],
   );
+}
+
+/** @type {(times: Link["handoff"]) => string} */
+function p99(times) {
+  const { bounds_ms = [], counts = [] } = times ?? {};
+  const all = sum(counts);
+  if (all === 0) return "–";
+  const bound = bounds_ms.find((_, i) => sum(counts.slice(0, i + 1)) >= 0.99 * all);
+  return bound ? `≤ ${duration(bound)}` : `> ${duration(bounds_ms.at(-1) ?? 0)}`;
 }
 
 /** @type {(carrier: Carrier | undefined) => [name: Child, loss: Child]} */
@@ -130,7 +151,13 @@ function carried(carrier) {
 /** @type {(zone: ZoneInfo) => Element} */
 function workers({ workers }) {
   return table(
-    ["Worker", "Kinds", ">Running"],
-    workers.map((it) => [it.id, it.kinds.join(", "), count(it.running)]),
+    ["Worker", "Kinds", ">Running", ">Room used", ">Overdue"],
+    workers.map((it) => [
+      it.id,
+      it.kinds.join(", "),
+      count(it.running),
+      Number(it.room_bytes) ? `${bytes(it.used_bytes)} of ${bytes(it.room_bytes)}` : "no limit",
+      Number(it.overdue_ms) ? duration(it.overdue_ms) : "–",
+    ]),
   );
 }

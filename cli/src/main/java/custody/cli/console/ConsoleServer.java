@@ -69,7 +69,7 @@ final class ConsoleServer implements AutoCloseable {
     try {
       return switch (call.path()) {
         case "/api/key" -> json(pass.key());
-        case "/api/overview" -> json(overview.sites());
+        case "/api/overview" -> json(overview.sites(query));
         case "/api/lineage" -> json(LineageView.of(auditor.lineage(query)));
         default -> notFound();
       };

@@ -67,14 +67,15 @@ final class Overview {
                     CacheLoader.from(this::sample), Thread::startVirtualThread));
   }
 
-  List<Reading> sites() {
+  /** Only the site that is named has its links' carriers and times, which grow as zones squared. */
+  List<Reading> sites(String inDetail) {
     List<String> names = Sites.names(client.directory());
     List<Sample> all =
         names.stream()
             .gather(Gatherers.mapConcurrent(names.size(), samples::getUnchecked))
             .toList();
     var health = new Health(all.stream().map(Sample::report).toList());
-    return all.stream().map(sample -> reading(sample, health.of(sample.report()))).toList();
+    return all.stream().map(sample -> reading(sample, health.of(sample.report()), inDetail)).toList();
   }
 
   private Sample sample(String name) {
@@ -101,13 +102,14 @@ final class Overview {
   }
 
   /** Keys, proofs and versions would be most of the bytes, and the page shows none. */
-  private static Reading reading(Sample sample, List<Problem> problems) {
+  private static Reading reading(Sample sample, List<Problem> problems, String inDetail) {
     SiteReport report = sample.report();
+    boolean detailed = report.name().equals(inDetail);
     return new Reading(
         report.name(),
         sample.timeMs(),
-        report.replicas().stream().map(Overview::slim).toList(),
-        report.zone() == null ? null : slim(report.zone()),
+        report.replicas().stream().map(it -> detailed ? it : slim(it)).toList(),
+        report.zone() == null ? null : slim(report.zone(), detailed),
         report.sink() == null ? null : report.sink().toBuilder().clearFederation().build(),
         sample.transfers(),
         sample.drains(),
@@ -120,12 +122,15 @@ final class Overview {
     }
     var info = replica.info().toBuilder().clearSiteVersions().clearRosterVersions();
     return new ReplicaReport(
-        replica.number(), replica.address(), info.clearSigningKeys().build(), "", false);
+        replica.number(), replica.address(), info.clearSigningKeys().clearCarriers().build(), "", false);
   }
 
-  private static ZoneInfo slim(ZoneInfo zone) {
+  private static ZoneInfo slim(ZoneInfo zone, boolean detailed) {
     var slim = zone.toBuilder().clearSite().clearRoster().clearDrains().clearAlarms();
     slim.getLinksBuilderList().forEach(link -> link.clearWitnessed());
+    if (!detailed) {
+      slim.getLinksBuilderList().forEach(link -> link.clearHandoff());
+    }
     return slim.build();
   }
 }

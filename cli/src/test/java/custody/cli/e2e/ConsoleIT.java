@@ -1,5 +1,6 @@
 package custody.cli.e2e;
 
+import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -106,6 +107,29 @@ class ConsoleIT {
   }
 
   @Test
+  void aDrainAloneGivesAZoneItsLatencyAndAWaitingMoveIsListed() throws Exception {
+    try (var own = Cluster.up("--zones=2");
+        var processes = own.processes();
+        var ownConsole = own.custody().start("console", "--no-browser")) {
+      own.ok("job", "create", "drained", "--zone=z01");
+      own.ok("drain", "z01");
+      browser.driver.get(Browser.linkOf(ownConsole));
+      eventually(() -> assertThat(browser.texts(".sites [data-key=z01] [data-name=p99]")).singleElement().asString().matches("[\\d.]+ m?s"));
+      browser.click("z01");
+      browser.awaitText(".links [data-name='p99 handoff']", "≤");
+
+      own.ok("drain", "reopen", "z01");
+      processes.nodes("z01").forEach(processes::kill);
+      browser.click("Custody");
+      browser.awaitText(".attention", "it hears nothing from z01");
+      try (var _ = own.custody().start("move", "drained", "--to=z01")) {
+        browser.awaitText(".transfers", "drained", "z02 → z01", "not sealed");
+        browser.screenshot("waiting-move");
+      }
+    }
+  }
+
+  @Test
   void aZoneThatDiesKeepsItsDrainAndStallsOneTowardsIt() throws Exception {
     for (String zone : List.of("z01", "z02")) {
       IntStream.range(0, 20).forEach(i -> create(zone, zone + "-slow-" + i, Map.of("desk", zone)));
@@ -152,7 +176,8 @@ class ConsoleIT {
       browser.resize(1440);
       browser.driver.get(URI.create(link).resolve("/#site=z02").toString());
       browser.awaitText(".replicas", "down", "leader");
-      browser.awaitText(".links", "sink", "z01", "Carrier", "Waiting");
+      browser.awaitText(".links", "sink", "z01", "QUIC", "%");
+      browser.awaitText(".workers", "settlement", "MiB of");
       browser.screenshot("zone");
     } finally {
       CLUSTER.ok("up");
