@@ -24,7 +24,8 @@ judge them, and `status` would stay red after an outage for as long as jobs catc
 
 **Causes and symptoms both.** Counting the replicas that hold a key of the roster warns a quiet zone before anything is
 stuck. But each replica tries only its newest key, and the roster may list an older one. So the leader also reports how long it
-has waited for a quorum's signatures, which is true whatever the cause.
+has waited for a quorum's signatures, which is true whatever the cause. The same goes for the sink: the leader times one
+unconfirmed record at a time. That finds whatever holds up all of them, at no cost to a move, and can miss a lone job that is stuck.
 
 **A silent link only warns.** Moves over it cannot finish, but their jobs keep paying, and one dead zone among 40 would page 40
 operators. The dead zone pages its own, and a sealed job that waits pages its sender's.

@@ -75,7 +75,9 @@ final class Overview {
             .gather(Gatherers.mapConcurrent(names.size(), samples::getUnchecked))
             .toList();
     var health = new Health(all.stream().map(Sample::report).toList());
-    return all.stream().map(sample -> reading(sample, health.of(sample.report()), inDetail)).toList();
+    return all.stream()
+        .map(sample -> reading(sample, health.of(sample.report()), inDetail))
+        .toList();
   }
 
   private Sample sample(String name) {
@@ -122,7 +124,11 @@ final class Overview {
     }
     var info = replica.info().toBuilder().clearSiteVersions().clearRosterVersions();
     return new ReplicaReport(
-        replica.number(), replica.address(), info.clearSigningKeys().clearCarriers().build(), "", false);
+        replica.number(),
+        replica.address(),
+        info.clearSigningKeys().clearCarriers().build(),
+        "",
+        false);
   }
 
   private static ZoneInfo slim(ZoneInfo zone, boolean detailed) {

@@ -114,7 +114,11 @@ class ConsoleIT {
       own.ok("job", "create", "drained", "--zone=z01");
       own.ok("drain", "z01");
       browser.driver.get(Browser.linkOf(ownConsole));
-      eventually(() -> assertThat(browser.texts(".sites [data-key=z01] [data-name=p99]")).singleElement().asString().matches("[\\d.]+ m?s"));
+      eventually(() ->
+          assertThat(browser.texts(".sites [data-key=z01] [data-name=p99]"))
+              .singleElement()
+              .asString()
+              .matches("[\\d.]+ m?s"));
       browser.click("z01");
       browser.awaitText(".links [data-name='p99 handoff']", "≤");
 

@@ -117,6 +117,7 @@ record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers,
                     .orElse(0))
             .setUnconfirmed(state.jobs().countUnconfirmed())
             .setUncertifiedMs(term.certifier().uncertifiedMs())
+            .setUnconfirmedMs(term.jobs().unconfirmedMs())
             .setClosed(state.isClosed())
             .setSinkReachable(sink().isReachable())
             .setPolicy(state.policy())

@@ -10,17 +10,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Jobs as the log has them, plus what the sink has confirmed since, and a way to wait on them. */
 public final class JobView {
   private static final int MAX_WATCHED = 250_000;
 
   private final Jobs jobs;
+  private final ConfirmationWatch confirmations;
   private final Map<String, Advanced> unlogged = new HashMap<>();
   private final Map<String, List<BooleanSupplier>> watches = new HashMap<>();
 
-  JobView(Jobs jobs) {
+  JobView(Jobs jobs, LongSupplier clock) {
     this.jobs = jobs;
+    this.confirmations = new ConfirmationWatch(jobs, clock);
   }
 
   public JobRow get(String job) {
@@ -77,7 +80,13 @@ public final class JobView {
     return watches.size() > MAX_WATCHED;
   }
 
+  /** How long some record has waited for the sink. */
+  long unconfirmedMs() {
+    return confirmations.waitedMs();
+  }
+
   public void onChanged(String job) {
+    confirmations.onChanged(job);
     List<BooleanSupplier> checks = watches.remove(job);
     if (checks != null) {
       checks.forEach(check -> watch(job, check));

@@ -43,7 +43,7 @@ public record Term(
         proposals,
         new Barriers(host),
         new Certifier(state, host),
-        new JobView(state.jobs()),
+        new JobView(state.jobs(), host::monotonicMs),
         new WorkerPool(state, host, proposals, Setting.WORKER_TIMEOUT_MS.in(settings)));
   }
 

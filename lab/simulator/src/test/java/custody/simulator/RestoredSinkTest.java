@@ -42,6 +42,28 @@ final class RestoredSinkTest extends Script {
   }
 
   @Test
+  void aZoneSaysHowLongAHaltedSinkHasNotTakenItsRecords() {
+    SimulatedSite.Backup old = sink.backUp();
+    seconds(3);
+    List.of(z1, z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    seconds(1);
+    SimulatedSite.Backup whole = sink.backUp();
+    sink.restore(old);
+    network.heal();
+    until(() -> !info().getHalted().isEmpty());
+
+    var retirement = z1.operator.retire(JOB);
+    seconds(10);
+    assertThat(z1.operator.getZone().await().getGetZone().getUnconfirmedMs())
+        .isBetween(9000L, 11_000L);
+
+    sink.restore(whole);
+    retirement.await();
+    seconds(1);
+    assertThat(z1.operator.getZone().await().getGetZone().getUnconfirmedMs()).isZero();
+  }
+
+  @Test
   void soDoesAWorkerThatNoZoneBacksUp() {
     SimulatedSite.Backup old = sink.backUp();
     seconds(3);

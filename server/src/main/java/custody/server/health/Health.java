@@ -10,6 +10,7 @@ import static custody.server.health.Problem.Kind.JOBS_FAILED;
 import static custody.server.health.Problem.Kind.JOBS_OUT_OF_PLACE;
 import static custody.server.health.Problem.Kind.LINK_SILENT;
 import static custody.server.health.Problem.Kind.NO_WORKER;
+import static custody.server.health.Problem.Kind.RECORDS_UNCONFIRMED;
 import static custody.server.health.Problem.Kind.SINK_HALTED;
 import static custody.server.health.Problem.Kind.SINK_UNREACHABLE;
 import static custody.server.health.Problem.Kind.TRANSFER_STUCK;
@@ -101,6 +102,11 @@ public final class Health {
           SINK_UNREACHABLE.saying(
               "it cannot reach %s, so jobs may not be paying. See `custody status sink`",
               zone.getSinkMarksCount() > 1 ? "some shard of the sink" : "the sink"));
+    } else if (zone.getUnconfirmedMs() > LONG_UNSETTLED_MS) {
+      problems.add(
+          RECORDS_UNCONFIRMED.saying(
+              "the sink has not taken its records for %d s, so their jobs wait and their moves cannot finish. See `custody status sink`",
+              zone.getUnconfirmedMs() / 1000));
     }
     List<String> silent =
         peers(zone, it -> it.getSilent() && !it.getDialling() && !it.getWrittenOff());

@@ -21,6 +21,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     JOBS_DISPUTED(Severity.FAILING),
     CANNOT_SIGN(Severity.FAILING),
     SINK_UNREACHABLE(Severity.FAILING),
+    RECORDS_UNCONFIRMED(Severity.FAILING),
     NO_WORKER(Severity.FAILING),
     WORKER_NOT_PAYING(Severity.FAILING),
     JOBS_FAILED(Severity.FAILING),

@@ -193,6 +193,8 @@ final class Metrics {
         peer);
     out.gauge("link_unsettled", "Unsettled transfers to the peer.", link.getUnsettled(), peer);
     out.gauge("link_waiting", "Moves to the peer that wait unsealed.", link.getWaiting(), peer);
+    out.histogram(
+        "handoff_seconds", "Handoffs to the peer, drains' included.", link.getHandoff(), peer);
     out.counter("moves_admitted", "Transfers that the peer admitted.", link.getAdmitted(), peer);
     out.counter("moves_returned", "Transfers that the peer aborted.", link.getReturned(), peer);
   }

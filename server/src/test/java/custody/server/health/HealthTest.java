@@ -89,6 +89,12 @@ class HealthTest {
   }
 
   @Test
+  void soDoRecordsThatASinkWithinReachDoesNotTake() {
+    zone.setUnconfirmedMs(31_000);
+    assertKinds(Kind.RECORDS_UNCONFIRMED);
+  }
+
+  @Test
   void whateverStopsJobsOrMovesFails() {
     zone.setSinkReachable(false)
         .setWithoutWorker(1)

@@ -247,7 +247,11 @@ class HttpFrontTest implements Backend {
             .setSite(site)
             .setRoster(Files.readString(home.resolve("z01/replica-1").resolve(SiteKeys.ROSTER)))
             .setHeld(7)
-            .addLinks(LinkInfo.newBuilder().setZone("z02").setAdmitted(3).setHandoff(new Durations(500).describe()));
+            .addLinks(
+                LinkInfo.newBuilder()
+                    .setZone("z02")
+                    .setAdmitted(3)
+                    .setHandoff(new Durations(500).describe()));
     answer = completedFuture(Reply.newBuilder().setGetZone(zone).build());
     String ofZone = get(operator, "/metrics").body();
     var lateness = new Durations(50, 250);
