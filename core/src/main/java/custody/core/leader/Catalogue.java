@@ -118,6 +118,7 @@ record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers,
             .setUnconfirmed(state.jobs().countUnconfirmed())
             .setUncertifiedMs(term.certifier().uncertifiedMs())
             .setUnconfirmedMs(term.jobs().unconfirmedMs())
+            .setFull(state.routing().isFull())
             .setClosed(state.isClosed())
             .setSinkReachable(sink().isReachable())
             .setPolicy(state.policy())

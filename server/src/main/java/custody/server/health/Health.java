@@ -15,6 +15,7 @@ import static custody.server.health.Problem.Kind.SINK_HALTED;
 import static custody.server.health.Problem.Kind.SINK_UNREACHABLE;
 import static custody.server.health.Problem.Kind.TRANSFER_STUCK;
 import static custody.server.health.Problem.Kind.WORKER_NOT_PAYING;
+import static custody.server.health.Problem.Kind.ZONE_FULL;
 import static java.util.Comparator.comparing;
 
 import custody.api.LinkInfo;
@@ -81,6 +82,11 @@ public final class Health {
     if (zone.getDisputed() > 0) {
       problems.add(
           JOBS_DISPUTED.saying("%s in dispute. See the runbook", jobs(zone.getDisputed())));
+    }
+    if (zone.getFull()) {
+      problems.add(
+          ZONE_FULL.saying(
+              "it is full, and takes no more jobs. Move some out, or give its replicas more heap"));
     }
     if (zone.getOutOfPlace() > 0) {
       problems.add(

@@ -31,6 +31,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     SIGNER_LOST(Severity.WARNING),
     NO_SPARE(Severity.WARNING),
     LINK_SILENT(Severity.WARNING),
+    ZONE_FULL(Severity.WARNING),
     DISK_LOW(Severity.WARNING),
     CERTIFICATE_EXPIRING(Severity.WARNING),
     DATABASE_BEHIND(Severity.WARNING),

@@ -106,6 +106,12 @@ class HealthTest {
   }
 
   @Test
+  void aFullZoneWarns() {
+    zone.setFull(true);
+    assertKinds(Kind.ZONE_FULL);
+  }
+
+  @Test
   void aLinkIsSilentUnlessItIsNewOrWrittenOff() {
     zone.addLinks(LinkInfo.newBuilder().setZone("z02").setSilent(true).setDialling(true));
     zone.addLinks(LinkInfo.newBuilder().setZone("z03").setSilent(true).setWrittenOff(true));
