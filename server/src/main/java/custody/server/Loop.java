@@ -109,12 +109,12 @@ final class Loop implements Executor, AutoCloseable {
       due.tick();
     }
     due.flush();
-    if (ticks || alarm == null) {
+    if (ticks || alarm == null || alarm.isDone()) {
       if (alarm != null) {
         alarm.cancel(false);
       }
       long wait = due.isPacing() ? TICK_NANOS : IDLE_TICK_NANOS;
-      alarm = thread.schedule(() -> execute(() -> alarm = null), wait, NANOSECONDS);
+      alarm = thread.schedule(() -> execute(() -> {}), wait, NANOSECONDS);
     }
   }
 }

@@ -80,12 +80,12 @@ final class SiteStreams implements AutoCloseable {
     }
   }
 
-  /** Has this lane to exactly these zones ready for a change of leader at either end. */
+  /** Has this lane to exactly these zones ready for a change of leader at one end or the other. */
   void keepReady(Lane lane, Set<String> zones) {
     zones.forEach(zone -> lane(zone, lane, null));
     Map.copyOf(peers.column(lane))
         .forEach((zone, stream) -> {
-          stream.keepStandbys(zones.contains(zone));
+          stream.keepStandbys(owner != null && zones.contains(zone));
           if (owner == null && !zones.contains(zone)) {
             stream.close();
             peers.remove(zone, lane);

@@ -31,9 +31,7 @@ public final class Network {
   /** Fixed and large, so that a big state never waits a round trip for HTTP/2's permission. */
   static final int WINDOW_BYTES = Limits.MESSAGE_BYTES;
 
-  private static final int THREADS =
-      Integer.getInteger(
-          "custody.network.threads", Math.min(4, Runtime.getRuntime().availableProcessors()));
+  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
   private static final int HANDSHAKE_THREADS = 2;
   private static final int PAGE_BYTES = 8192;
   // Chunks of 2^7 pages: 1 MiB, where Netty's default is 4.

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** The JVM flags of a local cluster's processes, which all share one machine. */
+/** The launcher's JVM flags, and those that the manual gives for processes that share a machine. */
 final class JvmFlags {
   private static final long BASE_HEAP_MIB = 192;
   private static final long LEAST_HEAP_LIMIT_MIB = 640;
@@ -45,7 +45,7 @@ final class JvmFlags {
                 "-XX:ReservedCodeCacheSize=240m",
                 "-XX:ActiveProcessorCount=" + processors,
                 // Writing this file's mapped pages can stall a safepoint behind others' fsyncs.
-                "-XX:+PerfDisableSharedMem",
+                "-XX:-UsePerfData",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
     if (processors < CORES_FOR_SOME_INLINING) {
@@ -65,7 +65,7 @@ final class JvmFlags {
     boolean isCrowdedByShards = plan.shards().count() > 1 && plan.shards().count() >= cores;
     if (isCrowdedByShards || (!node.isOfSink() && plan.zones() > cores / 2)) {
       // Each of so many sites is too idle to repay profiling and optimising its code.
-      flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-Dcustody.network.threads=1"));
+      flags.add("-XX:TieredStopAtLevel=1");
       if (plan.zones() >= ZONES_FOR_EARLY_COMPILING) {
         // Its code would take long to earn compiling. This doubles the compiler's cost at a start.
         flags.add("-XX:CompileThresholdScaling=0.1");

@@ -2,9 +2,14 @@ package custody.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JvmFlagsTest {
   private static final Node REPLICA = Node.replica("z01", 1);
@@ -21,6 +26,18 @@ class JvmFlagsTest {
   @CsvSource({"50000, 16", "150000, 37", "40, 160", "50000, 4000"})
   void aReplicasFullHeapLeavesRoomUnderOneGibibyte(long jobs, long stateMib) {
     assertThat(heapLimitMib(REPLICA, jobs, stateMib)).isLessThanOrEqualTo(1024 - 300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4, 5, 40})
+  void everyFlagIsTheLaunchersOrInTheManual(int zones) throws IOException {
+    String known =
+        Files.readString(Path.of("../../docs/deploying.md"))
+            + Files.readString(Path.of("../../cli/src/main/sh/custody"));
+    for (Node node : List.of(REPLICA, Node.replica("sink", 1), Node.worker("z01", 1))) {
+      assertThat(JvmFlags.of(node, ClusterPlan.ofZones(zones)))
+          .allSatisfy(flag -> assertThat(known).contains(flag.replaceAll("\\d+m?$", "")));
+    }
   }
 
   @Test
