@@ -174,7 +174,7 @@ function isLive(run) {
 }
 
 /**
- * @param {T.Stop} subject
+ * @param {Omit<T.Stop, 'token'>} subject
  * @param {T.JobReport['event']} event
  * @param {T.JobReport} details
  */
