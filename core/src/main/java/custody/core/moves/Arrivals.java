@@ -19,7 +19,9 @@ import java.util.function.Consumer;
 
 /** Takes peers' runs into the log, and answers each with its verdicts or with a refusal. */
 public final class Arrivals {
-  private static final int URGENT_BYTES = 96 << 10;
+  /** Bigger commands let others overtake them on the way to the log. */
+  static final int URGENT_BYTES = 96 << 10;
+
   private static final int MAX_AWAITING_CERTIFICATE = 10_000;
 
   /** Each Seal costs two rules' evaluation. A sender's calls hold about a thousand at most. */

@@ -53,10 +53,10 @@ public final class Loading {
         break;
       }
     }
-    if (!route.hasRoom(Traffic.DRAIN)) {
+    if (!route.hasRoom(Traffic.BACKLOG)) {
       return null;
     }
-    filling.add(new Run(term, route, cause, move.stateBytes));
+    filling.add(new Run(term, route, cause, Traffic.BACKLOG, Traffic.isSmall(move.stateBytes)));
     return filling.getLast();
   }
 

@@ -87,7 +87,8 @@ public final class Moves {
     int stateBytes = transfer == null ? 0 : transfer.getStay().getStateBytes();
     var move = new Move(seal, stateBytes, "", sealedMs, sealedMs);
     move.transfer = transfer;
-    var run = new Run(term, route(seal.getPeer()), cause, stateBytes);
+    Traffic traffic = cause.isDrain() ? Traffic.BACKLOG : Traffic.of(stateBytes);
+    var run = new Run(term, route(seal.getPeer()), cause, traffic, Traffic.isSmall(stateBytes));
     run.add(move);
     run.inherit(sealedMs);
     remember(move);

@@ -15,7 +15,7 @@ import java.util.SequencedSet;
 
 /** The runs to one destination: it starts them as there is room, and sends them until answered. */
 public final class Route {
-  /** Of drains' jobs, to all destinations, between their Stop and their Seal. */
+  /** Of backlogs, to all destinations, between their Stop and their Seal. */
   private static final int STOPPED_BYTES = 3 << 20;
 
   /** An answer this long after the round trip shows that the destination has more than enough. */
@@ -72,9 +72,10 @@ public final class Route {
         - stoppedJobs;
   }
 
-  /** Whether another run may start. */
+  /** Whether another run may start. A flood towards one zone leaves the rest a run's worth each. */
   boolean hasRoom(Traffic traffic) {
-    return all.stopped.isBelow(STOPPED_BYTES, traffic)
+    boolean isModest = traffic == Traffic.SMALL && stoppedJobs < Run.MAX_JOBS;
+    return (isModest || all.stopped.isBelow(STOPPED_BYTES, traffic))
         && (load.isBelow(window.bytes(), traffic) || isTrusted(traffic));
   }
 
@@ -90,7 +91,7 @@ public final class Route {
     return switch (traffic) {
       case SMALL -> !isLate;
       case MEDIUM, HUGE -> !isLate && load.isBelow(Window.FIRST_BYTES, traffic);
-      case DRAIN -> false;
+      case BACKLOG -> false;
     };
   }
 

@@ -57,13 +57,12 @@ public final class Run {
   private int unanswered;
   private int unsettled;
 
-  /** It takes jobs whose states are about this size. */
-  Run(Term term, Route route, Cause cause, int stateBytes) {
+  Run(Term term, Route route, Cause cause, Traffic traffic, boolean hasSmallStates) {
     this.term = term;
     this.route = route;
     this.cause = cause;
-    this.traffic = Traffic.of(cause, stateBytes);
-    this.hasSmallStates = Traffic.isSmall(stateBytes);
+    this.traffic = traffic;
+    this.hasSmallStates = hasSmallStates;
     enter(Phase.WAITING);
   }
 
@@ -173,7 +172,7 @@ public final class Run {
             send(all);
           }
         };
-    if (traffic == Traffic.SMALL && command.getSerializedSize() <= MAX_BYTES) {
+    if (traffic == Traffic.SMALL && command.getSerializedSize() <= Arrivals.URGENT_BYTES) {
       term.proposals().submit(Command.newBuilder().setSeal(command), onApplied);
     } else {
       term.proposals().submitBulk(Command.newBuilder().setSeal(command), onApplied);

@@ -5,20 +5,19 @@ import custody.core.peers.Channel;
 
 /** Kinds of run. Each has its own share of every limit, so that none waits for another. */
 enum Traffic {
+  /** Requests, by the size of the state. */
   SMALL,
   MEDIUM,
   HUGE,
-  DRAIN;
+  /** Drains, and requests that have piled up behind a fault. */
+  BACKLOG;
 
   private static final int MEDIUM_BYTES = 256 << 10;
 
-  /** A drain fills whatever it is given, whereas requests come in bursts and someone is waiting. */
+  /** A backlog fills whatever it is given, whereas requests come in bursts and someone is waiting. */
   private static final int REQUESTS_SHARE = 4;
 
-  static Traffic of(Cause cause, int stateBytes) {
-    if (cause.isDrain()) {
-      return DRAIN;
-    }
+  static Traffic of(int stateBytes) {
     return isSmall(stateBytes) ? SMALL : stateBytes <= MEDIUM_BYTES ? MEDIUM : HUGE;
   }
 
@@ -27,7 +26,7 @@ enum Traffic {
   }
 
   int share() {
-    return this == DRAIN ? 1 : REQUESTS_SHARE;
+    return this == BACKLOG ? 1 : REQUESTS_SHARE;
   }
 
   Lane lane() {

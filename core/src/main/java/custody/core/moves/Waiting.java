@@ -1,6 +1,5 @@
 package custody.core.moves;
 
-import custody.core.Setting;
 import custody.core.leader.JobView;
 import custody.core.leader.Term;
 import custody.core.rows.JobRow;
@@ -33,6 +32,7 @@ final class Waiting {
   private final Queue<Run> toLookAt = new ArrayDeque<>();
   private long lookedMs = Long.MIN_VALUE / 2;
   private int count;
+  private int backlog;
 
   Waiting(Term term, Moves all, Route route) {
     this.term = term;
@@ -45,31 +45,39 @@ final class Waiting {
   }
 
   boolean isFull() {
-    boolean isSteady =
-        !route.neighbour().isSilent()
-            && term.nowMs() - route.neighbour().pulse().heardSinceMs()
-                > term.setting(Setting.SILENT_AFTER_MS);
-    return count >= (isSteady ? MAX_MOVES : MAX_MOVES_AFTER_FAULT);
+    return count >= MAX_MOVES_AFTER_FAULT
+        || (count - backlog >= MAX_MOVES && !route.neighbour().isSilent());
   }
 
+  /** What piles up behind a fault later goes as a drain does, and new requests overtake it. */
   void add(Cause cause, Move move) {
-    if (count++ == 0 && route.neighbour().isSilent()) {
+    Traffic traffic = Traffic.of(move.stateBytes);
+    boolean isSilent = route.neighbour().isSilent();
+    if (isSilent && count == 0) {
       term.host().hurry(route.zone());
+    } else if (isSilent && count >= Run.MAX_JOBS && traffic == Traffic.SMALL) {
+      traffic = Traffic.BACKLOG;
     }
-    append(line(Traffic.of(cause, move.stateBytes)), cause, move);
+    append(line(traffic), cause, traffic, move);
+    count(move, 1);
+  }
+
+  private void count(Move move, int change) {
+    count += change;
+    backlog += move.run().traffic == Traffic.BACKLOG ? change : 0;
   }
 
   private Deque<Run> line(Traffic traffic) {
     return lines.computeIfAbsent(traffic, _ -> new ArrayDeque<>());
   }
 
-  private void append(Deque<Run> line, Cause cause, Move move) {
+  private void append(Deque<Run> line, Cause cause, Traffic traffic, Move move) {
     Run last = line.peekLast();
     if (last == null
         || !last.cause.equals(cause)
-        || last.traffic != Traffic.of(cause, move.stateBytes)
+        || last.traffic != traffic
         || !last.takes(move)) {
-      last = new Run(term, route, cause, move.stateBytes);
+      last = new Run(term, route, cause, traffic, Traffic.isSmall(move.stateBytes));
       line.add(last);
     }
     last.add(move);
@@ -77,7 +85,7 @@ final class Waiting {
 
   /** Ends a move that is still in one of these runs. */
   void drop(Move move) {
-    count--;
+    count(move, -1);
     all.end(move, null);
   }
 
@@ -116,7 +124,7 @@ final class Waiting {
 
   private void start(Run run, Deque<Run> line) {
     var rest =
-        new Run(term, route, run.cause, run.moves.isEmpty() ? 0 : run.moves.getFirst().stateBytes);
+        new Run(term, route, run.cause, run.traffic, run.hasSmallStates);
     int vacancies = route.vacancies();
     for (Move move : run.takeAll()) {
       JobRow row = term.state().jobs().get(move.job);
@@ -124,9 +132,9 @@ final class Waiting {
         continue;
       }
       if (awaitedToPay(move.job, row) != null) {
-        append(forSink, run.cause, move);
+        append(forSink, run.cause, run.traffic, move);
       } else if (vacancies-- > 0) {
-        count--;
+        count(move, -1);
         term.state().jobs().keepAtHand(move.job);
         route.admit(run, move);
       } else {

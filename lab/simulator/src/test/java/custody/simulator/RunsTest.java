@@ -151,14 +151,24 @@ class RunsTest extends Script {
   }
 
   @Test
-  void aLongLineToACutZoneDelaysNoMoveToAnother() {
+  void aBacklogBehindACutDelaysNoMoveToAnotherZoneNorANewOneAfterIt() {
     List<String> jobs = createJobs(z1, "us", 13_000, 600_000);
+    String late = createJobs(z1, "eu", 1, 600_000).getFirst();
     List<Call> moves = queueBehindACut(jobs);
 
     Call healthy = z1.operator.move(JOB, "z3");
     within(100, healthy::isAnswered);
     assertThat(healthy.outcome()).isEqualTo(DONE);
+
+    z1.setQuorumDelay(100);
     network.heal();
+    until(() -> z1.view().countUnsettledTo("z2") > 0);
+    Call overtaking = z1.operator.move(late, "z2");
+    assertThat(overtaking.await().getMove().getTimes().getWaitingMs()).isZero();
+    assertThat(moves.getLast().outcome()).isEqualTo(DONE);
+    assertThat(world.lineages.of(late).get(1).getTimeMs())
+        .isLessThan(world.lineages.of(jobs.getLast()).get(1).getTimeMs());
+    z1.setQuorumDelay(2);
     assertThat(moves).allMatch(move -> move.outcome() == DONE);
   }
 }
