@@ -96,7 +96,7 @@ public final class Channel<M extends MessageLite, A> {
   void onAnswer(long id, A answer, boolean isRefusal) {
     Call<A> call = calls.get(id);
     if (call != null) {
-      patience = 1;
+      learnFrom(call);
       end(call);
       if (isRefusal) {
         pause();
@@ -152,6 +152,14 @@ public final class Channel<M extends MessageLite, A> {
 
   private long crossingMs(Call<A> call) {
     return call.bytes() <= SMALL_BYTES ? 0 : (long) patience * call.bytes() / SLOW_BYTES_PER_MS;
+  }
+
+  /** Allows later calls twice as long as this one took, for its size. */
+  private void learnFrom(Call<A> answered) {
+    if (answered.bytes() > SMALL_BYTES) {
+      long tookMs = clockMs.getAsLong() - Math.max(answered.sentMs(), oldestSinceMs);
+      patience = Math.clamp(Math.ceilDiv(2 * tookMs * SLOW_BYTES_PER_MS, answered.bytes()), 1, MAX_PATIENCE);
+    }
   }
 
   private void pause() {

@@ -89,6 +89,18 @@ class ChannelTest {
   }
 
   @Test
+  void aLinkThatHasShownItselfSlowIsNotDoubtedAgain() {
+    for (int i = 0; i < 3; i++) {
+      fences.clear();
+      send("big", 1 << 20);
+      pass(9000);
+      channel.onAnswer(sent.getLast(), "answered", false);
+    }
+
+    assertThat(fences).isEmpty();
+  }
+
+  @Test
   void anAnswerThatTheFencesReplyOvertookStillCounts() {
     send("a", 100);
     pass(1000);
