@@ -1,5 +1,6 @@
 package custody.core.drains;
 
+import custody.api.Footprint;
 import custody.core.moves.Loading;
 import custody.core.moves.Move;
 import custody.core.moves.Run;
@@ -8,7 +9,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Shares a drain's jobs among its destinations, a stretch of neighbouring jobs at a time. */
+/**
+ * Shares a drain's jobs among its destinations in proportion to their room, a stretch of
+ * neighbouring jobs at a time.
+ */
 final class Spread {
   /** Each destination gets at least this many stretches, which keeps a small drain even. */
   private static final int LEAST_STRETCHES = 4;
@@ -16,11 +20,15 @@ final class Spread {
   private static final class Share {
     final Loading loading;
 
-    /** How much of its fair part it has had. */
-    double filled;
+    long sentBytes;
 
     Share(Loading loading) {
       this.loading = loading;
+    }
+
+    /** How much of the room that it had the drain has taken. */
+    double filled() {
+      return (double) sentBytes / (1 + sentBytes + loading.room());
     }
   }
 
@@ -44,13 +52,13 @@ final class Spread {
   /** Gives the move to the emptiest destination that may have it and has room, if there is one. */
   boolean offer(Move move, int jobsLeft, Predicate<String> mayGoTo) {
     if (leftInStretch <= 0) {
-      shares.sort(Comparator.comparingDouble(share -> share.filled));
+      shares.sort(Comparator.comparingDouble(Share::filled));
       int stretches = Math.max(1, LEAST_STRETCHES * shares.size());
       leftInStretch = Math.min(Math.min(taken, jobsLeft) / stretches, Run.MAX_JOBS);
     }
     for (Share share : shares) {
       if (mayGoTo.test(share.loading.route().zone()) && share.loading.offer(move)) {
-        share.filled++;
+        share.sentBytes += Footprint.of(move.stateBytes());
         taken++;
         leftInStretch--;
         return true;

@@ -24,6 +24,11 @@ public final class Loading {
     return route;
   }
 
+  /** How much more the destination's workers can take. */
+  public long room() {
+    return all.destinations().room(route.zone());
+  }
+
   /**
    * Returns false if there is no room for the move. A run that has begun is filled whatever the
    * window, or runs would shrink to the gaps that others leave.

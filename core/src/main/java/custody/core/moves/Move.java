@@ -85,6 +85,10 @@ public final class Move {
     return job;
   }
 
+  public int stateBytes() {
+    return stateBytes;
+  }
+
   public long askedMs() {
     return askedMs;
   }

@@ -14,7 +14,9 @@ enum Traffic {
 
   private static final int MEDIUM_BYTES = 256 << 10;
 
-  /** A backlog fills whatever it is given, whereas requests come in bursts and someone is waiting. */
+  /**
+   * A backlog fills whatever it is given, whereas requests come in bursts and someone is waiting.
+   */
   private static final int REQUESTS_SHARE = 4;
 
   static Traffic of(int stateBytes) {

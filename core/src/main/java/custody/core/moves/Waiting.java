@@ -73,10 +73,7 @@ final class Waiting {
 
   private void append(Deque<Run> line, Cause cause, Traffic traffic, Move move) {
     Run last = line.peekLast();
-    if (last == null
-        || !last.cause.equals(cause)
-        || last.traffic != traffic
-        || !last.takes(move)) {
+    if (last == null || !last.cause.equals(cause) || last.traffic != traffic || !last.takes(move)) {
       last = new Run(term, route, cause, traffic, Traffic.isSmall(move.stateBytes));
       line.add(last);
     }
@@ -123,8 +120,7 @@ final class Waiting {
   }
 
   private void start(Run run, Deque<Run> line) {
-    var rest =
-        new Run(term, route, run.cause, run.traffic, run.hasSmallStates);
+    var rest = new Run(term, route, run.cause, run.traffic, run.hasSmallStates);
     int vacancies = route.vacancies();
     for (Move move : run.takeAll()) {
       JobRow row = term.state().jobs().get(move.job);

@@ -158,7 +158,9 @@ public final class Channel<M extends MessageLite, A> {
   private void learnFrom(Call<A> answered) {
     if (answered.bytes() > SMALL_BYTES) {
       long tookMs = clockMs.getAsLong() - Math.max(answered.sentMs(), oldestSinceMs);
-      patience = Math.clamp(Math.ceilDiv(2 * tookMs * SLOW_BYTES_PER_MS, answered.bytes()), 1, MAX_PATIENCE);
+      patience =
+          Math.clamp(
+              Math.ceilDiv(2 * tookMs * SLOW_BYTES_PER_MS, answered.bytes()), 1, MAX_PATIENCE);
     }
   }
 

@@ -173,6 +173,15 @@ final class WorkerPoolTest extends Script {
   }
 
   @Test
+  void aDrainFillsZonesInProportionToTheirRoom() {
+    replaceWorker(z2, inventory -> inventory.setRoomBytes(100 * TEN_JOBS));
+    replaceWorker(z3, inventory -> inventory.setRoomBytes(300 * TEN_JOBS));
+    createJobs(z1, "eu", 399, 600_000);
+    assertThat(awaitEnd(z1, drain(z1)).getLeftJobsList()).isEmpty();
+    assertThat(z2.view().countHeld()).isBetween(90, 110);
+  }
+
+  @Test
   void aDeadWorkersJobsWaitRatherThanOverfillAnother() {
     SimulatedWorker big = worker(z1);
     List<String> jobs = createJobs(z1, "eu", 29, 5000);
