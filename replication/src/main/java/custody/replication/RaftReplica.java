@@ -280,7 +280,9 @@ final class RaftReplica<E> implements Replica {
   private void tick() {
     mesh.linkTo(raft.contacts());
     mesh.tick(2 * raft.timeoutTicks());
-    raft.onStall(Math.max(stalls.read(), syncer.isOverdue() ? 1 : 0));
+    StallMeter.Lateness late = stalls.read();
+    raft.onDelay(late.delay());
+    raft.onStall(Math.max(late.stall(), syncer.isOverdue() ? 1 : 0));
     for (String site : List.copyOf(heard)) {
       heard.remove(site);
       raft.onHeardFrom(site);

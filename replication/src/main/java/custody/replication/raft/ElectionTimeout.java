@@ -2,7 +2,7 @@ package custody.replication.raft;
 
 /**
  * How long a follower waits for its leader. Nothing that the leader does lengthens it. A follower
- * that is itself stalled is slower to blame another, and a run of elections backs off.
+ * that is itself held up is slower to blame another, and a run of elections backs off.
  */
 final class ElectionTimeout {
   private static final int MAX_FACTOR = 10;
@@ -14,7 +14,7 @@ final class ElectionTimeout {
   private static final int TERM_GRACE_TICKS = 40;
 
   /** A follower that loses 5% of its time waits twice as long: a leader there would lose more. */
-  private static final int FACTOR_PER_STALLED = 20;
+  private static final int FACTOR_PER_DELAY = 20;
 
   private static final int MAX_STRIKES = 4;
   private static final int STRIKE_TICKS = 1800;
@@ -39,7 +39,7 @@ final class ElectionTimeout {
   int ticks() {
     int strikes = Math.ceilDiv(strikeTicks, STRIKE_TICKS);
     int backoff = Math.max(1 << Math.max(0, strikes - 1), graceTicks > 0 ? GRACE_FACTOR : 1);
-    double factor = Math.max(backoff, 1 + FACTOR_PER_STALLED * health.stalled());
+    double factor = Math.max(backoff, 1 + FACTOR_PER_DELAY * health.delayed());
     return (int) (leastTicks * Math.min(MAX_FACTOR, factor));
   }
 

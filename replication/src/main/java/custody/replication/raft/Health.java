@@ -32,6 +32,8 @@ final class Health {
   private long now;
   private double stallTicks;
   private double stalled;
+  private double delayTicks;
+  private double delayed;
   private long leftAt;
   private double stalledOnLeaving;
   private double stalledByOffice;
@@ -39,6 +41,10 @@ final class Health {
 
   void onStall(double ticks) {
     stallTicks += ticks;
+  }
+
+  void onDelay(double ticks) {
+    delayTicks += ticks;
   }
 
   void onHeard(String site) {
@@ -64,8 +70,9 @@ final class Health {
   }
 
   void tick() {
-    double lost = Math.min(stallTicks, LONGEST_STALL_TICKS);
-    stalled += (lost / (1 + lost) - stalled) * -Math.expm1(-(1 + lost) / MEMORY_TICKS);
+    stalled = average(stalled, stallTicks);
+    delayed = average(delayed, Math.max(delayTicks, stallTicks));
+    delayTicks = 0;
     stallTicks = 0;
     now++;
     if (now - leftAt == MEMORY_TICKS && stalled < RECOVERED * stalledOnLeaving) {
@@ -77,7 +84,17 @@ final class Health {
     }
   }
 
+  private static double average(double share, double lostTicks) {
+    double lost = Math.min(lostTicks, LONGEST_STALL_TICKS);
+    return share + (lost / (1 + lost) - share) * -Math.expm1(-(1 + lost) / MEMORY_TICKS);
+  }
+
   /** The share of its recent time in which its thread had work, and did not run. */
+  double delayed() {
+    return delayed;
+  }
+
+  /** The part of that which its work does not explain. */
   double stalled() {
     return stalled;
   }

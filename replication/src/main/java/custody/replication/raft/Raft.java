@@ -123,6 +123,11 @@ public final class Raft {
   }
 
   /** Since the last tick, this replica's thread has been kept from running for that many. */
+  public void onDelay(double ticks) {
+    node.health.onDelay(ticks);
+  }
+
+  /** As {@link #onDelay}, but for a cause that another replica would be spared. */
   public void onStall(double ticks) {
     node.health.onStall(ticks);
   }
