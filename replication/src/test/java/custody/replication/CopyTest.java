@@ -27,7 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A copy of the rows fetches only what is missing, and fits a disk that has room for one. */
 class CopyTest {
-  private static final int TABLES = 6;
+  /** Few enough that the source compacts none, though each comes with up to three empty ones. */
+  private static final int TABLES = 3;
+
   private static final int TABLE_BYTES = 1 << 20;
 
   @TempDir Path root;
