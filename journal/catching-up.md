@@ -43,7 +43,8 @@ fed it, and counted it.
 | Empty the rows and the log in place | The commit index would go backwards in the applier, the compactor, the gate and the leader's record of the follower. None of that is in the model of R11. |
 | **Exit, and start empty** | Chosen. It is the path that damage takes, and an empty replica is a case that the model covers. It costs one restart, and needs a supervisor. |
 
-ROOM
+On a disk of 972 MiB, a zone's follower with 564 MiB was away for five minutes, and then needed a copy of 601 MiB. It exited once, and served
+7 s later.
 
 ## Scrubbing
 

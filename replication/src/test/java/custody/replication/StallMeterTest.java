@@ -22,7 +22,13 @@ class StallMeterTest {
     "a starved thread, 200,  10,   0, 190, 3.8, 3"
   })
   void aStallIsADelayThatWorkDoesNotExplain(
-      String what, int elapsed, int computing, int collecting, int queueing, double delay, double stall) {
+      String what,
+      int elapsed,
+      int computing,
+      int collecting,
+      int queueing,
+      double delay,
+      double stall) {
     var lateness =
         new StallMeter(Duration.ofMillis(50))
             .between(
