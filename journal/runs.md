@@ -48,6 +48,10 @@ destination has one number: it doubles while runs are done within a round trip a
 - Requests cannot obey a window that has yet to open: the mix at 500 a second has 2.4 MB in flight from its first round trip. Giving them
   four windows was not enough, since a cut left the window at its least. They now have 4 MiB until the destination is a second late.
 - Room is checked when a run begins, and not for each job. Otherwise runs shrink to the gaps that others leave.
+- A backlog is not a burst. With 50,000 moves waiting out a cut, moves to a healthy zone had a p99 of 2,315 ms as it cleared, since the backlog
+  was trusted like any requests and filled the log's urgent line. Sent as a drain is, behind new requests, it gave 271 ms, and cleared no later.
+  The first of those runs shared its machine with another drill.
+- Over 2 Mbit/s, 20 states of 1 MiB took 151 s where the link needs 84, and none stopped for over 8.7 s.
 - Overload is one count for each destination. A flood towards a slow zone waits longer before it is refused than it did under `Admission`.
   That has not been measured.
 

@@ -2,7 +2,7 @@ package custody.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.core.leader.Lane;
+import custody.core.term.Lane;
 import custody.keys.SiteKeys;
 import custody.transport.Credentials;
 import custody.transport.Dialer;

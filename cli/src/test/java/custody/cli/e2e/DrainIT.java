@@ -79,6 +79,22 @@ class DrainIT {
   }
 
   @Test
+  void aDrainsListOfJobsUndoesItOnceTheZoneIsOpen() throws IOException {
+    create("z02", "undo", 20);
+    CLUSTER.ok("drain", "z02", "-l", "set=undo", "--id", "undo", "--to", "z03");
+    CLUSTER.ok("drain", "jobs", "undo").says("undo-0", "undo-19", "z03");
+    String back = CLUSTER.ok("drain", "jobs", "undo", "--back", "--csv").out();
+    var file = Files.writeString(CLUSTER.file("back.csv"), back);
+
+    CLUSTER.ok("zone", "close", "z02").says("closed");
+    eventually(() -> CLUSTER.ok("status", "z02").says("closed"));
+    CLUSTER.run("job", "create", "shut-out", "--zone", "z02").exits(1).says("closed");
+    CLUSTER.ok("zone", "open", "z02");
+    CLUSTER.ok("move", "--file", file);
+    assertThat(held("z02")).isEqualTo(20);
+  }
+
+  @Test
   void aCancelledDrainLeavesTheRestAtHome() throws IOException {
     create("z02", "slow", 50);
     CLUSTER.ok("drain", "z02", "-l", "set=slow", "--id", "slow", "--per-minute", 1, "--detach");

@@ -6,7 +6,7 @@ import custody.api.Reply;
 import custody.api.WatchDrainReply;
 import custody.core.Answer;
 import custody.core.Refused;
-import custody.core.leader.Term;
+import custody.core.term.Term;
 import custody.core.zone.Drains;
 import java.util.ArrayList;
 import java.util.List;

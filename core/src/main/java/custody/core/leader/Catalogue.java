@@ -20,6 +20,8 @@ import custody.core.queries.LeaderView;
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
 import custody.core.rows.Transfer;
+import custody.core.term.JobView;
+import custody.core.term.Term;
 import custody.core.workers.Workers;
 import custody.core.zone.ZoneState;
 import custody.lineage.Labels;

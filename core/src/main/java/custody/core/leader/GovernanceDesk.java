@@ -22,6 +22,7 @@ import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.moves.Arrivals;
 import custody.core.queries.Queries;
+import custody.core.term.Term;
 import custody.core.zone.Governance;
 import custody.core.zone.Rules;
 import java.util.ArrayList;

@@ -22,6 +22,7 @@ import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
+import custody.core.term.Term;
 import custody.core.zone.Applied;
 import custody.lineage.Hashes;
 import java.util.List;

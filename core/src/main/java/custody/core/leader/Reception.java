@@ -13,6 +13,7 @@ import custody.core.moves.Arrivals;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
+import custody.core.term.Term;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;

@@ -5,6 +5,7 @@ import custody.api.Request;
 import custody.api.ReserveRequest;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLink;
+import custody.core.term.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -9,6 +9,7 @@ import custody.api.SinkJob;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow;
+import custody.core.term.JobView;
 import custody.core.workers.SinkView;
 import java.util.Collection;
 import java.util.List;

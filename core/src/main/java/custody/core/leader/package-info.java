@@ -1,4 +1,4 @@
-/** What a zone's leader does. All of it is volatile, and rebuilt from the state (R4). */
+/** Joins the parts of a zone's leader. All of it is volatile, and rebuilt from the state (R4). */
 @NullMarked
 package custody.core.leader;
 

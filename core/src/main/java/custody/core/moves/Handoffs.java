@@ -2,7 +2,7 @@ package custody.core.moves;
 
 import custody.api.MoveTimes;
 import custody.core.Durations;
-import custody.core.leader.Term;
+import custody.core.term.Term;
 import java.util.Arrays;
 
 /** How long moves take, and where their time goes. */

@@ -1,6 +1,6 @@
 package custody.core.moves;
 
-import custody.core.leader.Term;
+import custody.core.term.Term;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

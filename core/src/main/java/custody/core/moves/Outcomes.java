@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import custody.api.CustodyRecord;
 import custody.api.MoveReply;
 import custody.api.MoveReply.Outcome;
-import custody.core.leader.Term;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
+import custody.core.term.Term;
 import org.jspecify.annotations.Nullable;
 
 /** Says how a sealed move ended, but not before the sink has ended the old epoch (R6). */

@@ -5,11 +5,11 @@ import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.core.Durations;
 import custody.core.Setting;
-import custody.core.leader.Lane;
-import custody.core.leader.Term;
 import custody.core.peers.Neighbour;
 import custody.core.peers.Outbox;
 import custody.core.peers.Pulse;
+import custody.core.term.Lane;
+import custody.core.term.Term;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 

@@ -3,11 +3,11 @@ package custody.core.moves;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import custody.core.leader.Term;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.SealJobs;
 import custody.core.rows.Transfer;
+import custody.core.term.Term;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package custody.core.moves;
 
-import custody.core.leader.Lane;
 import custody.core.peers.Channel;
+import custody.core.term.Lane;
 
 /** Kinds of run. Each has its own share of every limit, so that none waits for another. */
 enum Traffic {

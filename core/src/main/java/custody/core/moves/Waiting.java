@@ -1,8 +1,8 @@
 package custody.core.moves;
 
-import custody.core.leader.JobView;
-import custody.core.leader.Term;
 import custody.core.rows.JobRow;
+import custody.core.term.JobView;
+import custody.core.term.Term;
 import custody.core.zone.Confirmations;
 import java.util.ArrayDeque;
 import java.util.Deque;

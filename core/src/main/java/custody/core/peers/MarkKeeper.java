@@ -4,9 +4,9 @@ import custody.api.Mark;
 import custody.api.NewestMark;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.core.leader.Term;
 import custody.core.log.Command;
 import custody.core.log.KeepMark;
+import custody.core.term.Term;
 
 /** Keeps one shard's newest mark in the zone's log, and shows it with every request (R14). */
 final class MarkKeeper {

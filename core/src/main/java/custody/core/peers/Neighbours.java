@@ -1,6 +1,6 @@
 package custody.core.peers;
 
-import custody.core.leader.Term;
+import custody.core.term.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package custody.core.peers;
 
 import custody.api.Shards;
-import custody.core.leader.Term;
+import custody.core.term.Term;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -11,7 +11,7 @@ import custody.api.WorkerReport;
 import custody.client.worker.Job;
 import custody.client.worker.Task;
 import custody.client.worker.WorkerCore;
-import custody.core.leader.Lane;
+import custody.core.term.Lane;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;

@@ -2,8 +2,8 @@ package custody.simulator;
 
 import custody.core.Host;
 import custody.core.Leader;
-import custody.core.leader.Lane;
 import custody.core.log.Entry;
+import custody.core.term.Lane;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

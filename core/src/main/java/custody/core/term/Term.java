@@ -1,4 +1,4 @@
-package custody.core.leader;
+package custody.core.term;
 
 import custody.api.Reply;
 import custody.core.Answer;
@@ -25,7 +25,7 @@ public record Term(
     JobView jobs,
     WorkerPool pool) {
 
-  Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
+  public Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
     this(number, state, host, settings, new Proposals<>(host));
   }
 

@@ -1,4 +1,4 @@
-package custody.core.leader;
+package custody.core.term;
 
 import com.google.protobuf.ByteString;
 import custody.api.PeerCall;

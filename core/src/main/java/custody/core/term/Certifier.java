@@ -1,4 +1,4 @@
-package custody.core.leader;
+package custody.core.term;
 
 import custody.api.Certificate;
 import custody.api.Cosignature;

@@ -1,4 +1,4 @@
-package custody.core.leader;
+package custody.core.term;
 
 import custody.api.Advanced;
 import custody.core.rows.JobRow;
@@ -81,7 +81,7 @@ public final class JobView {
   }
 
   /** How long some record has waited for the sink. */
-  long unconfirmedMs() {
+  public long unconfirmedMs() {
     return confirmations.waitedMs();
   }
 
