@@ -28,8 +28,8 @@ import java.util.stream.IntStream;
 /**
  * Loads a sink of three processes a shard, with the launcher's flags, from stand-ins for the zones.
  * Takes the launcher, an empty directory, the numbers of shards, zones and jobs, and then loads. A
- * number offers so many payments a second for 20 s, "archive" archives them all, and "drain", in
- * last place, moves the first zone's jobs to the second.
+ * number offers so many payments a second for 20 s, "archive" archives them all, and each "drain",
+ * after those, moves the jobs of one more zone to the next.
  */
 final class SinkBenchmark {
   private static final int SECONDS = 20;
@@ -43,6 +43,7 @@ final class SinkBenchmark {
   private final ClusterPlan plan;
   private final List<Process> replicas = new ArrayList<>();
   private final List<StandInZone> zones = new ArrayList<>();
+  private int drained;
 
   private SinkBenchmark(ClusterPlan plan) {
     this.plan = plan;
@@ -139,7 +140,7 @@ final class SinkBenchmark {
 
   /** CPU is read again after a pause, so that work which was put off counts. */
   private void drain(int jobs) {
-    var runs = zones.get(0).prepareDrain(zones.get(1));
+    var runs = zones.get(drained++).prepareDrain(zones.get(drained % zones.size()));
     var window = new Semaphore(RUNS_IN_FLIGHT);
     var calls = new ArrayList<CompletableFuture<?>>();
     long cpuUsBefore = cpuUs();
