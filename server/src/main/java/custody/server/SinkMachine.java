@@ -15,7 +15,6 @@ import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
-import custody.core.sink.StoredLedger;
 import custody.server.archive.SharedArchive;
 import custody.server.postgres.Connector;
 import custody.server.postgres.FeedingLeader;
@@ -59,7 +58,7 @@ public final class SinkMachine implements Machine {
 
   @Override
   public void load(Store store) {
-    load(new StoredLedger(store, cacheBytes));
+    load(new Ledger(store, cacheBytes));
   }
 
   public void load(Ledger ledger) {

@@ -24,9 +24,9 @@ import custody.api.Site;
 import custody.client.worker.Step;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Transfer;
+import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
-import custody.core.sink.StoredLedger;
 import custody.core.zone.Changes;
 import custody.core.zone.ZoneState;
 import custody.drill.job.SettlementJob;
@@ -130,8 +130,7 @@ class OldDataTest {
               .toList();
       assertThat(own).isNotEmpty();
       try (var site =
-          new RevivedSite<>(
-              store -> new SinkState(shard, new StoredLedger(store)), SinkState::apply)) {
+          new RevivedSite<>(store -> new SinkState(shard, new Ledger(store)), SinkState::apply)) {
         site.start(home, described);
         site.checkEachReplica(sink -> own.forEach(job -> checkAtSink(sink, job)));
       }

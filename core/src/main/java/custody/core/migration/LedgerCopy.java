@@ -16,7 +16,6 @@ import custody.core.log.CopiedRows;
 import custody.core.log.LedgerMark;
 import custody.core.rows.TrustRow;
 import custody.core.sink.Ledger;
-import custody.core.sink.StoredLedger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ public final class LedgerCopy {
     store.forEach(Key.of(SITES), TrustRow.parser(), (_, row) -> sites.add(row));
     trust = new Trust(sites, row -> store.put(Key.of(SITES, row.getSite().getName()), row));
     ledger =
-        new StoredLedger(store, cacheBytes) {
+        new Ledger(store, cacheBytes) {
           // The sink starts while the last entry is being applied, when no rows may be scanned.
           @Override
           public List<TrustRow> trust() {

@@ -4,39 +4,99 @@ import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
+import custody.core.Key;
+import custody.core.Store;
 import custody.core.rows.TrustRow;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the sink keeps its data. All that one entry writes is atomic, and durable once answered.
+ * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
+ * answered. It has the tables a, c, e, f, i, j, k, n, o, q, r and z. 0.2.0 also had h, m, p and s.
  */
-public interface Ledger {
-  History history();
+public class Ledger {
+  /** So small that any test makes it forget. */
+  public static final long TINY_CACHE_BYTES = 1 << 10;
 
-  List<TrustRow> trust();
+  private static final char TRUST = 'f';
+  private static final ByteString TOTALS = Key.of('z');
 
-  void putTrust(TrustRow row);
+  private final Store store;
+  private final JobTable jobs;
+  private final RecordHashes hashes;
+  private final Payments payments;
+  private final History history;
+  private final HeldRow<SinkInfo> storedTotals;
+  private SinkInfo totals = SinkInfo.getDefaultInstance();
+
+  public Ledger(Store store) {
+    this(store, TINY_CACHE_BYTES);
+  }
+
+  @SuppressWarnings("this-escape") // The store runs the writer only between entries.
+  public Ledger(Store store, long cacheBytes) {
+    this.store = store;
+    storedTotals = new HeldRow<>(store, TOTALS, () -> totals);
+    totals = storedTotals.read(totals);
+    jobs = new JobTable(store, cacheBytes);
+    hashes = new RecordHashes(store);
+    payments = new Payments(store, totals.getPayments());
+    history = new History(store);
+  }
+
+  public History history() {
+    return history;
+  }
+
+  public List<TrustRow> trust() {
+    var rows = new ArrayList<TrustRow>();
+    store.forEach(Key.of(TRUST), TrustRow.parser(), (_, row) -> rows.add(row));
+    return rows;
+  }
+
+  public void putTrust(TrustRow row) {
+    store.put(Key.of(TRUST, row.getSite().getName()), row);
+  }
 
   /** The counters of {@link SinkInfo}. */
-  SinkInfo totals();
+  public SinkInfo totals() {
+    return totals;
+  }
 
-  void putTotals(SinkInfo totals);
+  public void putTotals(SinkInfo newTotals) {
+    totals = newTotals;
+    storedTotals.onChanged();
+  }
 
-  @Nullable SinkJob job(String id);
+  public @Nullable SinkJob job(String id) {
+    return jobs.get(id);
+  }
 
-  void putJob(SinkJob job);
+  public void putJob(SinkJob job) {
+    jobs.put(job);
+  }
 
   /** The hash of a record at or before the job's head. */
-  ByteString recordHash(SinkJob job, long position);
+  public ByteString recordHash(SinkJob job, long position) {
+    return hashes.get(job, position);
+  }
 
-  /** Takes the job's `head_number`, and returns its next. */
-  long addRecordHash(String job, long position, ByteString hash, long previous);
+  /** Takes the job's {@code head_number}, and returns its next. */
+  public long addRecordHash(String job, long position, ByteString hash, long previous) {
+    return hashes.add(job, position, hash, previous);
+  }
 
-  Payments payments();
+  public Payments payments() {
+    return payments;
+  }
 
-  void addPayment(Payment payment);
+  public void addPayment(Payment payment) {
+    payments.add(payment);
+  }
 
   /** In the order of their ids' UTF-8 bytes. */
-  List<SinkJob> jobsAfter(String id, int limit);
+  public List<SinkJob> jobsAfter(String id, int limit) {
+    return jobs.after(id, limit);
+  }
 }

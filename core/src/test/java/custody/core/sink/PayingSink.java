@@ -58,7 +58,7 @@ final class PayingSink implements Host, Clocks {
     this.rows = rows;
     this.archived = archived;
     this.elapsedMs = elapsedMs;
-    ledger = new StoredLedger(rows);
+    ledger = new Ledger(rows);
     state = new SinkState(Shard.WHOLE, ledger);
     var federation = Federation.newBuilder().setSink(Site.newBuilder().setName(Caller.SINK));
     leader =

@@ -46,7 +46,7 @@ final class SinkLeaderTest implements Host, Clocks {
 
   private final Queue<Entry> log = new ArrayDeque<>();
   private final List<Reply> replies = new ArrayList<>();
-  private final SinkState state = new SinkState(Shard.WHOLE, new StoredLedger(new MemoryStore()));
+  private final SinkState state = new SinkState(Shard.WHOLE, new Ledger(new MemoryStore()));
   private final SinkLeader leader =
       new SinkLeader(
           state,

@@ -11,9 +11,9 @@ import custody.api.SinkJob;
 import custody.api.Written;
 import custody.core.Committed;
 import custody.core.MemoryStore;
+import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
-import custody.core.sink.StoredLedger;
 import custody.promises.Promise;
 import java.util.HashSet;
 import java.util.Set;
@@ -39,7 +39,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     state =
         new SinkState(
             shard,
-            new StoredLedger(rows) {
+            new Ledger(rows) {
               @Override
               public void putJob(SinkJob job) {
                 Promise.ONE_CHAIN.require(
@@ -67,7 +67,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   Consumer<Committed> newFollower(MemoryStore rows) {
-    return new SinkState(shard, new StoredLedger(rows))::apply;
+    return new SinkState(shard, new Ledger(rows))::apply;
   }
 
   @Override

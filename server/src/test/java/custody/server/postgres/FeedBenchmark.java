@@ -2,7 +2,7 @@ package custody.server.postgres;
 
 import custody.api.Payment;
 import custody.api.SinkInfo;
-import custody.core.sink.StoredLedger;
+import custody.core.sink.Ledger;
 import java.util.Locale;
 
 /**
@@ -19,7 +19,7 @@ final class FeedBenchmark {
     int payments = Integer.parseInt(args[1]);
     try (var databases = new Databases();
         var sink = new TestSink()) {
-      var ledger = new StoredLedger(sink.rows);
+      var ledger = new Ledger(sink.rows);
       for (long i = 0; i < payments; i++) {
         String job = "loan-" + i % jobs * PRIME % jobs;
         ledger.addPayment(

@@ -17,7 +17,7 @@ import custody.core.Committed;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.migration.LedgerCopy;
-import custody.core.sink.StoredLedger;
+import custody.core.sink.Ledger;
 import custody.server.RevivedSite;
 import custody.transport.FederationFile;
 import java.io.IOException;
@@ -62,7 +62,7 @@ final class OldDatabaseTest {
     dump = Files.readString(home.resolve("database.sql"));
     try (var site =
         new RevivedSite<>(
-            store -> new Replica(store, new LedgerCopy(store, StoredLedger.TINY_CACHE_BYTES)),
+            store -> new Replica(store, new LedgerCopy(store, Ledger.TINY_CACHE_BYTES)),
             Replica::apply)) {
       site.start(home, FederationFile.read(home.resolve("federation.json")).getSink());
       site.checkEachReplica(replica -> {

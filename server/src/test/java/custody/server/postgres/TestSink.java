@@ -14,8 +14,8 @@ import custody.core.Host;
 import custody.core.Leader;
 import custody.core.MemoryStore;
 import custody.core.log.Entry;
+import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
-import custody.core.sink.StoredLedger;
 import custody.server.Siblings;
 import custody.server.SinkMachine;
 import custody.server.migration.MigratingSink;
@@ -96,7 +96,7 @@ final class TestSink implements AutoCloseable {
               new SinkMachine(
                   Shard.WHOLE,
                   federation,
-                  StoredLedger.TINY_CACHE_BYTES,
+                  Ledger.TINY_CACHE_BYTES,
                   url,
                   archive,
                   new NoSiblings()));

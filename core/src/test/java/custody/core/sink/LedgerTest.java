@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class StoredLedgerTest {
+final class LedgerTest {
   private static final List<String> JOBS = List.of("a", "b", "c");
 
   private final List<Payment> paid = new ArrayList<>();
@@ -76,7 +76,7 @@ final class StoredLedgerTest {
     var stored = store.rows();
     store = new MemoryStore();
     store.rows().putAll(stored);
-    return new StoredLedger(store);
+    return new Ledger(store);
   }
 
   private void write(Ledger ledger, String job, int step) {
