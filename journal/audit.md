@@ -36,12 +36,27 @@ every id, so one leader's thread does 2 million lookups. Reading the zone's tree
 miss exactly the records that the zone has lost.
 
 These runs had no link delay. The sink's pages are read one after another, so each 10 ms of round trip to the sink
-adds 20 s for 2 million jobs: audit from near the sink.
+added 20 s for 2 million jobs. Those pages now hold up to five times as many heads.
 
 They also had no workers. With the 2 million jobs paying, at d27f02e, an audit checked 6,600 jobs a second, which is just about the
 five minutes allowed. In `custody up`'s own heap of 640 MiB it checked 1,400: the sink could not cache every job, its loop was saturated with
-payments, and the audit waited for each page of heads. We stopped both runs early, and did not profile the first. Reading several
-ranges of heads at once is the likely cure.
+payments, and the audit waited for each page of heads. We stopped both runs early, and did not profile the first. [Newer figures](fairness.md#measured)
+are with reads in slices.
+
+## Departures of a period
+
+`departures` read the whole tree, since clocks can step back: 7.7 s for the last second of 500,000 records.
+
+| Option | Verdict |
+| --- | --- |
+| Date each record no earlier than the last | One wrong clock would misdate every record until that day came |
+| A binary search by the auditor | Silently misses Seals after an honest step back |
+| An index in the leader's memory | Each new leader would read all of history |
+| **Rows that span the leaves of each second, five minutes and day** | Chosen. About three writes a second |
+
+The zone's answer is only a hint. The auditor proves every leaf from a record before the period to one after it, so a false hint costs
+time. What a lying zone can still hide from a short period is a Seal that it dated out of order when it wrote it. It could as well
+have dated that Seal outside the period. Verdicts are now fetched by epoch, where each page of Seals fetched its jobs' whole lineages.
 
 ## The start of `verify`
 

@@ -145,6 +145,32 @@ rejected ending streams that are over the budget, because a worker sends everyth
 A review found that one budget of copies let refused periodic payments hold a lost first payment back for about 10 s, so each kind
 now has its own.
 
+## Memory that the leader never sees
+
+A thousand creates of 1 MiB at once, on one connection, killed a replica although the leader takes only 48 MiB of them. They
+died in gRPC's buffers, before they were whole. Each of a connection's 1,024 calls has a window of 16 MiB, and gRPC refills the
+connection's own window by itself.
+
+| Option | Verdict |
+| --- | --- |
+| Read only a few calls at a time | Bounds nothing: the others still fill their windows |
+| A small window, or few calls | A big state would wait round trips, or moves would queue in the client |
+| End a stream whose replies go unread, as before | Frees nothing: the status waits behind those replies |
+| Charge each held-back stream a whole window | An honest flood from 200 clients would lose its streams, and send everything again |
+| **Count single calls as their bytes arrive, and refuse past a share** | Chosen. Only a stream tracer sees those bytes |
+| **Past a third of the heap in buffers, close the connection that holds most** | Chosen. The trigger is the pool's real use, so estimates only pick whom to blame |
+
+Of those 1,000 creates 112 are now made and the rest refused, and the leader peaks at 626 MiB. With 400 of 4 MiB, 19 and 779 MiB.
+Twenty-four streams that asked for 1,000 pages each and read none left it at 649 MiB after 36 s, with no connection closed.
+So only `BuffersTest`, with a lower limit, has reached the second rule.
+
+## More jobs than fit
+
+Every replica keeps every active job in memory, so a zone that took too many lost all three, and again at each start. A count would
+be wrong by a factor of twenty, since labels can take 6 kB. The leader refuses creates, and aborts arrivals, once the jobs' rows take a
+quarter of the heap. In 1 GiB that was 45,359 jobs with the longest ids and labels. With the shortest, 770,000 were all taken, the leader
+peaked at 912 MiB in the first 45 s of their drain, and the limit was not reached.
+
 ## Rolling restarts
 
 `RollingRestartBenchmark`, run like [the growth benchmark](growth.md), sends 30,000 moves a minute from z01 to z02
