@@ -18,8 +18,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Shares the time that moves leave over. Each turn of the loop ends with one slice, so a message of
- * a move waits for a millisecond of queries at most, however many there are.
+ * Shares the time that moves leave over. Every second turn of the loop ends with a slice, so a
+ * message of a move waits for a millisecond of queries at most, however many there are.
  */
 public final class Turns {
   static final int WAITING_BYTES = 8 << 20;
@@ -34,6 +34,7 @@ public final class Turns {
   private final Barriers barriers;
   private final Allowance<Line> allowance = new Allowance<>(WAITING_BYTES, "reads are waiting");
   private final SequencedMap<Line, Queue<Query>> lines = new LinkedHashMap<>();
+  private boolean hasJustWorked;
 
   public Turns(Host host, Barriers barriers) {
     this.host = host;
@@ -71,7 +72,15 @@ public final class Turns {
 
   /** Works until the clock's next millisecond. Call it last in each flush. */
   public void runSlice() {
+    // What arrived during a slice is answered in the next turn, and must not wait for a second.
+    boolean rests = hasJustWorked;
+    hasJustWorked = !rests && !lines.isEmpty();
     if (lines.isEmpty()) {
+      return;
+    }
+    // Also before the last step, which may leave something to propose.
+    host.askForTurn();
+    if (rests) {
       return;
     }
     long beganMs = host.monotonicMs();
@@ -87,8 +96,6 @@ public final class Turns {
         lines.putLast(next.getKey(), queries);
       }
     } while (!lines.isEmpty() && host.monotonicMs() == beganMs);
-    // Also after the last step, which may have left something to propose.
-    host.askForTurn();
   }
 
   /** Returns false if the slice ended first. */
