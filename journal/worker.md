@@ -85,6 +85,10 @@ While the sink was down every job computed its next step and kept both states. D
 a drain's steps twice. So a step is charged before it is computed, in a window for each kind and shard. A slow step is let off its charge, or 32 hanging
 states of 1 MiB would close the window.
 
+The windows bound memory and gain no CPU. In `WorkerBenchmark` with 150,000 jobs, twice side by side on a busy machine, a warm start and payment took 17.5 and 19.7 µs
+before and 18.7 and 21.3 after, and a stop 6.9 and 8.2 µs before and 6.1 and 6.4 after. The RSS at the end fell from 826 and 862 MiB to 740 and 760. The guess that
+the copying of waiting steps was most of a start's cost was wrong, at least with G1.
+
 ### One way to change hands
 
 Leaving, being cut off and having too many are one pass over a worker's jobs: stop a run as a move does, store its states, and reassign it. Only the test for an heir differs.
@@ -108,3 +112,17 @@ when there is a place among the 64 threads that may wait. Jobs that have paid he
 `System.exit` costs only the first death, since the shutdown hook can see whose thread called it. A trial computes the step after a replay without waiting
 for the sink, and drops the result. The danger is blaming a sound job. Three workers that die together are dropped one after another, and each would seem to have died of
 its trials, so a trial begins only on a worker that was heard in the last 600 ms, and one whose stream is still open blames nobody.
+
+### On real processes
+
+| Case | Now |
+| --- | --- |
+| 700 states of 1 MB drained into a worker with room for 243 | The dry run says 243, that many go, and all keep running |
+| A rolling restart of three workers with 900 jobs | 300 each |
+| The gap in payments after SIGTERM; after SIGKILL | 0.2 s; 3.2 s |
+| Two workers that report every 5 s | Two Reassigns, then none |
+| 1,000 jobs that hang | The longest gap of a sound job that pays each second is 1.3 s |
+| A job that halts its process, among 10,000 | Named at the third death, 13 s after the first |
+| 60 states of 4 MB that step every 10 ms | Small moves take 0.1 s, as without them |
+
+A worker of 0.2.0 was run against these sites: it paid, took and gave up jobs in drains with old and new workers, and finished a loan.

@@ -110,9 +110,11 @@ class WorkerProcessIT {
     }
   }
 
-  private static String get(String address, String path) throws IOException {
+  private static String get(String address, String path) {
     try (var in = URI.create("http://" + address + path).toURL().openStream()) {
       return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      return e.toString();
     }
   }
 }
