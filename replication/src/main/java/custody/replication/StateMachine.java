@@ -9,7 +9,7 @@ import java.util.List;
  * @param <E> a decoded log entry
  */
 public interface StateMachine<E> {
-  /** Does the work on a committed entry that needs no state. Called off the loop, on any thread. */
+  /** Does the work on a committed entry that needs no state. Called on any thread. */
   E decode(ByteString entry);
 
   /**

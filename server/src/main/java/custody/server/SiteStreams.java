@@ -9,7 +9,6 @@ import custody.api.PeersGrpc;
 import custody.api.Replies;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
-import custody.core.leader.Heard;
 import custody.core.leader.ZoneLeader;
 import custody.core.term.Lane;
 import custody.transport.Dialer;
@@ -20,9 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +45,7 @@ final class SiteStreams implements AutoCloseable {
   private final List<LeaderStream<Requests, Replies>> shards;
   private final Table<String, Lane, LeaderStream<PeerCall, PeerAnswer>> peers =
       HashBasedTable.create();
-  private volatile @Nullable Owner owner;
+  private @Nullable Owner owner;
 
   SiteStreams(Dialer dialer, Consumer<String> onHeard) {
     this.onHeard = onHeard;
@@ -64,7 +62,7 @@ final class SiteStreams implements AutoCloseable {
             SINK_TIMING,
             leader -> leader.onSinkConnected(shard),
             (leader, replies) ->
-                () -> replies.getRepliesList().forEach(reply -> leader.onSinkReply(shard, reply)));
+                replies.getRepliesList().forEach(reply -> leader.onSinkReply(shard, reply)));
     stream.keepStandbys(true);
     stream.start();
     return stream;
@@ -113,10 +111,7 @@ final class SiteStreams implements AutoCloseable {
                 }
                 leader.onPeerConnected(zone, lane);
               },
-              (leader, answer) -> {
-                Heard heard = leader.hear(answer);
-                return () -> leader.onPeerAnswer(zone, lane, heard);
-              });
+              (leader, answer) -> leader.onPeerAnswer(zone, answer));
       peers.put(zone, lane, stream);
     }
     if (likelyLeader != null) {
@@ -139,13 +134,12 @@ final class SiteStreams implements AutoCloseable {
     lane(zone, Lane.BULK, lane(zone, Lane.EXPRESS, null).address());
   }
 
-  /** {@code prepare} runs on a network thread, and gives the task for the loop. */
   private <O extends MessageLite, I extends MessageLite> LeaderStream<O, I> dial(
       String site,
       MethodDescriptor<O, I> method,
       LeaderStream.Timing timing,
       Consumer<ZoneLeader> onConnected,
-      BiFunction<ZoneLeader, I, Runnable> prepare) {
+      BiConsumer<ZoneLeader, I> onMessage) {
     return new LeaderStream<>(
         dialer,
         site,
@@ -154,7 +148,7 @@ final class SiteStreams implements AutoCloseable {
         new LeaderStream.Handler<I>() {
           @Override
           public void onConnected() {
-            tell(leader -> () -> onConnected.accept(leader));
+            tell(onConnected);
           }
 
           @Override
@@ -164,7 +158,7 @@ final class SiteStreams implements AutoCloseable {
 
           @Override
           public void onMessage(I message) {
-            tell(leader -> prepare.apply(leader, message));
+            tell(leader -> onMessage.accept(leader, message));
           }
 
           @Override
@@ -172,10 +166,10 @@ final class SiteStreams implements AutoCloseable {
         });
   }
 
-  private void tell(Function<ZoneLeader, Runnable> news) {
+  private void tell(Consumer<ZoneLeader> news) {
     Owner told = owner;
     if (told != null) {
-      told.loop.execute(news.apply(told.leader));
+      told.loop.execute(() -> news.accept(told.leader));
     }
   }
 }

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A gRPC server behind mutual TLS, whose streams are served over QUIC too, on the UDP port of the
- * same number. Services run on network threads, and must not block.
+ * same number. Services run on the sockets' threads, and must not block.
  */
 public final class Listener implements AutoCloseable {
   /** The trailer in which a replica that does not lead names the one that does. */

@@ -39,6 +39,7 @@ import custody.core.workers.Workers;
 import custody.core.zone.Applied;
 import custody.core.zone.Changes;
 import custody.core.zone.ZoneState;
+import custody.lineage.OpenBundle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -152,19 +153,14 @@ public final class ZoneLeader implements Leader {
     neighbours.get(zone).onConnected(lane);
   }
 
-  /** Does the work on a peer's answer that needs no state. Any thread may call this. */
-  public Heard hear(PeerAnswer answer) {
-    Heard heard = Heard.of(answer);
-    if (heard.verdicts() != null) {
-      term.state().trust().checkAhead(heard.verdicts());
+  public void onPeerAnswer(String zone, PeerAnswer answer) {
+    if (answer.getSerializedSize() > Limits.REQUEST_BYTES) {
+      // It could not enter the log.
+      return;
     }
-    return heard;
-  }
-
-  public void onPeerAnswer(String zone, Lane lane, Heard heard) {
-    PeerAnswer answer = heard.answer();
-    if (heard.verdicts() != null) {
-      moves.onVerdicts(zone, heard.verdicts());
+    OpenBundle verdicts = answer.hasVerdicts() ? Committed.tryOpen(answer.getVerdicts()) : null;
+    if (verdicts != null) {
+      moves.onVerdicts(zone, verdicts);
     } else if (answer.hasRelayed() && sink.has(answer.getShard())) {
       sink.get(answer.getShard()).onRelayed(answer.getRelayed());
     }

@@ -12,9 +12,7 @@ import custody.api.Policy;
 import custody.api.RecordType;
 import custody.core.Committed;
 import custody.core.MemoryStore;
-import custody.core.leader.Heard;
 import custody.core.log.Command;
-import custody.core.term.Lane;
 import custody.core.zone.Changes;
 import custody.core.zone.Cosigning;
 import custody.core.zone.Rules;
@@ -81,7 +79,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   }
 
   void hearAnswer(String from, PeerAnswer answer) {
-    deliver(term -> term.leader().onPeerAnswer(from, Lane.EXPRESS, Heard.of(answer)));
+    deliver(term -> term.leader().onPeerAnswer(from, answer));
   }
 
   Optional<Cosignature> cosign(int replica, long size) {

@@ -6,7 +6,6 @@ import custody.api.Caller;
 import custody.api.PeerCall;
 import custody.api.Request;
 import custody.core.Committed;
-import custody.core.leader.Heard;
 import custody.core.leader.ZoneLeader;
 import custody.core.term.Lane;
 import custody.core.term.ZoneHost;
@@ -116,10 +115,7 @@ final class ZoneTerm extends Term implements ZoneHost {
     }
     world.trace.reachIf(call.hasRelay(), Rarity.ADVANCE_RELAYED);
     world.network.send(
-        zone.name,
-        name,
-        call,
-        () -> world.zone(name).deliver(peer -> peer.answer(this, lane, call)));
+        zone.name, name, call, () -> world.zone(name).deliver(peer -> peer.answer(this, call)));
     return true;
   }
 
@@ -138,7 +134,7 @@ final class ZoneTerm extends Term implements ZoneHost {
     hurried.add(name);
   }
 
-  private void answer(ZoneTerm caller, Lane lane, PeerCall call) {
+  private void answer(ZoneTerm caller, PeerCall call) {
     leader.onPeerCall(
         caller.zone.name,
         call,
@@ -150,10 +146,7 @@ final class ZoneTerm extends Term implements ZoneHost {
               zone.name,
               caller.zone.name,
               answer,
-              () ->
-                  caller
-                      .loop()
-                      .run(() -> caller.leader.onPeerAnswer(zone.name, lane, Heard.of(answer))));
+              () -> caller.loop().run(() -> caller.leader.onPeerAnswer(zone.name, answer)));
         });
   }
 

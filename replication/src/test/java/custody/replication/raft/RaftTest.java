@@ -100,6 +100,53 @@ class RaftTest {
   }
 
   @Test
+  void anEarlierTermsEntryIsNotCommittedByBeingOnTwoOfThree() {
+    Run follower = world.followers().getFirst();
+    world.write();
+    Position last = follower.disk.last();
+
+    offer(
+        follower,
+        last.getTerm() + 1,
+        afterward(last, last.getTerm()).setTermStart(last.getIndex() + 2));
+    follower.sync();
+    assertThat(follower.disk.synced()).isEqualTo(last.getIndex() + 1);
+    assertThat(follower.appliedIndex()).isEqualTo(last.getIndex());
+  }
+
+  @Test
+  void anEntryThatIsReplacedBeforeItsSyncCommitsNothing() {
+    Run follower = world.followers().getFirst();
+    world.write();
+    Position last = follower.disk.last();
+    long next = last.getTerm() + 1;
+
+    offer(follower, last.getTerm(), afterward(last, last.getTerm()).setTermStart(1));
+    offer(
+        follower,
+        next,
+        afterward(last, next).setTermStart(last.getIndex() + 1).clearCommittedIfStored());
+    follower.sync();
+    assertThat(follower.disk.durablePart().last().getTerm()).isEqualTo(next);
+    assertThat(follower.appliedIndex()).isEqualTo(last.getIndex());
+  }
+
+  /** One more entry, of that term, which its leader has synced. */
+  private static Append.Builder afterward(Position last, long term) {
+    long index = last.getIndex() + 1;
+    return Append.newBuilder()
+        .setPrevious(last)
+        .addRecords(LogRecord.newBuilder().setIndex(index).setTerm(term))
+        .setSequence(1)
+        .setCommittedIfStored(index);
+  }
+
+  private void offer(Run follower, long term, Append.Builder append) {
+    follower.raft.receive(
+        world.awaitLeader().self, 0, Message.newBuilder().setTerm(term).setAppend(append).build());
+  }
+
+  @Test
   void oneOfFiveWaitsToBeToldOfACommit() {
     var five = new World(1, 5);
     Run leader = five.awaitLeader();
