@@ -44,6 +44,6 @@ Snapshots, ingestion and transactions are not used.
 
 ## Limits that remain
 
-- A replica whose unread block is damaged does not learn so from the peer that refused its copy. A zone's finds out
-  at its daily purge. The sink never purges, so its replica finds out when it reads or compacts that block.
+- A replica whose unread block is damaged does not learn so from the peer that refused its copy. It finds out
+  when it reads, compacts or scrubs that block.
 - The flush's syncs were read, not observed: they happen in native code, where `DiskTest`'s recorder cannot see.

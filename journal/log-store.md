@@ -42,7 +42,7 @@ two rounds are 8 to 16 s, so any reboot needed a copy of the whole ledger, and f
 | Only the leader keeps it | One election, and the absent member needs a copy |
 | **Every replica keeps what some member lacks, in a quarter of the free space** | The leader's appends say how much that is. A share of what is free never fills a disk, however many replicas share it. |
 
-A zone also drops segments after a day, when its rows are purged of erased state. A start only lists the old segments.
+A zone also drops segments after 150 s, since they hold [erased states](job-table.md#erasing). A start only lists the old segments.
 One is opened when it is read, and its headers are walked as far as needed, so memory and descriptors do not grow with
 the log. For the same reason a follower that has 32,768 entries to apply treats appends of committed entries as heartbeats.
 Copies are still whole, and need room beside the old rows: dropping those first would turn a slow replica into

@@ -33,4 +33,5 @@ neither stops the loop.
 
 A deleted value stays in RocksDB's files until a compaction meets it, which may be never for a quiet zone. So a
 zone rewrites its files once a day. The first plan was hourly and for every site, but the sink's ledger can grow
-by 300 GB a day and holds nothing to erase, so the sink never does it.
+by 300 GB a day and holds nothing to erase, so the sink never does it. A day proved too long:
+see [job-table.md](job-table.md#erasing).
