@@ -195,6 +195,7 @@ public final class SegmentLog implements Log, AutoCloseable {
         discarded.addAll(old.removeThrough(Long.MAX_VALUE));
         deleteDiscarded();
         forgetAfter(Position.getDefaultInstance());
+        terms.clear();
         base = newBase;
         last = newBase;
         synced = newBase.getIndex();

@@ -158,6 +158,17 @@ class SegmentLogTest {
   }
 
   @Test
+  void aLogThatWasReopenedEmptyKnowsTheTermsThatFollowACopy(@TempDir Path directory)
+      throws IOException {
+    new SegmentLog(directory, START).close();
+    try (var log = new SegmentLog(directory, START)) {
+      log.restartAfter(Position.newBuilder().setTerm(7).setIndex(7).build());
+      log.append(LogRecord.newBuilder().setTerm(7).setIndex(8).build());
+      assertThat(log.termAt(8)).isEqualTo(7);
+    }
+  }
+
+  @Test
   void theOldestSegmentsGoUntilTheRestFitTheBudget(@TempDir Path directory) throws IOException {
     var old = new OldSegments(directory);
     for (int first = 1; first < 40; first += 10) {
