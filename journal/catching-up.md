@@ -46,6 +46,9 @@ fed it, and counted it.
 On a disk of 972 MiB, a zone's follower with 564 MiB was away for five minutes, and then needed a copy of 601 MiB. It exited once, and served
 7 s later.
 
+The test of that path found an older bug, in one run of several. An empty log that was reopened noted term 0, and kept the note through a copy. The entries that
+followed then seemed to be of term 0, and the replica stopped as if its leader had lost commits. Any empty replica that restarted during its copy could meet it.
+
 ## Scrubbing
 
 One table at a time, at 31 MB/s, each once a day. A table's time of modification says when it was last checked, so there is no cursor to store, and a

@@ -120,11 +120,63 @@ restarts were slower too. Each had one election more than its faults needed.
 which was held back but counted the old one's grant. With ticks among the deliveries, 3 and 12 of 300 simulated deaths
 needed a second term, at two speeds of the network. Now 0 and 1 do.
 
+## Leaders that are ill but alive
+
+**Problem.** The adaptive timeout above rewarded lateness. A leader that worsened by degrees raised it tenfold and led on, with a p99 of 24 s.
+And nothing replaced a leader that only its followers could reach: at the sink, that stopped every payment.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed timeout alone | A leader that is stopped for 300 ms in every 330 never misses it |
+| Followers judge the leader's commit latency | It rises with load, so a drain would elect. Only reasoned. |
+| Every replica probes every site | 120 replicas and 40 sites, to learn nothing almost always. Only reasoned. |
+| **Each replica measures itself, and the leader compares** | Chosen. The report rides on each acknowledgement, and a handover costs no timeout. |
+
+**Slow** means losing a third of the last 1.5 s, while a follower loses a quarter as much. One stall counts for 200 ms at most, so it takes four. The measure took three tries:
+
+| Lost time is | Result |
+| --- | --- |
+| A tick's lateness, less the thread's CPU time | Stops of 200 and 300 ms were caught. Stops of 100 ms in every 200 were not, and held p99 at 560 to 610 ms throughout: the part of a stall before the tick is due goes unseen. |
+| The same, and the whole wait once a tick is 35 ms late | Caught. But on 8 saturated cores with no fault, three cold zones handed over 8 times in 25 s. We had guessed that a margin of four would cover a shared machine. It does not: the scheduler favours followers, which mostly sleep. |
+| **The same, less garbage collections, and waits for a core of up to four times the CPU time** | Chosen. The same load had no needless election, and each of three slow leaders was replaced once. |
+
+The price is that a leader which still gets a fifth of a core when it asks keeps leading. As a second guard, a replica that recovers as soon as it
+is relieved is passed over for five minutes. So slowness that comes with the office is tried on each replica once.
+
+**Reach** costs nothing until it is needed. A caller whose leader is silent sends heartbeats to it and on its standbys. A follower
+reports whom it hears, and the leader acts only on a site that it has not heard itself, so a leader that is merely busy stays. Three traps shaped the rule:
+
+- After a long cut a follower may be found first. So the leader waits longer, up to 4 s, the longer the silence was.
+- If each replica misses another site, the lead could go round for ever. So each remembers what it missed when it led.
+- The sink never calls a zone. So a zone's followers send it a heartbeat each second.
+
+**The timeout** no longer looks at the leader. It grows with the follower's own delays, as in Lifeguard, and doubles with each silent leader after the first.
+
+Three zones with a longest round trip of 340 ms, 9,000 moves a minute, QUIC and 1% loss, on an 8-core machine, one run each. The first column is from before the
+single loop and the last measure of lost time. In the second the host took up to a sixth of the cores, and p99 was 440 to 700 ms between faults, so only the pauses can be compared.
+
+| Fault of a leader | Pause, ms | Pause on the busy host, ms | Replaced after |
+| --- | --- | --- | --- |
+| Killed: a zone's; the sink's | 414 and 418; 141 | 1,196; not told apart from the next fault | 0.2 s |
+| Killed at all four sites | 415 to 653, over gRPC | 420 to 701 | 0.2 s |
+| Paused | 660, over gRPC | 1,063 | 0.5 s |
+| Stopped for 200 ms in 250; 300 in 330 | 440; 386, both over gRPC with no loss | 736; 381 | 1.2 to 1.7 s |
+| Stopped for 100 ms in 200 | Not replaced | 587 | 1.6 s |
+| Cut off from other sites: a zone's; the sink's | 1,612; 1,359 | 1,768; 1,633 | 1.3 to 1.5 s |
+
+In the first column, moves that were asked for 2 s or more after a fault had a p99 under 500 ms again. The search for a leader needed no
+mending for UDP: standbys announce the winner, and the pause is little more than the move's own round trip.
+
+**A whole site's restart** gained nothing. On two cores, `everything-killed` stalled for 19 s: about 11 s to start its 11 JVMs, 1.3 s to elect, 1.9 s to
+replay and take office, and 5 s for workers and links to come back. On eight, a site elects 0.4 to 0.5 s after its last replica listens. The election is not where the time goes.
+
 ## What is left
 
 - A silent leader leaves little margin on the longest link, where the timeout of 0.4 s and one and a half round
   trips take most of the second. On 32 quiet cores, `minority` at d27f02e gave 0.22 to 0.51 s for 18 dead leaders and 0.26 to 0.83 s for
   12 silent ones. That was not run at 40 zones.
-- For 8 s after a restart, and while heartbeats really are late, a silent leader is still replaced slowly. That is meant.
+- For 8 s after a restart, and while followers are held up themselves, a silent leader is still replaced slowly. That is meant.
+- Ill leaders were not measured at 40 zones or on separate machines. Spreading the shards' leaders has only unit tests.
+- A leader that only its own site's workers or clients cannot reach keeps leading.
 - A worker's inventory of 50,000 jobs holds the new leader's loop for about 110 ms.
 - A voter syncs its state file twice, for the term and then for the vote.
