@@ -72,7 +72,8 @@ Zones hold back such a worker's Start until the job is due, so both are rare.
 
 0.2.0 recorded no delays. A worker that replays the last step finds its delay, and says so with the next write. If the stored
 state is already past that step, the sink can only guess. The last gap between payments is too short whenever a move paid
-early, and the next step's delay is zero for a final step, so it takes the longest of the recent gaps, capped by that delay. The leader
+early, and the next step's delay is zero for a final step, so it takes the longest of the recent gaps and of that delay. At first the delay was
+a cap, so that an outage would not pass for the job's pace. That paid early whenever a long delay was followed by a short one, and late is the lesser harm. The leader
 logs its guess, so the rule can change. The delay after that counts from a fresh reading, so the hours of an upgrade
 cause no burst of steps.
 

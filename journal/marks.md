@@ -15,7 +15,7 @@ These were settled by reasoning and by the model of R14. Only the chosen ones we
 | When is a mark shown? | With every request, about 45 bytes and one row read | First on each connection, as the model has it. That needs state for each stream, a round through the log before it is served, and a carrier that has connections. Every request is a stronger rule with less code. |
 | Who judges it? | A mark that is in the applied history passes at once, since what is applied is committed. Only a missing one goes through the log | The log for both: an entry for each request. The leader alone: a deposed one would halt a sound shard. |
 | What is hashed? | Each entry's bytes as the log holds them | Decisions as they are stored, which means encoding each again, in a way that two releases must agree on. Payments alone miss a lost Seal. |
-| How is an old position checked? | One row of 16 bytes of hash for each entry | One row for each term, with a random id, as in PostgreSQL's timelines. It is smaller, but passes a virtual machine whose memory was restored too, once it has caught up. |
+| How is an old position checked? | 16 bytes of hash for each entry, in pages | One row for each term, with a random id, as in PostgreSQL's timelines. It is smaller, but passes a virtual machine whose memory was restored too, once it has caught up. |
 | Where does the chain start? | At the entry that brings the key | At the upgrade: replicas have applied different amounts by then, and would disagree. |
 | When does a zone log it? | Beside the confirmation or the Create that the reply causes anyway, and otherwise once a second | At every reply: two entries a second for each shard of an idle zone. |
 

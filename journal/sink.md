@@ -2,7 +2,7 @@
 
 **Problem.** One Raft group takes everything: 33,000 payments a second from 2 million jobs, and in a drain
 300,000 records and 150,000 first payments as fast as zones can send them. All of it is decided on one thread,
-and the ledger is never trimmed.
+and the ledger only grows.
 
 The figures are CPU time on a 32-core EPYC VM that other work kept overloaded, so they are upper bounds.
 `LedgerBenchmark` (in history, "Measure the embedded ledger's cost as it grows") applied payments of 2 million
@@ -122,7 +122,56 @@ them (3 GB). At 142,000 a second the leader's loop took 0.65 of a core and compa
 one sink little over 200,000. Nearly half of the time in applying payments is reading the job, which misses the processor's caches.
 
 So one sink suits about 6 million jobs that pay every minute, at half its limit, and **20 million need four**. Disk
-may come first: at 130 bytes a payment, 2 million jobs write 370 GB a day, rebuilding a replica copies the whole
-ledger, and nothing archives old payments. They are in files of their own key range, so that can be added without changing the rules.
+may come first: at 130 bytes a payment, 2 million jobs write 370 GB a day, until they are [archived](archive.md).
 
 [shards.md](shards.md) is how it was divided.
+
+## What a moved job costs
+
+**Problem.** The sink was 22% of a drain's CPU, and its loop is in series with every "done". On each replica a move parsed and encoded the
+job's row twice and put four rows, and its Seal was logged and hashed twice. The aim was 300,000 records in a second.
+
+`SinkBenchmark` now has a load called `drain`. On the 8-core VM that ran it, one build took 2.7 and 3.9 s, so small changes were measured with a
+throwaway harness as well: one thread decodes and applies prepared entries to real rows, for 150,000 jobs, with no Raft or sockets. Times are medians of
+six warm passes on a busy 32-core EPYC VM, and vary by a fifth. The bytes do not vary.
+
+| For a move, on one replica | Rows put | Logged | Allocated | Decoding | Applying | All threads |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 4 | 383 B | 7.9 KB | 3.1 µs | 4.5 µs | 16.8 µs |
+| Hashes in pages, and a sealed job's row held back | 1 | 383 B | 6.5 KB | 3.3 | 3.9 | 13.1 |
+| **And the receiver leaves out the Seals** | 1 | 231 B | 5.2 KB | 2.2 | 3.8 | 11.2 |
+
+| For a payment | Rows put | Applying | All threads | In `SinkBenchmark` at 33,000 a second: RocksDB's threads; all |
+| --- | --- | --- | --- | --- |
+| Before | 2 | 2.4 µs | 9.9 µs | 10.3; 40.6 µs |
+| **Payments in pages** | 1 | 2.6 | 8.1 | 6.9; 38.4 |
+
+**Pages need no migration.** 0.2.0's rows stay where they are. Payments up to a stored sequence are read from their old rows, and a job's
+chain of hashes ends in a link of 0, which means the same. So there is no step at which a crash could matter. Marks and totals are
+held back too, which takes three puts from every entry, and an entry is hashed where it is decoded. Those were not measured alone.
+
+**The repeated Seals.** Four ways were weighed, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Cache opened bundles where entries are decoded | They are still sent, logged and synced, and the cache keeps parsed records alive across collections |
+| The sink's leader drops bundles that it has seen | It cannot know, without parsing them, that no job is left with no answer |
+| Never carry the Seal | A lone move whose sender is cut from the sink would pay a retry, to save 150 bytes |
+| Leave them out of a backlog's first try | Chosen. "Behind" already leads to a retry, which carries everything |
+
+**What it came to.** Applying 300,000 records takes 0.56 s warm and 0.65 s cold on the 32-core machine. Through real sockets on the slower VM, with three
+replicas and the load on its 8 cores, the sink alone drained 150,000 in 2.7 and 3.9 s before, and 2.8 and 3.2 s after, at 37 and 51 µs a move against 34 and 39.
+A whole `drain` scenario there did not change: 24.1 and 25.2 s, at 1.21 and 1.20 ms a move, once each. The sink's rules were too small a part of it.
+
+**Wrong guesses.**
+
+- That rows were the loop's cost. Taking three puts of four away saved it an eighth. Its profile is flat: finding and parsing the job's row, and first touching
+  records that another core has decoded. The gain was in RocksDB's threads.
+- That the state machine was the sink's cost. Of a payment's 38 µs it is under half. Raft and the replicas' sockets took 13, before they shared one loop,
+  and the leader's UDP thread took as much as its loop.
+- With the launcher's flags the same drain took 6.0 s, twice, and 45% of its CPU was the optimizing compiler. The figures above have the drill's shallow inlining
+  and huge pages. The launcher was not changed, since the two were not told apart, or tried on separate machines.
+
+**Left.** Replies still have one result for each job, since zones log them as they are. A payment still rewrites its job's row, which is most of its 5 µs
+in RocksDB. Holding that row back gains nothing, because a job pays once a minute and a batch lasts a second. It would take each job's step, sequence and due time in pages by job number,
+swept out in turn and redone from the payments at a start. That keeps every job ever made in memory, and makes a start grow with them, for about 4% of a federation's CPU.
