@@ -38,3 +38,6 @@ row is one run of the same build, with and without the rule.
 
 Fewer jobs are due by the time that they can step because that time is sooner, so the second p99 rests on few. The handoff's own overhead in these runs was 66 to 72 ms at p99,
 which is most of what is left above the two trips. A first try, with 6,000 payments and 125 moves a second, saturated the machine: 347 / 729 ms before, and 171 / 355 after.
+
+Two later runs of the early start were on QUIC, after moves had been rebuilt around runs. The first gave a first payment of 197 / 311 ms, with a handoff overhead of 200 ms at p99. Its
+cause was not traced, though the host had taken 8% of that machine's busy time since it started. The second, in which the host took 0.5%, gave 116 / 134 ms for 89 jobs, and a blackout of 63 / 73 ms.
