@@ -167,6 +167,8 @@ single loop and the last measure of lost time. In the second the host took up to
 In the first column, moves that were asked for 2 s or more after a fault had a p99 under 500 ms again. The search for a leader needed no
 mending for UDP: standbys announce the winner, and the pause is little more than the move's own round trip.
 
+**No false elections.** Three zones ran for ten minutes from cold at 30,000 moves a minute, which nearly filled the 8 cores. Each site elected one leader and kept it.
+
 **A whole site's restart** gained nothing. On two cores, `everything-killed` stalled for 19 s: about 11 s to start its 11 JVMs, 1.3 s to elect, 1.9 s to
 replay and take office, and 5 s for workers and links to come back. On eight, a site elects 0.4 to 0.5 s after its last replica listens. The election is not where the time goes.
 
