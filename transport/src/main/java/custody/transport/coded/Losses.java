@@ -12,14 +12,18 @@ final class Losses {
   /** Longer pieces outlast a burst by themselves. */
   private static final int MOST_SHARDS_SPREAD = 16;
 
-  // A new link is taken to lose 2%, singly.
-  private double sent = 50;
+  /** A new link is taken to have lost one datagram in this many. */
+  private static final int GUESSED_DATAGRAMS = 50;
+
+  private double guessWeight = 1;
+  private double sent = GUESSED_DATAGRAMS;
   private double lost = 1;
   private double gaps = 1;
 
   /** The counts are since the last report. A late datagram makes {@code newLost} negative. */
   void learn(long newSent, long newLost, long newGaps) {
     double kept = Math.exp(-newSent / (double) REMEMBERED_DATAGRAMS);
+    guessWeight *= kept;
     sent = sent * kept + newSent;
     lost = Math.max(0, lost * kept + newLost);
     gaps = gaps * kept + newGaps;
@@ -27,6 +31,11 @@ final class Losses {
 
   double share() {
     return Math.min(MOST_SHARE, lost / sent);
+  }
+
+  /** For people, who would take the guess for a fault. */
+  double measuredShare() {
+    return Math.clamp((lost - guessWeight) / Math.max(1, sent - GUESSED_DATAGRAMS * guessWeight), 0, 1);
   }
 
   /** Whether to wait before this parity shard, so that one burst does not take it with the last. */
