@@ -2,10 +2,11 @@ package custody.cli.job;
 
 import static custody.client.CustodyClient.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.api.CreateJobRequest;
 import custody.api.Limits;
-import custody.api.ZoneInfo;
+import custody.api.WorkerInfo;
 import custody.cli.input.LabelOptions;
 import custody.cli.input.Times;
 import custody.client.CustodyClient;
@@ -13,6 +14,7 @@ import custody.core.Inputs;
 import custody.drill.job.SettlementJob;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ import picocli.CommandLine.Option;
 /** What a new job is, unless its row in a file says otherwise. */
 final class JobDefaults {
   private static final int SETTLEMENT_STATE_BYTES = 256;
+  private static final int LOOKS_FOR_A_WORKER = 40;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
   @Option(names = "--zone", paramLabel = "ZONE", description = "Where it starts.")
   String zone = "";
@@ -48,7 +52,7 @@ final class JobDefaults {
     if (!asked.isEmpty()) {
       return asked;
     }
-    if (!hasStandIn.computeIfAbsent(zone, _ -> hasStandIn(await(client.zone(zone).info())))) {
+    if (!hasStandIn.computeIfAbsent(zone, _ -> hasStandIn(workersOf(client, zone)))) {
       throw new IllegalArgumentException(
           "say what kind of job it is, with --kind KIND: no worker of %s has the stand-in"
               .formatted(zone));
@@ -56,9 +60,19 @@ final class JobDefaults {
     return SettlementJob.KIND;
   }
 
-  private static boolean hasStandIn(ZoneInfo zone) {
-    return zone.getWorkersList().stream()
-        .anyMatch(worker -> worker.getKindsList().contains(SettlementJob.KIND));
+  /** A zone has none for a moment after it, its leader or its only worker starts. */
+  private static List<WorkerInfo> workersOf(CustodyClient client, String zone) {
+    for (int looks = 1; ; looks++) {
+      List<WorkerInfo> workers = await(client.zone(zone).info()).getWorkersList();
+      if (!workers.isEmpty() || looks == LOOKS_FOR_A_WORKER) {
+        return workers;
+      }
+      Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
+    }
+  }
+
+  private static boolean hasStandIn(List<WorkerInfo> workers) {
+    return workers.stream().anyMatch(worker -> worker.getKindsList().contains(SettlementJob.KIND));
   }
 
   /** Checks the request as its zone will, so that a file with a bad row can be refused whole. */

@@ -35,7 +35,8 @@ final class Losses {
 
   /** For people, who would take the guess for a fault. */
   double measuredShare() {
-    return Math.clamp((lost - guessWeight) / Math.max(1, sent - GUESSED_DATAGRAMS * guessWeight), 0, 1);
+    return Math.clamp(
+        (lost - guessWeight) / Math.max(1, sent - GUESSED_DATAGRAMS * guessWeight), 0, 1);
   }
 
   /** Whether to wait before this parity shard, so that one burst does not take it with the last. */
