@@ -29,7 +29,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,15 +136,11 @@ public final class Moves {
 
   /** Whether a move of the job is under way that has no Seal yet. */
   public boolean isLeaving(String job) {
-    return unsealed(job) != null;
-  }
-
-  @Nullable Move unsealed(String job) {
     Move move = byJob.get(job);
     while (move != null && move.run().isSealed()) {
       move = move.earlier;
     }
-    return move;
+    return move != null;
   }
 
   /** The move that this zone's Seal of that epoch began, if it is still under way. */
@@ -226,7 +221,11 @@ public final class Moves {
   }
 
   List<Transfer> takeSealed(int count) {
-    return Stream.generate(sealed::remove).limit(count).toList();
+    var run = new ArrayList<Transfer>(count);
+    while (run.size() < count) {
+      run.add(sealed.remove());
+    }
+    return run;
   }
 
   /** A certified Admit is final, so its move is done without waiting for this zone's log. */

@@ -8,12 +8,17 @@ import custody.client.worker.Job;
 import custody.client.worker.Step;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 
 /** Each payment depends on every step before, so a lost, stale or swapped state shows. */
 final class PayingJob implements Job {
   static final String KIND = "paying";
   static final int FOR_EVER = 0;
+
+  /** In place of a number of steps: for ever, with a state that its first step makes 1 MiB. */
+  static final int GROWING = -1;
+
   static final int SMALL = 32;
 
   /** A state is this, a balance, a period, a number of steps, and padding. */
@@ -52,9 +57,11 @@ final class PayingJob implements Job {
     long balance = fields.getLong() * 31 + number;
     Duration period = Duration.ofMillis(fields.getInt());
     List<Effect> effects = List.of(PAYMENT.toBuilder().setAmount(balance & Long.MAX_VALUE).build());
-    return number == fields.getInt()
+    int steps = fields.getInt();
+    byte[] next = fields.putLong(MARK.length(), balance).array();
+    return number == steps
         ? new Step.Finish(effects)
         : new Step.Continue(
-            effects, ByteString.copyFrom(fields.putLong(MARK.length(), balance).rewind()), period);
+            effects, ByteString.copyFrom(steps == GROWING ? Arrays.copyOf(next, 1 << 20) : next), period);
   }
 }

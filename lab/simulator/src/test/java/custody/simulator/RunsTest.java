@@ -136,6 +136,22 @@ class RunsTest extends Script {
   }
 
   @Test
+  void aRunWhoseStatesHaveGrownSinceTheyWereStoredIsCutToSize() {
+    List<String> jobs = IntStream.range(0, 12).mapToObj(i -> "grown-" + i).toList();
+    jobs.forEach(job -> z1.operator.create(job, "eu", 600_000, PayingJob.GROWING));
+    until(() -> jobs.stream().allMatch(job -> world.books.steps(job) > 0));
+    seconds(1);
+    Network.Tap sent = network.record(Packet::isEnvelope);
+
+    List<Call> moves = jobs.stream().map(job -> z1.operator.move(job, "z2")).toList();
+
+    assertThat(moves).allMatch(move -> move.outcome() == DONE);
+    assertThat(sent.packets())
+        .hasSameSizeAs(jobs)
+        .allMatch(packet -> envelopes(packet).getParcels(0).getState().size() == 1 << 20);
+  }
+
+  @Test
   void aDrainOverASlowLinkStopsOneBigJobAtATime() {
     int count = createWithStates("big-", 6, 1 << 20).size();
     Network.Tap held = network.hold(Packet::isEnvelope);
