@@ -51,7 +51,8 @@ destination has one number: it doubles while runs are done within a round trip a
 - A backlog is not a burst. With 50,000 moves waiting out a cut, moves to a healthy zone had a p99 of 2,315 ms as it cleared, since the backlog
   was trusted like any requests and filled the log's urgent line. Sent as a drain is, behind new requests, it gave 271 ms, and cleared no later.
   The first of those runs shared its machine with another drill.
-- Over 2 Mbit/s, 20 states of 1 MiB took 151 s where the link needs 84, and none stopped for over 8.7 s.
+- Over 2 Mbit/s, 20 states of 1 MiB took 151 s where the link needs 84, and none stopped for over 8.7 s. We blamed the backstop, which by its arithmetic
+  doubts every other one, and taught it the link's speed. That gave 150 s, so the guess was wrong or small. The cause has not been found.
 - Overload is one count for each destination. A flood towards a slow zone waits longer before it is refused than it did under `Admission`.
   That has not been measured.
 
@@ -73,3 +74,9 @@ serve both directions would halve that, and was not built.
 In a drain the sender's loop spends about 21 µs on a move, and a follower's 9. The profile is flat: applying is 37% (settling 17, sealing 15), choosing
 jobs 12%, verdicts 7%, envelopes 7%, the sink's answers 5% and advances 5%. Looking up a job's row by its id is 13%, spread over all of them. Twice batched
 etcd needs about 11 µs, so it needs the job table as columns, with transfers and confirmations stored by the run.
+
+On a 32-core machine that other work shared, the drain took 5.8 s and, when that was busier, 9.5 s. A third run logged where its moves' 250 ms went: about 45
+stopping, 60 sealing, 30 signing and 110 for the verdict, so no one stage waits. On 8 cores `timeout-race` starves its leader, and the client refuses half of the moves.
+
+The code did not shrink. What was `core.leader` had 4,773 lines and 78 numeric constants in 0.2.0. With all that this release adds it has
+6,267 and 66, and 2,954 and 41 more in `workers` and `queries`.

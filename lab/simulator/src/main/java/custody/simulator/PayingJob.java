@@ -62,6 +62,8 @@ final class PayingJob implements Job {
     return number == steps
         ? new Step.Finish(effects)
         : new Step.Continue(
-            effects, ByteString.copyFrom(steps == GROWING ? Arrays.copyOf(next, 1 << 20) : next), period);
+            effects,
+            ByteString.copyFrom(steps == GROWING ? Arrays.copyOf(next, 1 << 20) : next),
+            period);
   }
 }
