@@ -21,6 +21,9 @@ final class Waiting {
 
   private static final int LOOK_EVERY_MS = 100;
 
+  /** A long line is looked over less often, so that waiting costs other moves little. */
+  private static final int LOOKS_PER_MS = 5;
+
   private final Term term;
   private final Moves all;
   private final Route route;
@@ -156,7 +159,8 @@ final class Waiting {
 
   /** Looks over a run's worth of moves at a time, since the lines may be long. */
   void tick() {
-    if (toLookAt.isEmpty() && term.nowMs() - lookedMs >= LOOK_EVERY_MS) {
+    if (toLookAt.isEmpty()
+        && term.nowMs() - lookedMs >= Math.max(LOOK_EVERY_MS, count / LOOKS_PER_MS)) {
       lookedMs = term.nowMs();
       for (Deque<Run> line : lines.values()) {
         line.removeIf(run -> run.moves.isEmpty());
