@@ -35,6 +35,24 @@ One run each. Other work landed between the steps, so small differences mean not
 The 101 was not explained. In that run the mean of recent syncs, inflated by waits for a core, had sent them to their own thread, and the
 machine was close to saturated. It did not recur once the rule used a median.
 
+## Before and after
+
+The commit before "Run a replica's sockets, Raft and state on one thread" and all of these steps, alternately, three runs each.
+
+| | Before | After |
+| --- | --- | --- |
+| Lone: p50 (ms) | 58, 66, 67 | 17, 21, 27 |
+| Lone: p99 (ms) | 157, 171, 183 | 48, 80, 93 |
+| Lone: CPU a move (ms) | 75, 77, 76 | 56, 59, 64 |
+| Lone: cores with no moves | 2.0, 2.1, 2.3 | 1.5, 1.5, 1.6 |
+| Delayed: p50 (ms) | 55, 58, 53 | 33, 33, 37 |
+| Delayed: p99 (ms) | 106, 102, 94 | 60, 56, 60 |
+| Delayed: p99 of one zone's states of 256 bytes (ms) | 91, 91, 86 | 45, 45, 51 |
+| A drain of 150,000, once each, a little earlier (s) | About 19 | 17.4 |
+
+**The target of 25 ms at p99 is missed here.** Of the delayed p50, 12 ms is the network. We did not trace the rest; a move costs 59 ms of CPU on this machine,
+so the part of that which is in series would account for it.
+
 ## What was built
 
 **One Netty event loop** runs TCP, Raft and the state. The state's tasks keep a queue of their own, and run in turns of 2 ms. A turn
@@ -76,6 +94,16 @@ in one run each. The launcher now gives that to servers. It was not measured on 
 | Syncing before sending when syncs are quick, so that the entry and the news of the sync are one message ("Send an entry after its sync, when that is quick") | Half the messages, and no gain: 28, 84, 62 against 25, 83, 61. Taken out |
 | Every sync on the loop | With both compilers, a delayed p50 of 46 against 49, and the same p99. A slow disk would then hold up every message |
 | Giving gRPC's calls to the handshake threads until they are looked up | A request's first bytes could arrive before its meter began. One executor now tells the two kinds of task apart |
+
+## What the tests catch
+
+| Broken on purpose | What fails |
+| --- | --- |
+| The leader claims entries that it has not synced | `RaftSimulationTest`, from seed 30, and a script |
+| A follower answers before its sync | Both, at once |
+| A barrier does not wait for the leader's own entries | `RaftSimulationTest`, from seed 2 |
+| An earlier term's entry is committed by inference; an answer outlives its term | Nothing, in 300 seeds. Each now has a script in `RaftTest` |
+| The leader counts its whole log when a sync ends | Nothing: simulated syncs are atomic. `Engine` also caps every commit at what is synced |
 
 ## Wrong guesses
 

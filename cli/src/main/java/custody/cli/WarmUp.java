@@ -1,6 +1,10 @@
 package custody.cli;
 
+import static custody.client.CustodyClient.await;
+
 import com.google.common.util.concurrent.Uninterruptibles;
+import custody.api.Caller.Role;
+import custody.client.CustodyClient;
 import custody.client.worker.Worker;
 import custody.client.worker.WorkerConfig;
 import custody.drill.ClusterLayout;
@@ -25,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
+  private static final List<Integer> STATE_BYTES = List.of(256, 64 << 10);
+  private static final int HOPS = 40;
+
   private WarmUp() {}
 
   public static void main(String[] args) throws Exception {
@@ -41,6 +48,7 @@ final class WarmUp {
         start(node, cluster.layout());
       }
       cluster.awaitReady();
+      moveJobs(cluster.layout());
       var rehearsal = new ProcessBuilder(List.of(args).subList(1, args.length)).inheritIO();
       var _ = rehearsal.start().waitFor();
       var _ = Main.run("status", "--home=" + home);
@@ -48,6 +56,30 @@ final class WarmUp {
     Logging.asJsonLines("warm-up");
     LoggerFactory.getLogger(WarmUp.class).info("Done");
     System.exit(Main.run("--help"));
+  }
+
+  /** Often enough that the cache lists a move's methods, which a server then compiles at once. */
+  private static void moveJobs(ClusterLayout layout) {
+    try (var client =
+        CustodyClient.open(
+            layout.federationFile(),
+            layout.credentials("z01", Role.OPERATOR),
+            layout.credentials("z02", Role.OPERATOR))) {
+      for (int bytes : STATE_BYTES) {
+        String job = "warm-" + bytes;
+        await(
+            client.create(
+                "z01",
+                job,
+                SettlementJob.KIND,
+                Map.of(),
+                SettlementJob.initialState(job, bytes, 100)));
+        for (int hop = 1; hop <= HOPS; hop++) {
+          await(client.move(job, ClusterPlan.zoneName(1 + hop % 2), "warm-up"));
+        }
+        await(client.retire(job, "warm-up"));
+      }
+    }
   }
 
   private static void start(Node node, ClusterLayout layout) throws Exception {

@@ -28,7 +28,7 @@ public record Launcher(Path java, List<String> jvmFlags, String mainClass) {
       flags.add("-XX:AOTCache=" + cache);
       flags.addAll(
           List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching", "-Xlog:aot=off"));
-      // The cache holds no profiles.
+      // Processes that start together on few cores would all compile before any could serve.
       flags.add("-XX:-AOTReplayTraining");
     }
     Path java = Path.of(System.getProperty("java.home"), "bin", "java");
