@@ -30,7 +30,7 @@ All three used the same segment log, gRPC streams and rows.
 | A Raft of our own, pipelined, syncing on another thread | `dc6fea4`; built in `976e104`, "Replace JRaft with a pure Raft core" | 1,400 |
 | MicroRaft | `126d8b7`, "Run Raft on MicroRaft", and later | 2,000 |
 
-The three ran at the same time, with the loads in [replication.md](../docs/replication.md#figures), on 32 cores with a
+The three ran at the same time, with the loads in [its benchmark](interfaces.md#replication), on 32 cores with a
 load average of 70 to 115. So compare across a row, and expect better on a quiet machine. The older two were given
 the present `BenchmarkReplica`. An earlier run of the same kind agreed on CPU within 10%.
 

@@ -45,7 +45,7 @@ under a follower did not show, and under the leader it held moves up by 4 to 6 s
 
 The guess was that `tcp_slow_start_after_idle=0` and larger buffers would be the cure. But they keep only
 a window that has already grown, and each new leader dials new connections. So the route's `initcwnd`
-was set with them; the three were not measured apart. The table is in `docs/deploying.md`. Its default rows are
+was set with them; the three were not measured apart. The table is in `docs/deploying.md` of 0.2.0. Its default rows are
 from 8ae84ce, 6c3afe8 and 4f879be, and the tuned one from 8ae84ce and 4f879be. Sizes went in rising order,
 so each could profit from the window that the last had left, and a cold link can be worse than the
 default rows. BBR, with no `initcwnd`, is better than CUBIC for large states, but its pacing took 24 KiB

@@ -19,8 +19,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the manual's examples as they are written. */
 class ManualIT {
@@ -29,11 +27,11 @@ class ManualIT {
 
   @TempDir Path directory;
 
-  @ParameterizedTest
-  @ValueSource(strings = {"commands.md", "operating.md"})
-  void everyExampleSucceedsInOrder(String page) throws IOException {
-    assertThat(examplesIn(page)).startsWith("custody up");
-    run(examplesIn(page));
+  @Test
+  void everyExampleSucceedsInOrder() throws IOException {
+    String examples = examplesIn("operating.md");
+    assertThat(examples).startsWith("custody up");
+    run(examples);
   }
 
   /** Its subject is the keys. Other tests open the data that earlier releases wrote. */

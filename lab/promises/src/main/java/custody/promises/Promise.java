@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public enum Promise {
   /** Promise 1 and R7: an epoch is given to one worker, in the zone that opened it. */
   ONE_RUNNER,
-  /** R5: no worker is started until the sink has the record that opens its epoch. */
+  /** R5: of the workers that have a job, the sink has fenced all but one. */
   STARTS_AFTER_FENCE,
   /** Promise 1: the sink pays only for the epoch that the head of its chain has open. */
   STALE_REJECTED,

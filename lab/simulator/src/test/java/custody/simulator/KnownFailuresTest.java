@@ -15,7 +15,7 @@ import custody.api.Written;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Each test is a failure that another system has had. docs/testing.md says whose. */
+/** Each test is a failure that another system has had. journal/known-failures.md says whose. */
 class KnownFailuresTest extends Script {
   @Test
   void aWorkerPausedWhileItsJobMovedWakesAndStopsWithoutPaying() {

@@ -8,9 +8,32 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What report.json holds. docs/drills.md defines each field.
+ * What report.json holds, with names in snake case. Requests in the warm-up are not measured.
  *
  * @param violations the first thousand of {@code violationCount}
+ * @param problems how the run differed from its scenario: a process crashed, a line failed, the
+ *     proxies lost packets, or most messages went over gRPC though no link blocks UDP
+ * @param moves a refusal for overload is not retried, and counts as failed
+ * @param handoffMs from a line's {@code at_ms} until the client hears "done"
+ * @param overheadMs each handoff less the longer of the sender's round trips to the receiver and to
+ *     the job's shard
+ * @param blackoutMs from a job's stop at the sender until the receiver's worker logs that it may
+ *     step. Drained jobs count
+ * @param firstPaymentMs from that stop to the first payment from the receiver, for the jobs that
+ *     were due by the time they could step
+ * @param byPrefix the handoffs of each {@code create} line's jobs
+ * @param drains their handoffs count from each job's slot in the pace
+ * @param peakUnsettled the most transfers that the zones together reported. They are asked every 25
+ *     ms times their number, and 100 ms apart at least
+ * @param settleAfterHealMs the longest from a cut's end until a transfer that it caught was
+ *     answered and its job started, and paid if it was due
+ * @param longestStallMs what promise 4 is judged by: the longest that a transfer stayed stalled
+ *     after a fault in its way, with no other in force. A killed process heals at its restart, so
+ *     the JVM's start counts. A transfer that never settled is a violation, and is left out
+ * @param cost CPU of every process, the drill's included; memory and growth on disk of the zones'
+ *     replicas, with job state and Raft log
+ * @param refusalMs how long refusals for overload took
+ * @param sendLagMs how late the drill itself sent moves, which is part of {@code handoffMs}
  */
 public record Report(
     int format,

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The scenarios that are too big to write by hand. docs/drills.md describes each. */
+/** The scenarios that are too big to write by hand. lab/scenarios/README.md describes each. */
 public enum Recipe {
   PEAK(Loads::peak, new Knobs(5, 3, 1, 100_000, 30_000, 60, 340)),
   EXODUS(Loads::exodus, new Knobs(5, 3, 1, 100_000, 30_000, 60, 340)),

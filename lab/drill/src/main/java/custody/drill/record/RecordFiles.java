@@ -3,7 +3,12 @@ package custody.drill.record;
 import custody.api.Caller;
 import java.nio.file.Path;
 
-/** The files of a drill's output directory. docs/drills.md specifies them. */
+/**
+ * The files of a drill's output directory. Each .pb.gz is gzipped protobuf messages, each after its
+ * length as a varint. Events are those of record.proto. Heads, the ledger and a zone's records are
+ * the API's pages: HeadsReply, ListPaymentsReply and RecordsReply. The record takes about 40 bytes
+ * a payment and 100 a job, and checking it takes 1.3 times as much again.
+ */
 public record RecordFiles(Path directory) {
   public static final int FORMAT = 1;
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** What one line of a scenario asks for. docs/drills.md gives the meaning of each field. */
+/** What one line of a scenario asks for. docs/testing.md gives the meaning of each field. */
 public sealed interface Op {
   /** The first line. */
   record Cluster(
