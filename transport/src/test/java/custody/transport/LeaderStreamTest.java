@@ -70,7 +70,9 @@ class LeaderStreamTest {
     for (int id = 1; id <= 5000; id++) {
       replies.add(next(events));
     }
-    assertThat(replies).hasSize(5000).allMatch(it -> it.startsWith("reply "));
+    for (int id = 1; id <= 5000; id++) {
+      assertThat(replies.remove("reply " + id)).as("reply %d", id).isTrue();
+    }
   }
 
   @Test
