@@ -21,9 +21,13 @@ public final class HashChain implements Job {
 
   @Override
   public Step step(ByteString state, long number) {
+    return step(state, number, number);
+  }
+
+  Step step(ByteString state, long number, long amount) {
     HashCode hash = Hashing.sha256().hashBytes(state.toByteArray());
     Effect payment =
-        Effect.newBuilder().setPayer("a").setPayee("b").setAmount(number).setCurrency("EUR").setReference("" + hash).build();
+        Effect.newBuilder().setPayer("a").setPayee("b").setAmount(amount).setCurrency("EUR").setReference("" + hash).build();
     if (state.size() == SHORT_LIVED_BYTES && number == LAST_STEP) {
       return new Step.Finish(List.of(payment));
     }

@@ -10,6 +10,8 @@ import java.util.List;
 
 /** Fails in the way that its state names. With any other state it is a {@link HashChain}. */
 public final class Misbehaving implements Job {
+  private static final ByteString FICKLE = ByteString.copyFromUtf8("fickle");
+
   @Override
   public String kind() {
     return "misbehaving";
@@ -22,8 +24,13 @@ public final class Misbehaving implements Job {
       case "hang" -> hang();
       case "random" -> new Step.Finish(List.of(payment(System.nanoTime())));
       case "too many effects" -> new Step.Finish(Collections.nCopies(1001, payment(1)));
-      default -> new HashChain().step(state, number);
+      default -> state.endsWith(FICKLE) ? fickle(state, number) : new HashChain().step(state, number);
     };
+  }
+
+  /** Deterministic within one process, so only a replay in another can tell. */
+  private static Step fickle(ByteString state, long number) {
+    return new HashChain().step(state, number, ProcessHandle.current().pid());
   }
 
   private static Effect payment(long amount) {

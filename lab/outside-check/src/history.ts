@@ -10,6 +10,21 @@ import type {
 } from './api.js';
 import type { Skews } from './cluster/clocks.js';
 
+export interface Plan {
+  jobs: number;
+  movesPerSecond: number;
+  faultSeconds: number;
+  shards: number;
+  /** How long to hold 30,000 moves a minute on healthy links first. */
+  peakSeconds: number;
+  /** Whether to play the scenes that wait for minutes. */
+  patient: boolean;
+  /** The `custody` command that replaces the one which the cluster starts with. */
+  upgradeTo?: string;
+  /** Someone else runs the cluster, and harms it for `faultSeconds`. */
+  borrowed: boolean;
+}
+
 /** One request and its answer. All times are this machine's clock. */
 export interface Call<K extends CallName = CallName> {
   name: K;
@@ -41,6 +56,14 @@ export interface Fault {
 export type Tried =
   | 'AUDIT_AND_VERIFY_AGREE'
   | 'ONLY_THE_NEXT_STEP_PAYS'
+  | 'SINK_JUDGES_EACH_WRITE'
+  | 'DIFFERING_REPLAY_PAYS_NOTHING'
+  | 'ILL_LEADER_HANDS_OVER'
+  | 'BLOCKED_UDP_FALLS_BACK'
+  | 'NO_SEAL_TO_AN_UNFIT_ZONE'
+  | 'SUSPENDED_IS_NOT_AWAITED'
+  | 'STATE_IS_ERASED'
+  | 'UPGRADE_NEEDS_NO_STOP'
   | 'DRY_RUN_CHANGES_NOTHING'
   | 'HEAL_ALONE_SETTLES'
   | 'SILENT_ZONE_GETS_NO_SEAL'
@@ -90,6 +113,7 @@ export interface Evidence {
 
 /** All that the checks may look at. */
 export interface History extends Evidence {
+  plan: Plan;
   calls: Call[];
   faults: Fault[];
   trials: Trial[];

@@ -60,6 +60,20 @@ export function within<T>(seconds: number, what: string, work: Promise<T>): Prom
   return Promise.race([work, late]);
 }
 
+/** Starts the action at a fixed rate, whether or not earlier ones have ended. */
+export async function steadily(
+  perSecond: number,
+  going: () => boolean,
+  action: (slot: number) => Promise<unknown>,
+): Promise<void> {
+  const started = [];
+  for (let slot = Date.now(); going(); slot += 1000 / perSecond) {
+    if (slot > Date.now()) await sleep(slot - Date.now());
+    started.push(action(slot));
+  }
+  await Promise.all(started);
+}
+
 export const jsonLines = <T>(text: string): T[] =>
   text
     .split('\n')

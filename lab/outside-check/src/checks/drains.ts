@@ -69,6 +69,7 @@ function lastHeard(view: View, zones: string[], time: number): number {
 export const draining: Check[] = [
   {
     name: 'DRAIN_MOVES_OR_NAMES',
+    staged: true,
     *run(view) {
       for (const { site, id, end } of drains(view))
         if (!end) yield `drain ${id} of ${site} never ended`;
@@ -99,6 +100,7 @@ export const draining: Check[] = [
   },
   {
     name: 'DRAIN_LEAVES_ONLY_THE_BLOCKED',
+    staged: true,
     *run(view) {
       for (const { site, id, to, sentAt, end } of finished(view)) {
         if (end.endedMs - sentAt >= PATIENCE_MS) continue;
@@ -121,6 +123,7 @@ export const draining: Check[] = [
   },
   {
     name: 'DRAIN_KEEPS_TO_ITS_PLAN',
+    staged: true,
     *run(view) {
       for (const { site, id, to, takes, end, seals } of drains(view)) {
         if (!end) continue;
@@ -149,6 +152,29 @@ export const draining: Check[] = [
     doctor(view) {
       const { seals } = must(drains(view).find(({ end }) => end?.state === 'CANCELLED'));
       rewrite(seals[0], { timeMs: view.history.at });
+    },
+  },
+  {
+    name: 'DRAIN_LISTS_ITS_MOVES',
+    *run(view) {
+      const pages = view.answered('getDrain').filter(({ asked }) => asked.movedFrom !== undefined);
+      for (const { id, seals } of finished(view)) {
+        const own = pages.filter(({ asked }) => asked.id === id);
+        if (own.at(-1)?.answer.nextMoved !== 0) continue;
+        const listed = own
+          .flatMap(({ answer }) => answer.movedJobs)
+          .map(({ job, to, epoch }) => `${job} ${to} ${epoch}`);
+        const made = seals
+          .filter((seal) => view.after(seal)?.type === 'ADMIT')
+          .map(({ job, peer, epoch }) => `${job} ${peer} ${epoch + 1}`);
+        if (listed.sort().join() !== made.sort().join())
+          yield `drain ${id} lists [${listed}], and made [${made}]`;
+      }
+    },
+    doctor(view) {
+      must(
+        view.answered('getDrain').find(({ answer }) => answer.movedJobs.length),
+      ).answer.movedJobs.pop();
     },
   },
   {

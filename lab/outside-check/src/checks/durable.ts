@@ -57,6 +57,19 @@ function knownSince(view: View): Map<Link, number> {
   return known;
 }
 
+/** An abort that was repeated may have called the move off the first time, and lost that answer. */
+const mayBeCalledOff = (view: View, move: Answered<'move'>) =>
+  view
+    .answered('abort')
+    .some(
+      ({ site, asked, answer, sentAt, resentAt, answeredAt }) =>
+        site === move.site &&
+        asked.job === move.asked.job &&
+        (answer.calledOff || resentAt > sentAt + 1) &&
+        sentAt <= move.answeredAt &&
+        move.sentAt <= answeredAt,
+    );
+
 const splits = ({ history }: View) => history.faults.filter(({ what }) => what.startsWith('split'));
 
 export const durable: Check[] = [
@@ -87,6 +100,7 @@ export const durable: Check[] = [
   },
   {
     name: 'NO_ANSWER_WITHOUT_MAJORITY',
+    staged: true,
     *run(view) {
       const reads = [...view.answered('getJob'), ...view.answered('listPayments')];
       for (const {
@@ -181,7 +195,8 @@ export const durable: Check[] = [
             !view
               .chain(asked.job)
               .some((link) => link.zone === asked.to && link.epoch > Number(asked.epoch)),
-          GAVE_UP: answeredAt - call.sentAt < (asked.patienceMs ?? 120_000),
+          GAVE_UP:
+            answeredAt - call.sentAt < (asked.patienceMs ?? 120_000) && !mayBeCalledOff(view, call),
           DISPUTED: true,
         };
         if (untrue[answer.outcome]) yield `untrue: ${quote(call)}`;

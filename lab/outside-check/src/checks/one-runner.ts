@@ -1,5 +1,6 @@
 import type { Payment } from '../api.js';
 import { STEP_MS, stateHashes } from '../hash-chain.js';
+import { FICKLE } from '../scenes/payments.js';
 import { bytes, groupBy, must } from '../util.js';
 import { byTrials } from './trials.js';
 import { type Check, quote, rewrite, show, type View } from './view.js';
@@ -38,6 +39,8 @@ export const oneRunner: Check[] = [
     },
   },
   byTrials('ONLY_THE_NEXT_STEP_PAYS'),
+  byTrials('SINK_JUDGES_EACH_WRITE'),
+  byTrials('DIFFERING_REPLAY_PAYS_NOTHING'),
   {
     name: 'NEVER_EARLY',
     *run(view) {
@@ -51,6 +54,38 @@ export const oneRunner: Check[] = [
     doctor(view) {
       const last = lastPayment(view);
       last.timeMs = must(view.payments.get(last.job))[0].timeMs + (last.step - 1) * STEP_MS - 1;
+    },
+  },
+  {
+    name: 'DUE_TIMES_NEVER_SHIFT',
+    *run(view) {
+      for (const [job, paid] of view.payments) {
+        if (view.chain(job)[0]?.kind === 'paid-by-the-check') continue;
+        for (const [index, payment] of paid.entries()) {
+          const due = paid[index - 1]?.nextDueMs;
+          // The first delay counts from the highest of some clocks that agree within a second.
+          const [least, most] = index ? [due, due] : [payment.timeMs, payment.timeMs + 1000];
+          const from = payment.nextDueMs - STEP_MS;
+          const isKept = payment.finishes || (least <= from && from <= most);
+          if (!isKept || payment.timeMs < due) yield quote(payment);
+        }
+      }
+    },
+    doctor(view) {
+      must(view.payments.get(view.history.held[0].job))[1].nextDueMs++;
+    },
+  },
+  {
+    name: 'PAYS_WHAT_THE_STEP_SAYS',
+    *run({ history }) {
+      for (const payment of history.ledger) {
+        const paid = payment.effects.map((e) => `${e.payer} ${e.payee} ${e.amount} ${e.currency}`);
+        if (payment.job !== FICKLE && paid.join() !== `a b ${payment.step} EUR`)
+          yield quote(payment);
+      }
+    },
+    doctor(view) {
+      lastPayment(view).effects[0].amount++;
     },
   },
   {

@@ -121,6 +121,7 @@ export const operating: Check[] = [
   },
   {
     name: 'BAD_CALL_IS_REFUSED',
+    staged: true,
     *run(view) {
       for (const call of view.history.calls) {
         if (!call.expect || call.expect === 'STALE') continue;
@@ -137,6 +138,9 @@ export const operating: Check[] = [
   byTrials('STATE_GOES_NOWHERE_ELSE'),
   byTrials('HTTP_STATUS_IS_AS_LISTED'),
   byTrials('SILENT_ZONE_GETS_NO_SEAL'),
+  byTrials('NO_SEAL_TO_AN_UNFIT_ZONE'),
+  byTrials('ILL_LEADER_HANDS_OVER'),
+  byTrials('BLOCKED_UDP_FALLS_BACK'),
   byTrials('WORKER_IS_REPLACED'),
   byTrials('LOST_REPLICA_IS_REPLACED'),
   byTrials('NO_REPLICA_IS_LOCKED_OUT'),
@@ -144,6 +148,7 @@ export const operating: Check[] = [
   byTrials('FAILING_JOB_IS_CONTAINED'),
   {
     name: 'LOGS_ARE_JSON',
+    staged: true,
     run: ({ history }) => history.logLines.filter((line) => !isLogEntry(line)),
     doctor({ history }) {
       history.logLines.push('{"level":"info"}');

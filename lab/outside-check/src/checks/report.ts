@@ -7,6 +7,7 @@ import { oneRunner } from './one-runner.js';
 import { operating } from './operating.js';
 import { p99, settleTimes, settling, speed } from './settling.js';
 import { ofEachShard, ofSeveralShards } from './shards.js';
+import { byTrials } from './trials.js';
 import { type Check, View } from './view.js';
 
 /** Prints each check's result, and says whether all passed. */
@@ -20,13 +21,21 @@ export function report(history: History): boolean {
     4: settling,
     5: history.peakHandoffsMs ? speed : [],
     sink: history.shards.length > 1 ? [...ofEachShard, ...ofSeveralShards] : ofEachShard,
-    manual: [...draining, ...operating],
+    manual: [
+      ...draining,
+      ...operating,
+      ...(history.plan.patient
+        ? [byTrials('SUSPENDED_IS_NOT_AWAITED'), byTrials('STATE_IS_ERASED')]
+        : []),
+      ...(history.plan.upgradeTo ? [byTrials('UPGRADE_NEEDS_NO_STOP')] : []),
+    ],
   };
   const broken: string[] = [];
   let passed = true;
   for (const [promise, checks] of Object.entries(promises)) {
     for (const check of checks) {
       const found = violations(check, view);
+      if (!found.length && check.staged && history.plan.borrowed) continue;
       const result = found.length
         ? `BROKEN ${found.length} times`
         : canFail(check, copy())

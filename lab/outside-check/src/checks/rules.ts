@@ -1,7 +1,7 @@
 // When each policy and closure was in force, as far as the times of the calls can tell.
 import type { Call } from '../history.js';
 import { ruleAgainst } from '../load/operator.js';
-import type { Answered, View } from './view.js';
+import type { View } from './view.js';
 
 export interface Period {
   from: number;
@@ -32,17 +32,19 @@ export function mayForbid(
   return mayHold(sets, policies, period);
 }
 
-const wholeDrains = (view: View): Answered<'startDrain'>[] =>
-  view.answered('startDrain').filter(({ asked }) => !asked.plan?.labels);
+const closings = (view: View) => [
+  ...view.answered('startDrain').filter(({ asked }) => !asked.plan?.labels),
+  ...view.answered('close'),
+];
 
 export function mayBeClosed(view: View, zone: string, period: Period): boolean {
-  const sets = wholeDrains(view).filter(({ site }) => site === zone);
+  const sets = closings(view).filter(({ site }) => site === zone);
   return mayHold(sets, view.answered('reopen'), period);
 }
 
-/** The times in which a drain of a whole zone surely had it closed. */
+/** The times in which a zone was surely closed. */
 export function closures(view: View): (Period & { site: string })[] {
-  return wholeDrains(view).map(({ site, answeredAt }) => {
+  return closings(view).map(({ site, answeredAt }) => {
     const reopen = view
       .answered('reopen')
       .find((call) => call.site === site && call.sentAt >= answeredAt);

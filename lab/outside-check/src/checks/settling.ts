@@ -100,6 +100,7 @@ export const settling: Check[] = [
   },
   {
     name: 'CORRUPT_DISK_IS_SET_ASIDE',
+    staged: true,
     *run({ history: { faults, logLines } }) {
       const corrupted = faults.flatMap(({ what }) => /^corrupt leader (.*)/.exec(what)?.[1] ?? []);
       const setAside = logLines

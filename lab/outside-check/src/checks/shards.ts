@@ -18,6 +18,25 @@ export const ofEachShard: Check[] = [
     },
   },
   {
+    // The ledger that every other check reads is by then partly in the archive.
+    name: 'ONLY_THE_OLD_IS_ARCHIVED',
+    staged: true,
+    *run(view) {
+      for (const call of view.answered('archivePayments')) {
+        const { archived, next } = call.answer;
+        const ledger = view.ledgerOf(call.site);
+        const firstYoung = ledger.findIndex(({ timeMs }) => timeMs >= Number(call.asked.beforeMs));
+        const old = firstYoung < 0 ? ledger.length : firstYoung;
+        if (archived > old || (next === 'NOTHING' && archived < old))
+          yield `${old} were old: ${quote(call)}`;
+      }
+    },
+    doctor(view) {
+      must(view.answered('archivePayments').find(({ answer }) => answer.archived)).asked.beforeMs =
+        0;
+    },
+  },
+  {
     name: 'JOB_HAS_ONE_HOME',
     *run(view) {
       const { heads, ledger } = view.history;

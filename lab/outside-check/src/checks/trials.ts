@@ -5,6 +5,7 @@ import { type Check, quote } from './view.js';
 /** A check that holds if each of its trials ended as the manual says. */
 export const byTrials = (name: Tried): Check => ({
   name,
+  staged: true,
   run: ({ history }) =>
     history.trials
       .filter(({ check, expected, got }) => check === name && quote([expected]) !== quote([got]))

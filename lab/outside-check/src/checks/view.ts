@@ -20,6 +20,8 @@ export type Answered<K extends CallName> = Call<K> & { answer: Answer<K>; answer
 
 export interface Check {
   name: string;
+  /** Its doctor needs a scene, a fault or a log, which a borrowed cluster does not give. */
+  staged?: boolean;
   /** Yields what is wrong. Throwing counts too. */
   run(view: View): Iterable<string>;
   /** Alters a true history so that this check must fail. */

@@ -10,7 +10,7 @@ import { homeOf, shardNames } from '../shards.js';
 import { must, range, until } from '../util.js';
 import type { Clocks } from './clocks.js';
 import { Network } from './network.js';
-import { custody, Process } from './process.js';
+import { Process } from './process.js';
 
 export const ZONES = ['z01', 'z02', 'z03'];
 
@@ -21,12 +21,11 @@ const placeMs = (site: string) => PLACE_MS[site] ?? PLACE_MS.sink;
 /** Reclaims come as short cuts heal, and so race the envelopes that the cuts held up. */
 const NODE = ['node', '--set=reclaim_after_ms=4000'];
 
-/** Three zones and a sink on loopback, set up as docs/deploying.md says. */
+/** Three zones and a sink: on loopback, set up as docs/deploying.md says, or borrowed. */
 export class Cluster {
   readonly network = new Network((a, b) => Math.abs(placeMs(a) - placeMs(b)));
   replicas: Process[] = [];
   readonly workers: Process[] = [];
-  readonly home: string;
   readonly shards: string[];
   readonly sites: string[];
   /** Every process that was ever started. */
@@ -38,11 +37,14 @@ export class Cluster {
     readonly dir: string,
     shards: number,
     readonly clocks: Clocks,
+    /** The `custody` command. */
+    public program: string,
+    readonly home = `${dir}/home`,
   ) {
     this.shards = shardNames(shards);
     this.sites = [...ZONES, ...this.shards];
-    this.home = `${dir}/home`;
     mkdirSync(`${dir}/logs`);
+    mkdirSync(`${dir}/archive`);
   }
 
   get processes(): Process[] {
@@ -64,6 +66,17 @@ export class Cluster {
       this.workers.push(await this.process(zone, `worker-${index + 1}`, 'worker', ['worker', jar]));
     }
     for (const worker of this.workers) worker.start();
+    await this.ready(this.replicas);
+  }
+
+  /** Uses replicas that someone else runs. They are only ever called. */
+  async borrow(): Promise<void> {
+    for (const site of this.sites) {
+      for (const { number, address } of this.site(site).replicas) {
+        const name = `${site}/replica-${number}`;
+        this.replicas.push(new Process(site, name, '', '', [], '', '', {}, address));
+      }
+    }
     await this.ready(this.replicas);
   }
 
@@ -150,8 +163,12 @@ export class Cluster {
   command(...args: string[]): Promise<{ code: number; out: string; errors: string }> {
     const env = { ...process.env, CUSTODY_HOME: this.home };
     return new Promise((resolve) =>
-      execFile(custody, args, { env, maxBuffer: 1 << 28, timeout: 300_000 }, (error, out, errors) =>
-        resolve({ code: error ? Number(error.code ?? -1) : 0, out, errors }),
+      execFile(
+        this.program,
+        args,
+        { env, maxBuffer: 1 << 28, timeout: 300_000 },
+        (error, out, errors) =>
+          resolve({ code: error ? Number(error.code ?? -1) : 0, out, errors }),
       ),
     );
   }
@@ -183,7 +200,7 @@ export class Cluster {
         name,
         dir,
         dir,
-        this.shards.includes(name) ? ['sink'] : NODE,
+        this.shards.includes(name) ? ['sink', `--set=archive=${this.dir}/archive`] : NODE,
         address,
       );
       this.replicas.push(replica);
@@ -213,10 +230,11 @@ export class Cluster {
       site,
       `${site}/${name}`,
       dir,
+      this.program,
       args,
       `${this.home}/federation.json`,
       log,
-      this.clocks.environment(site),
+      { ...this.clocks.environment(site), OUTSIDE_CHECK_SITE: site },
       address,
     );
     this.everyProcess.push(process);
@@ -225,7 +243,7 @@ export class Cluster {
 }
 
 export const httpUrl = ({ address }: Process, path: string) =>
-  `https://127.0.0.1:${+address.split(':')[1] + 1}${path}`;
+  `https://${address.replace(/\d+$/, (port) => `${+port + 1}`)}${path}`;
 
 /** Below the kernel's own range, so that no outgoing connection takes a dead replica's port. */
 async function freeAddresses(count: number): Promise<string[]> {
@@ -234,8 +252,12 @@ async function freeAddresses(count: number): Promise<string[]> {
       const server = createServer().on('error', () => resolve(false));
       server.listen(port, '127.0.0.1', () => server.close(() => resolve(true)));
     });
+  const lowest = Number.parseInt(
+    readFileSync('/proc/sys/net/ipv4/ip_local_port_range', 'utf8'),
+    10,
+  );
   for (;;) {
-    const base = randomInt(10_000, 30_000);
+    const base = randomInt(lowest >> 1, lowest - count * 2);
     const free = await Promise.all(range(count * 2).map((offset) => isFree(base + offset)));
     if (free.every(Boolean)) return range(count).map((n) => `127.0.0.1:${base + n * 2}`);
   }

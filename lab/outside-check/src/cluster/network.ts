@@ -3,7 +3,7 @@ import { once } from 'node:events';
 import { createServer } from 'node:http';
 import { type AddressInfo, connect, type Socket } from 'node:net';
 import type { Duplex } from 'node:stream';
-import { sleep } from '../util.js';
+import { chance, sleep } from '../util.js';
 
 export interface End {
   site: string;
@@ -12,15 +12,29 @@ export interface End {
 
 export type Cut = (from: End, to: End) => boolean;
 
+/** What a link does to datagrams. A share `loss` is lost, `burst` in a row. */
+export interface Weather {
+  on: Cut;
+  loss: number;
+  burst?: number;
+  duplicate?: number;
+  jitterMs?: number;
+}
+
+const EVERYDAY: Weather = { on: () => true, loss: 0.01 };
+
 /**
  * An HTTP CONNECT proxy and a UDP relay for each process. A cut closes nothing: as on a dark link
  * under TCP, bytes wait, and arrive late if the connection is still there when it heals. Datagrams
- * are lost.
+ * are lost, as 1% of them always are.
  */
 export class Network {
   readonly cuts = new Set<Cut>();
+  readonly weather = new Set<Weather>();
+  readonly datagrams = { carried: 0, lost: 0 };
   readonly replicas = new Map<string, End>();
   private readonly udpSenders = new Map<string, End>();
+  private readonly leftOfBurst = new Map<string, number>();
   private readonly tunnels = new Set<{ from: End; to: End; socket: Duplex }>();
 
   constructor(private readonly roundTripMs: (a: string, b: string) => number) {}
@@ -57,7 +71,20 @@ export class Network {
     if (!to) return;
     packet.set(sender.address.split('.').map(Number), 4);
     packet.writeUInt16BE(sender.port, 8);
-    setTimeout(() => this.isCut(from, to) || relay.send(packet, port, host), this.delay(from, to));
+    const covering = [...this.weather].filter(({ on }) => on(from, to));
+    const weather = covering.sort((a, b) => b.loss - a.loss)[0] ?? EVERYDAY;
+    if (this.loses(`${from.name} ${to.name}`, weather)) return void this.datagrams.lost++;
+    this.datagrams.carried++;
+    for (let copies = chance(weather.duplicate ?? 0) ? 2 : 1; copies > 0; copies--) {
+      const delay = this.delay(from, to) + Math.random() * (weather.jitterMs ?? 0);
+      setTimeout(() => this.isCut(from, to) || relay.send(packet, port, host), delay);
+    }
+  }
+
+  private loses(path: string, { loss, burst = 1 }: Weather): boolean {
+    const left = this.leftOfBurst.get(path) || (chance(loss / burst) ? burst : 0);
+    this.leftOfBurst.set(path, Math.max(0, left - 1));
+    return left > 0;
   }
 
   private delay(from: End, to: End): number {

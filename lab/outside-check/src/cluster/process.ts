@@ -1,9 +1,6 @@
 import { type ChildProcess, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { closeSync, openSync, readFileSync } from 'node:fs';
-import { checkout } from '../api.js';
-
-export const custody = `${checkout}custody`;
 
 /** A replica or a worker, which can be stopped and started again. */
 export class Process {
@@ -15,6 +12,8 @@ export class Process {
     readonly site: string,
     readonly name: string,
     readonly dir: string,
+    /** The `custody` command that it next starts with. */
+    public program: string,
     private readonly args: string[],
     public federation: string,
     private readonly log: string,
@@ -24,7 +23,7 @@ export class Process {
 
   start(): void {
     const log = openSync(this.log, 'a');
-    const child = spawn(custody, [...this.args, `--federation=${this.federation}`], {
+    const child = spawn(this.program, [...this.args, `--federation=${this.federation}`], {
       stdio: ['ignore', log, log],
       env: this.env,
     });

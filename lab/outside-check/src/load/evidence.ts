@@ -25,7 +25,7 @@ export async function settle(client: Client): Promise<boolean> {
  * The parts are read one after another, so it starts again if a zone wrote a record meanwhile. A part
  * that cannot be had is left empty, so that the checks still judge the rest.
  */
-export async function collect(stage: Stage): Promise<Evidence> {
+export async function collect(stage: Stage, mayRevoke: boolean): Promise<Evidence> {
   const { cluster, client, stalls } = stage;
   const { shards } = cluster;
   const at = Date.now();
@@ -51,7 +51,7 @@ export async function collect(stage: Stage): Promise<Evidence> {
     const payments = await get('the ledger', ledger(stage), []);
     if (settled && attempt < 5 && sizes(zones) !== sizes(await inEachZone(infoOf))) continue;
     const federation = cluster.federation();
-    if (settled) await get('keys to be revoked', revokeSigningKeys(stage), undefined);
+    if (settled && mayRevoke) await get('keys to be revoked', revokeSigningKeys(stage), undefined);
     const ofSink = {
       shards,
       heads: sinkHeads,

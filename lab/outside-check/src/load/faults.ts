@@ -2,7 +2,7 @@ import { randomInt } from 'node:crypto';
 import { existsSync } from 'node:fs';
 import { cp, mkdir, readFile, rm, writeFile } from 'node:fs/promises';
 import { type Cluster, ZONES } from '../cluster/cluster.js';
-import type { Cut, End } from '../cluster/network.js';
+import type { Cut, End, Weather } from '../cluster/network.js';
 import type { Process } from '../cluster/process.js';
 import type { Fault } from '../history.js';
 import { chance, pick, say, shuffled, sleep } from '../util.js';
@@ -16,6 +16,16 @@ const around =
   ({ name }: Process): Cut =>
   (from, to) =>
     [from.name, to.name].includes(name);
+
+const between =
+  (a: string, b: string): Cut =>
+  (from, to) =>
+    (from.site === a && to.site === b) || (from.site === b && to.site === a);
+
+const abroad =
+  (replica: Process): Cut =>
+  (from, to) =>
+    from.site !== to.site && around(replica)(from, to);
 
 /** Each fault returns once it has healed, so a site never lacks more than one disk. */
 export class Faults {
@@ -38,6 +48,8 @@ export class Faults {
       kill: (leader) => this.restart([leader]),
       stop: (leader) => this.restart([leader], 'SIGTERM'),
       pause: (leader) => this.pause(leader),
+      slow: (leader) => this.stutter(leader, aWhile),
+      maroon: (leader) => this.cut(abroad(leader)),
       isolate: (leader) => this.cut(around(leader)),
       corrupt: (leader) => this.corrupt(leader),
       wipe: (leader) => this.replaceDisk(leader),
@@ -72,9 +84,39 @@ export class Faults {
     return this.during(`isolate ${replica.name}`, [replica.site], () => this.cut(cut, lasting));
   }
 
+  /** The replica hears its own site, and no other. */
+  maroon(replica: Process, lasting: Action): Promise<void> {
+    return this.during(`maroon leader ${replica.name}`, [replica.site], () =>
+      this.cut(abroad(replica), lasting),
+    );
+  }
+
+  slow(replica: Process, lasting: Action): Promise<void> {
+    return this.during(`slow leader ${replica.name}`, [replica.site], () =>
+      this.stutter(replica, lasting),
+    );
+  }
+
+  ofDatagrams(): Action[] {
+    const somewhere = () => shuffled([...ZONES, pick(this.cluster.shards)]);
+    const rough = { loss: 0.1, duplicate: 0.05, jitterMs: 40 };
+    return [
+      () => this.spoil('lose bursts', somewhere(), { loss: 0.03, burst: 10 }, aWhile),
+      () => this.spoil('lose, repeat and reorder', somewhere(), rough, aWhile),
+      () => this.spoil('lose a third', somewhere(), { loss: 1 / 3 }, aWhile),
+      () => this.blockUdp(somewhere(), aWhile),
+    ];
+  }
+
+  blockUdp(sites: string[], lasting: Action): Promise<void> {
+    return this.spoil('block UDP', sites, { loss: 1 }, lasting);
+  }
+
   ofWorkers(): Action[] {
     const harms: Record<string, (worker: Process) => Promise<void>> = {
       kill: (worker) => this.restart([worker]),
+      stop: (worker) => this.restart([worker], 'SIGTERM'),
+      'cut from the sink': (worker) => this.cut(abroad(worker)),
       pause: (worker) => this.pause(worker),
       'cut from its zone': (worker) =>
         this.cut((from, to) => from.site === to.site && [from.name, to.name].includes(worker.name)),
@@ -97,8 +139,7 @@ export class Faults {
   }
 
   cutLink([a, b]: string[], bothWays: boolean, lasting: Action): Promise<void> {
-    const cut: Cut = (from, to) =>
-      (from.site === a && to.site === b) || (bothWays && from.site === b && to.site === a);
+    const cut: Cut = bothWays ? between(a, b) : (from, to) => from.site === a && to.site === b;
     const what = `cut ${a} ${bothWays ? '<->' : '->'} ${b}`;
     return this.during(what, [a, b], () => this.cut(cut, lasting));
   }
@@ -125,6 +166,15 @@ export class Faults {
     );
   }
 
+  /** Unknown faults count as a cut of every link, which heals when they must all have ended. */
+  fromElsewhere(lasting: Action): Promise<unknown> {
+    const { sites } = this.cluster;
+    const links = sites.flatMap((a, n) => sites.slice(n + 1).map((b) => [a, b]));
+    return Promise.all(
+      links.map((link) => this.during(`unknown ${link.join(' <-> ')}`, link, lasting)),
+    );
+  }
+
   async during(what: string, sites: string[], harm: Action): Promise<void> {
     say(what);
     const from = Date.now();
@@ -144,6 +194,35 @@ export class Faults {
       if (chance(0.3)) network.reset(cut);
       network.cuts.delete(cut);
     }
+  }
+
+  /** It is recorded against no site, since lost datagrams excuse no delay past the 30 s. */
+  private spoil(what: string, [a, b]: string[], how: Omit<Weather, 'on'>, lasting: Action) {
+    const { weather } = this.cluster.network;
+    const spell = { ...how, on: between(a, b) };
+    weather.add(spell);
+    return this.during(`${what} ${a} <-> ${b}`, ['udp'], lasting).finally(() =>
+      weather.delete(spell),
+    );
+  }
+
+  /** Stops it for two thirds of the time, but never for as long as an election timeout. */
+  private async stutter(process: Process, lasting: Action): Promise<void> {
+    let going = true;
+    const turns = async () => {
+      while (going) {
+        process.signal('SIGSTOP');
+        await sleep(200);
+        process.signal('SIGCONT');
+        await sleep(100);
+      }
+    };
+    await Promise.all([
+      turns(),
+      lasting().finally(() => {
+        going = false;
+      }),
+    ]);
   }
 
   private async pause(process: Process): Promise<void> {

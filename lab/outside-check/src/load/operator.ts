@@ -49,6 +49,9 @@ export class Operator {
     await this.client.call(zone, 'updateDrain', { id, state: 'RUNNING', perMinute: 6000 });
     await this.awaitDrain(zone, id);
     if (whole) await this.client.call(zone, 'reopen', {});
+    let movedFrom = 0;
+    do movedFrom = (await this.client.call(zone, 'getDrain', { id, movedFrom }))?.nextMoved ?? 0;
+    while (movedFrom);
   }
 
   async witness(zone: string): Promise<void> {
@@ -61,6 +64,19 @@ export class Operator {
     const shard = pick(this.cluster.shards);
     const { payments } = await this.client.read(shard, 'getSink', {});
     await this.client.call(shard, 'listPayments', { after: payments - 1, limit: 20 });
+  }
+
+  async archive(): Promise<void> {
+    const beforeMs = Date.now() - 3000;
+    await this.client.call(pick(this.cluster.shards), 'archivePayments', { beforeMs });
+  }
+
+  async changeSites(): Promise<void> {
+    const { clocks, sites } = this.cluster;
+    await this.rotateKeys(clocks.ahead ?? pick(ZONES));
+    await this.grow(pick(sites));
+    await this.revokeHolder(pick(sites));
+    await this.audit();
   }
 
   async rotateKeys(zone: string, ...options: string[]): Promise<void> {

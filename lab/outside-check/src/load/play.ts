@@ -1,22 +1,14 @@
 import { randomInt } from 'node:crypto';
 import { type Cluster, ZONES } from '../cluster/cluster.js';
-import type { History } from '../history.js';
+import type { History, Plan } from '../history.js';
 import { playScene, playScenes } from '../scenes/scenes.js';
+import { rollingUpgrade } from '../scenes/upgrade.js';
 import { writeOff } from '../scenes/write-off.js';
-import { pick, range, say, shuffled, sleep, within } from '../util.js';
+import { pick, range, say, shuffled, sleep, steadily, within } from '../util.js';
 import { collect, settle } from './evidence.js';
 import type { Action } from './faults.js';
 import type { Jobs } from './jobs.js';
 import { Stage } from './stage.js';
-
-export interface Plan {
-  jobs: number;
-  movesPerSecond: number;
-  faultSeconds: number;
-  shards: number;
-  /** How long to hold 30,000 moves a minute on healthy links first. */
-  peakSeconds: number;
-}
 
 /** Runs the scenes, then the traffic and the faults. Whatever goes wrong, it returns the record. */
 export async function play(cluster: Cluster, plan: Plan): Promise<History> {
@@ -30,7 +22,8 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
       const limit = 2 * plan.peakSeconds + 150;
       peakHandoffsMs = await within(limit, 'the moves at peak', peak(jobs, plan.peakSeconds));
     }
-    await stage.unlessDisputed(playScenes(stage));
+    if (plan.upgradeTo) await playScene(stage, rollingUpgrade(plan.upgradeTo, plan.movesPerSecond));
+    if (!plan.borrowed) await stage.unlessDisputed(playScenes(stage, plan.patient));
     await storm(stage, plan);
   } catch (error) {
     say(`the run ends early: ${(error as Error).message}`);
@@ -38,12 +31,13 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
     cluster.network.cuts.clear();
     client.halt();
   }
-  const evidence = await collect(stage);
+  const evidence = await collect(stage, !plan.borrowed);
   const judged = { ...evidence, calls: [...client.calls], faults: [...faults.record] };
   // A scene that throws has recorded that itself.
-  if (stalls.length === 0) await playScene(stage, writeOff).catch(() => {});
+  if (stalls.length === 0 && !plan.borrowed) await playScene(stage, writeOff).catch(() => {});
   return {
     ...judged,
+    plan,
     trials: client.trials,
     skewsMs: cluster.clocks.skewsMs,
     mishaps: [...cluster.everyProcess.flatMap((process) => process.crashes), ...stalls],
@@ -64,7 +58,7 @@ async function populate({ client, jobs }: Stage, plan: Plan): Promise<void> {
 /** Random traffic, operations and faults, all at once. */
 async function storm(stage: Stage, plan: Plan): Promise<void> {
   const { cluster, jobs, operator, faults, stalls } = stage;
-  await faults.backUp();
+  if (!plan.borrowed) await faults.backUp();
   const stalled = (error: Error) => stalls.push(error.message);
   let harming = true;
   let loading = true;
@@ -103,47 +97,43 @@ async function storm(stage: Stage, plan: Plan): Promise<void> {
       [true, false].map((whole) => amidCreates((zone) => operator.drain(zone, whole))),
       true,
     ),
-    operator
-      .rotateKeys(cluster.clocks.ahead ?? pick(ZONES))
-      .then(() => operator.grow(pick(cluster.sites)))
-      .then(() => operator.revokeHolder(pick(cluster.sites)))
-      .then(() => operator.audit())
-      .catch(stalled),
   ]);
   const faultMs = plan.faultSeconds * 1000;
-  await Promise.all([
-    inTurn(4000, faults.ofReplicas(ZONES)),
-    inTurn(12_000, faults.ofReplicas(cluster.shards)),
-    inTurn(12_000, faults.ofWorkers()),
-    inTurn(10_000, faults.ofLinks()),
-    sleep(faultMs / 4).then(() =>
-      faults.cutLink(shuffled(ZONES), true, () => sleep(Math.min(faultMs / 2, 60_000))),
-    ),
-    sleep(faultMs).then(() => {
-      harming = false;
-    }),
-  ]);
-  await faults.killEverything().finally(() => {
-    loading = false;
+  const calm = sleep(faultMs).then(() => {
+    harming = false;
   });
+  let upkeep: Promise<unknown> | undefined;
+  try {
+    if (plan.borrowed) {
+      say(`harm the cluster now, and heal it within ${plan.faultSeconds} s`);
+      await faults.fromElsewhere(() => calm);
+    } else {
+      upkeep = Promise.all([
+        operator.changeSites().catch(stalled),
+        inTurn(8000, [() => operator.archive()], true),
+      ]);
+      await Promise.all([
+        inTurn(4000, faults.ofReplicas(ZONES)),
+        inTurn(12_000, faults.ofReplicas(cluster.shards)),
+        inTurn(12_000, faults.ofWorkers()),
+        inTurn(10_000, faults.ofLinks()),
+        inTurn(3000, faults.ofDatagrams()),
+        sleep(faultMs / 4).then(() =>
+          faults.cutLink(shuffled(ZONES), true, () => sleep(Math.min(faultMs / 2, 60_000))),
+        ),
+        calm,
+      ]);
+      await faults.killEverything();
+    }
+  } finally {
+    loading = false;
+  }
 
   say('every fault has healed');
-  const ended = Promise.all([traffic, operations]).then(() => operator.tryRevokedHolder());
+  const ended = Promise.all([traffic, operations, upkeep]).then(
+    () => upkeep && operator.tryRevokedHolder(),
+  );
   await stage.unlessDisputed(within(150, 'the calls and operations to end', ended));
-}
-
-/** Starts the action at a fixed rate, whether or not earlier ones have ended. */
-async function steadily(
-  perSecond: number,
-  going: () => boolean,
-  action: (slot: number) => Promise<unknown>,
-): Promise<void> {
-  const started = [];
-  for (let slot = Date.now(); going(); slot += 1000 / perSecond) {
-    if (slot > Date.now()) await sleep(slot - Date.now());
-    started.push(action(slot));
-  }
-  await Promise.all(started);
 }
 
 /** Moves the jobs in rotation, and times each from its slot, after a warm-up of the same length. */

@@ -3,7 +3,7 @@ import { readFileSync } from 'node:fs';
 import { readdir, readFile, stat } from 'node:fs/promises';
 import type { RequestOptions } from 'node:https';
 import { httpUrl } from '../cluster/cluster.js';
-import { must, until } from '../util.js';
+import { must, say, sleep, until } from '../util.js';
 import type { Scene } from './scenes.js';
 
 const GET_JOB = '/custody.v1.Zone/GetJob';
@@ -86,6 +86,23 @@ export const stateStaysHome: Scene = {
       expect(`${site} has the state`, site === 'z02', await holds(`${home}/${site}`, secret));
     }
     expect('the logs have the state', false, await holds(`${dir}/logs`, secret));
+  },
+};
+
+/** The sender's files are searched until the state has gone from all of them. */
+export const erasure: Scene = {
+  check: 'STATE_IS_ERASED',
+  seconds: 400,
+  async play(stage, expect) {
+    const state = randomBytes(256);
+    const isKept = () => holds(`${stage.cluster.home}/z01`, state.subarray(32));
+    const job = await stage.create('z01', 'erased', 'erased', 'hash-chain', state);
+    await stage.awaitPayments([job]);
+    expect('z01 has the state at first', true, await isKept());
+    expect('the move', 'DONE', await stage.move('z01', job, 'z02'));
+    const done = Date.now();
+    await until('z01 to erase the state', async () => !(await isKept()) || sleep(2000, false), 300);
+    say(`the state was erased after ${Date.now() - done} ms`);
   },
 };
 

@@ -89,6 +89,27 @@ export const lostReplica: Scene = {
   },
 };
 
+/** One machine has been dead for over two minutes when the other two restart together. */
+export const suspension: Scene = {
+  check: 'SUSPENDED_IS_NOT_AWAITED',
+  seconds: 400,
+  async play(stage, expect) {
+    const { cluster, faults } = stage;
+    const zone = 'z03';
+    const [job] = await stage.cast(zone, 'past-suspension', 1);
+    const [dead, ...others] = cluster.replicasOf(zone);
+    await faults.during(`kill the site, long after ${dead.name}`, [zone], () =>
+      faults.restart([dead], 'SIGKILL', async () => {
+        await sleep(135_000);
+        await faults.restart(others);
+        await cluster.ready(others);
+        expect('a move, with nobody vouching', 'DONE', await stage.move(zone, job, 'z02'));
+      }),
+    );
+    await cluster.ready([dead]);
+  },
+};
+
 /** The commands may refuse while a replica is cut off, but it must come back without a restart. */
 export const missedAuthority: Scene = {
   check: 'NO_REPLICA_IS_LOCKED_OUT',

@@ -3,15 +3,18 @@ import { exportAs } from '../load/audit.js';
 import type { Stage } from '../load/stage.js';
 import { say, within } from '../util.js';
 import { drainByOrders, drainThroughPeers } from './drains.js';
-import { httpStatuses, stateStaysHome, strangers } from './guards.js';
+import { erasure, httpStatuses, stateStaysHome, strangers } from './guards.js';
+import { blockedUdp, illLeaders } from './links.js';
+import { clumsyWorker, differingReplay, hastyWorker } from './payments.js';
 import {
   failingJobs,
   lostReplica,
   missedAuthority,
   noMajority,
   pausedWorker,
+  suspension,
 } from './processes.js';
-import { clumsyWorker, rehearsedPolicy } from './rules.js';
+import { rehearsedPolicy, unfitZone } from './rules.js';
 import { deadShard, oneParty } from './shards.js';
 import { silentZone, stalledMoves } from './stalls.js';
 
@@ -20,20 +23,22 @@ export type Expect = (what: string, expected: unknown, got: unknown) => void;
 /** A script for one promise. It is broken if the script does not reach its end. */
 export interface Scene {
   check: Tried;
+  /** How long it may take, if not 200 s. */
+  seconds?: number;
   play(stage: Stage, expect: Expect): Promise<void>;
 }
 
 /** The scenes of one act do not disturb each other, and run together. */
 const ACTS: Scene[][] = [
   [httpStatuses, strangers, stateStaysHome],
-  [clumsyWorker, rehearsedPolicy],
+  [clumsyWorker, hastyWorker, rehearsedPolicy, unfitZone],
   [stalledMoves, failingJobs],
   [silentZone],
-  [drainThroughPeers, pausedWorker],
+  [drainThroughPeers, pausedWorker, differingReplay],
   [drainByOrders],
   [noMajority],
-  [lostReplica],
-  [missedAuthority],
+  [lostReplica, illLeaders],
+  [missedAuthority, blockedUdp],
 ];
 
 const ACTS_OF_SHARDS: Scene[][] = [[oneParty], [deadShard]];
@@ -42,9 +47,13 @@ const ACTS_OF_SHARDS: Scene[][] = [[oneParty], [deadShard]];
  * Plays each scene on an otherwise calm cluster. Random faults reach these situations only by luck,
  * and each new leader that they bring gives a stuck move a second chance.
  */
-export async function playScenes(stage: Stage): Promise<void> {
+export async function playScenes(stage: Stage, patient: boolean): Promise<void> {
   await within(120, 'bad calls to be refused', stage.operator.blunder(stage.jobs.any()));
-  const acts = stage.cluster.shards.length > 1 ? [...ACTS, ...ACTS_OF_SHARDS] : ACTS;
+  const acts = [
+    ...ACTS,
+    ...(stage.cluster.shards.length > 1 ? ACTS_OF_SHARDS : []),
+    ...(patient ? [[erasure, suspension]] : []),
+  ];
   for (const act of acts) await Promise.all(act.map((scene) => playScene(stage, scene)));
   // Records of every zone, so that whichever rotates its keys has signed some of them.
   await exportAs(stage, 'early', stage.jobs.ids);
@@ -55,7 +64,7 @@ export async function playScene(stage: Stage, scene: Scene): Promise<void> {
   const expect: Expect = (...trial) => stage.client.expect(check, ...trial);
   say(`scene: ${check}`);
   try {
-    await within(200, 'the scene to end', scene.play(stage, expect));
+    await within(scene.seconds ?? 200, 'the scene to end', scene.play(stage, expect));
     expect('the scene', 'ended', 'ended');
   } catch (error) {
     expect('the scene', 'ended', (error as Error).message);

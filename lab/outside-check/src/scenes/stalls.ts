@@ -57,8 +57,8 @@ export const silentZone: Scene = {
   check: 'SILENT_ZONE_GETS_NO_SEAL',
   async play(stage, expect) {
     const { client, faults, operator } = stage;
-    const [[patient], [impatient], held] = await Promise.all([
-      stage.cast('z02', 'patient', 1),
+    const [[patient, unwanted], [impatient], held] = await Promise.all([
+      stage.cast('z02', 'patient', 2),
       stage.cast('z02', 'busy', 2),
       stage.cast('z02', 'held', 2),
     ]);
@@ -66,6 +66,7 @@ export const silentZone: Scene = {
     await faults.cutLink(['z02', 'z03'], true, async () => {
       await awaitSilence(stage, 'z02', 'z03');
       moved = stage.move('z02', patient, 'z03');
+      const calledOff = stage.move('z02', unwanted, 'z03');
       const plan = { id: 'held', reason: 'held', labels: { colour: 'held' }, to: ['z03'] };
       await client.call('z02', 'startDrain', { plan });
       const { epoch } = await stage.info('z02', impatient);
@@ -77,10 +78,23 @@ export const silentZone: Scene = {
       ]);
       expect('a move with 3 s of patience', 'GAVE_UP', reply?.outcome);
       expect('jobs left by the drain to z01', 0, left);
+      const { transfers } = await client.read('z02', 'listTransfers', { to: 'z03' });
       expect(
-        'transfers',
+        'sealed transfers',
         [],
-        (await client.call('z02', 'listTransfers', { to: 'z03' }))?.transfers,
+        transfers.filter(({ unsealed }) => !unsealed),
+      );
+      const listed = transfers.map(({ job }) => job);
+      expect(
+        'the waiting moves are listed',
+        [true, true],
+        [patient, unwanted].map((job) => listed.includes(job)),
+      );
+      const aborted = await client.call('z02', 'abort', { job: unwanted });
+      expect(
+        'an abort of a waiting move',
+        [true, 'GAVE_UP'],
+        [aborted?.calledOff, await calledOff],
       );
     });
     expect('the move that waited', 'DONE', await moved);
