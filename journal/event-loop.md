@@ -83,9 +83,19 @@ talking. A key in a token or with a rate limit is still asked about the newest r
 **Standbys** follow a plain rule in place of `BusyLinks`: every zone with transfers in the last ten minutes. Followers keep no standbys of
 their own to those zones. At 40 zones that would be 6,200 more connections, each with a keep-alive every 10 s.
 
-**Compiling sooner.** With both compilers, the delayed load had a p50 of 47 ms, a p99 of 92 and cost 82 ms. At its rate a move's code
-stays interpreted or profiled for minutes, and a production replica sees fewer moves still. With `CompileThresholdScaling=0.1` it had 34, 69 and 68,
-in one run each. The launcher now gives that to servers. It was not measured on separate machines.
+**Compiling at the start.** At these rates a move's code stays interpreted or profiled for minutes, and a production replica sees fewer
+moves still. The start-up cache now records which methods were hot while 80 lone moves were made, and a server compiles those as it
+starts. The cache grew from 76 to 92 MB. These runs have both compilers. The cold load is the first 600 moves of 3 zones, with no delay.
+
+| Flags | Cold: p50, p99, CPU (ms) | Delayed, one run |
+| --- | --- | --- |
+| Neither | 42, 242, 130; 50, 250, 136 | 47, 92, 82 |
+| `CompileThresholdScaling=0.1` | 43, 596, 150 | 34, 69, 68 |
+| **`AOTReplayTraining`** | 24, 193, 106; 18, 231, 96 | 21, 45, 66 |
+| Both | 15, 312, 113; 41, 900, 154 | |
+
+Lower thresholds were shipped first, on the strength of the last column, and taken out: they put the compiler's work into the first
+seconds of traffic. None of this was measured on separate machines. Local clusters on under 8 cores, or with very many zones, do not replay.
 
 ## What did not pay
 

@@ -143,6 +143,8 @@ The commands gained little. At a load of 155, in ms of CPU: `job show` 2,052 to 
 
 ## The design
 
+The servers' cache has since gained method profiles: see [event-loop.md](event-loop.md).
+
 - The launcher makes the caches on first use, since they fit only one JDK build and one set of jars. It is done in
   the foreground, so nothing is left running, and under a lock.
 - One training run, `WarmUp`, is a whole cluster inside one JVM. It starts the other, `Rehearsal`, which runs the

@@ -18,6 +18,7 @@ final class JvmFlags {
 
   private static final int CORES_FOR_SOME_INLINING = 5;
   private static final int CORES_FOR_FULL_INLINING = 7;
+  private static final int CORES_FOR_COMPILING_AT_START = 8;
   private static final int ZONES_FOR_EARLY_COMPILING = 8;
 
   private JvmFlags() {}
@@ -70,6 +71,8 @@ final class JvmFlags {
         // Its code would take long to earn compiling. This doubles the compiler's cost at a start.
         flags.add("-XX:CompileThresholdScaling=0.1");
       }
+    } else if (cores >= CORES_FOR_COMPILING_AT_START) {
+      flags.add("-XX:+AOTReplayTraining");
     }
     if (node.isReplica()) {
       // A worker fails only the job that asked for too much.
