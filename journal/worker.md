@@ -113,6 +113,10 @@ when there is a place among the 64 threads that may wait. Jobs that have paid he
 for the sink, and drops the result. The danger is blaming a sound job. Three workers that die together are dropped one after another, and each would seem to have died of
 its trials, so a trial begins only on a worker that was heard in the last 600 ms, and one whose stream is still open blames nobody.
 
+That was not enough. Simulator seed 6477 killed four workers in three seconds, two of them just before their trials began, and a sound job was held until someone
+retried it. Lone trials also run back to back, so any death among them would have blamed somebody. A lone trial now begins only on the heels of a report, and a job is
+blamed at its second lone death. That costs a fourth worker; the figure below is from before.
+
 ### On real processes
 
 | Case | Now |

@@ -8,12 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a job that ends its worker's process. A dead worker's jobs start on trial, some hundreds at
- * a time. If that worker dies too, those that were on trial start one at a time on the next.
+ * a time. If that worker dies too, those that were on trial start one at a time on the next. Any
+ * death would take some job's trial with it, so a job is blamed only at its second alone.
  */
 final class Trials {
   static final int GROUP_JOBS = 512;
 
-  /** Every trial of a worker that has died unnoticed would seem to have killed it. */
+  /**
+   * Every trial of a worker that has died unnoticed would seem to have killed it. A lone one begins
+   * only just after a report.
+   */
   private static final int HEARD_WITHIN_MS = 600;
 
   /** A worker that sends this many inventories meanwhile has outlived the step. */
@@ -21,7 +25,8 @@ final class Trials {
 
   private enum Suspicion {
     ONE_OF_ALL,
-    ONE_OF_A_GROUP
+    ONE_OF_A_GROUP,
+    ALONE
   }
 
   /** One worker's trials. */
@@ -51,7 +56,7 @@ final class Trials {
   /** Puts a suspect on trial, or else in line for {@link #next}. */
   boolean begin(String job, WorkerLink worker) {
     Docket docket = worker.docket;
-    boolean alone = suspects.get(job) == Suspicion.ONE_OF_A_GROUP;
+    boolean alone = suspects.get(job) != Suspicion.ONE_OF_ALL;
     if (!hasPlace(worker, alone)) {
       (alone ? docket.awaitingAlone : docket.awaitingGroup).add(job);
       return false;
@@ -94,8 +99,10 @@ final class Trials {
     worker.docket = new Docket();
     String culprit = null;
     for (String job : docket.onTrial.keySet()) {
-      suspects.replace(job, Suspicion.ONE_OF_A_GROUP);
-      if (docket.alone && !worker.isAttached()) {
+      if (!docket.alone) {
+        suspects.replace(job, Suspicion.ONE_OF_A_GROUP);
+      } else if (!worker.isAttached()
+          && suspects.replace(job, Suspicion.ALONE) == Suspicion.ALONE) {
         culprit = job;
       }
     }
@@ -104,7 +111,7 @@ final class Trials {
 
   private static boolean hasPlace(WorkerLink worker, boolean alone) {
     Docket docket = worker.docket;
-    if (!worker.isReady() || worker.silentMs > HEARD_WITHIN_MS) {
+    if (!worker.isReady() || worker.silentMs > (alone ? 0 : HEARD_WITHIN_MS)) {
       return false;
     }
     return alone

@@ -100,11 +100,11 @@ final class WorkerPoolTest extends Script {
       worker(z1).dieOf(JOB);
       seconds(1);
     }
-    assertThat(deaths).isEqualTo(3);
+    assertThat(deaths).isEqualTo(4);
     z1.elect();
     seconds(5);
     assertThat(info(z1, JOB).getStatus()).isEqualTo(JobInfo.Status.FAILED);
-    assertThat(info(z1, JOB).getProblem()).contains("three workers died");
+    assertThat(info(z1, JOB).getProblem()).contains("four workers died");
     assertThat(others).allMatch(job -> worker(z1).epochOf(job) > 0);
 
     worker(z1).dieOf("");
@@ -125,6 +125,20 @@ final class WorkerPoolTest extends Script {
     }
     seconds(10);
     z1.addWorker();
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void oneDeathDuringItsLoneTrialDoesNotGetAJobBlamed() {
+    for (int deaths = 0; deaths < 3; deaths++) {
+      worker(z1).dieOf(JOB);
+      for (int second = 0; second < 30 && !z1.workers().isEmpty(); second++) {
+        seconds(1);
+      }
+      assertThat(z1.workers()).isEmpty();
+      z1.addWorker();
+    }
+    seconds(10);
     assertPaysIn(z1);
   }
 
