@@ -130,20 +130,42 @@ public final class MoveRequests {
 
   /** Ends the job's move if it is waiting, and otherwise asks its destination for it back. */
   public void abort(AbortRequest request, Answer answer) {
-    String job = Inputs.name("the job's id", request.getJob());
-    term.commit(
-        Command.newBuilder().setReclaim(job),
-        answer,
-        () -> {
-          List<Call> waiting =
-              from(job)
-                  .takeWhile(call -> call.identity.job().equals(job))
-                  .filter(Call::isWaiting)
-                  .toList();
-          waiting.forEach(this::callOff);
-          var reply = AbortReply.newBuilder().setCalledOff(!waiting.isEmpty());
-          return Reply.newBuilder().setAbort(reply.setReclaiming(moves.reclaim(job)));
-        });
+    if (term.proposals().isBacklogged()) {
+      throw Refused.overloaded("commands are waiting");
+    }
+    abort(Inputs.name("the job's id", request.getJob()), 0, answer);
+  }
+
+  /**
+   * A move that is being stopped or sealed may yet get no Seal, so the answer waits to see.
+   *
+   * @param caughtEpoch the epoch of such a move, or 0
+   */
+  private void abort(String job, long caughtEpoch, Answer answer) {
+    term.proposals()
+        .submit(
+            Command.newBuilder().setReclaim(job),
+            _ -> {
+              List<Call> waiting =
+                  from(job)
+                      .takeWhile(call -> call.identity.job().equals(job))
+                      .filter(Call::isWaiting)
+                      .toList();
+              waiting.forEach(this::callOff);
+              boolean reclaiming = moves.reclaim(job);
+              JobRow row = term.state().jobs().get(job);
+              if (moves.isLeaving(job)) {
+                abort(job, row.getHead().getEpoch(), answer);
+              } else {
+                boolean calledOff = !waiting.isEmpty() || JobView.holds(row, caughtEpoch);
+                answer.send(
+                    Reply.newBuilder()
+                        .setAbort(
+                            AbortReply.newBuilder()
+                                .setCalledOff(calledOff)
+                                .setReclaiming(reclaiming)));
+              }
+            });
   }
 
   private void callOff(Call call) {

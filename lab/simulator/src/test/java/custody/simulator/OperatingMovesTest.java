@@ -13,6 +13,7 @@ import custody.api.GetDrainReply;
 import custody.api.GetDrainRequest;
 import custody.api.ListTransfersReply;
 import custody.api.ListTransfersRequest;
+import custody.api.MoveReply;
 import custody.api.MoveTimes;
 import custody.api.Policy;
 import custody.api.Reply;
@@ -67,6 +68,23 @@ class OperatingMovesTest extends Script {
     network.heal();
     seconds(5);
     assertThat(lineage()).isEqualTo("z1 CREATE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAbortWhileTheJobIsStoppingSaysWhatCameOfIt(boolean sealIsOutdated) {
+    z1.workers().getFirst().setDelay(5000);
+    Call move = z1.operator.move(JOB, "z2");
+    world.time.runFor(30);
+    Call abort = z1.operator.abort(JOB);
+    if (sealIsOutdated) {
+      z1.operator.setPolicy(Policy.newBuilder().setEnter("true"));
+    }
+
+    assertThat(abort.await().getAbort().getCalledOff()).isEqualTo(sealIsOutdated);
+    assertThat(abort.await().getAbort().getReclaiming()).isEqualTo(!sealIsOutdated);
+    assertThat(move.outcome()).isEqualTo(sealIsOutdated ? GAVE_UP : MoveReply.Outcome.RETURNED);
+    z1.workers().getFirst().setDelay(1);
   }
 
   @Test
