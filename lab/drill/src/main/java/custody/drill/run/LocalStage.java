@@ -111,9 +111,10 @@ final class LocalStage implements Stage {
     return Outage.newBuilder().setBeginUs(beginUs).setEndUs(Clock.nowUs()).setProcess(harm.who());
   }
 
-  /** Saves the disks that a rollback may need. */
+  /** Starts to count lost packets, and saves the disks that a rollback may need. */
   @Override
   public void endSetUp() {
+    wiring.endSetUp();
     List<String> sites =
         scenario
             .ops(Op.Harm.class)

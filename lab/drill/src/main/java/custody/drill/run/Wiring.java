@@ -27,6 +27,7 @@ final class Wiring implements AutoCloseable {
   private final Network network;
   private final Set<String> sitesWithIsolations;
   private final boolean proxied;
+  private long lostInSetUp = Long.MAX_VALUE;
 
   Wiring(Scenario scenario, LocalCluster cluster) {
     sitesWithIsolations =
@@ -115,9 +116,14 @@ final class Wiring implements AutoCloseable {
     return network.maroon(node.site(), node.name());
   }
 
+  /** Set-up is untimed, and may use every core. What the proxies lost in it changes no figure. */
+  void endSetUp() {
+    lostInSetUp = network.packetsMishandled();
+  }
+
   /** How the proxies have failed to be the links that the scenario describes, if they have. */
   Optional<String> problem() {
-    return Optional.of(network.packetsMishandled())
+    return Optional.of(network.packetsMishandled() - lostInSetUp)
         .filter(count -> count > 0)
         .map(count ->
             "The drill fell behind, and lost %,d UDP packets that the scenario spares. Use more cores."
