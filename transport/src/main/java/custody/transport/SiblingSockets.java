@@ -74,7 +74,8 @@ final class SiblingSockets {
                   ? InetSocketAddress.createUnresolved(target.getHost(), target.getPort())
                   : new InetSocketAddress(target.getHost(), target.getPort()))
           .addListener(done -> {
-            if (!done.isSuccess()) {
+            // A socket that has already closed has no handlers left, and they have heard of it.
+            if (!done.isSuccess() && socket.isRegistered()) {
               socket.pipeline().fireExceptionCaught(done.cause());
             }
           });
