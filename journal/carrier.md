@@ -72,6 +72,7 @@ Each row is a case in `CodedLinkTest`, on a simulated link with a seeded clock.
 | 39 backlogs began at 200 Mbit/s and doubled together | Twice the link's rate for over a second | Eight or more begin at 70 and grow by half, and a queue that is growing stops them: under 1%, in a run twice as long |
 | A queue that was already draining counted again | 66 to 72% of a link with a 300 ms queue | 77 to 81% |
 | All of the above passed in simulation, and then met real machines | Collections and a cold reader stall for 5 to 60 ms, and a default buffer holds 9. Each stall read as a queue or an overflow, each cut was held, and growth needed calm: the rate walked down to 20 Mbit/s, and p99 was 31 s. With stalls added, the simulation gave 6 to 19 s | A queue must stand for 100 ms. A run of losses counts only if it takes four fifths. Only a finding that repeats is held. Simulated p99 is then 0.6 to 0.8 s, as it is with no rate rule at all |
+| The least round trip crept up by 1 ms a second, and a zone's window kept its own until a silence | A route that grew from 0 to 340 ms read as a standing queue. A drill's drain took 40% of 10 Mbit/s and about 10% of 100. The first guess was parity learned from an overflow, but a simulated link gave 78%; `status` then showed a round trip of 91 ms | Both are the least of the last 2 to 4 s: 73% of 100 Mbit/s in the same drill |
 
 A lone backlog uses 75 to 82% of 2, 10 and 100 Mbit/s, headers and parity not counted as use.
 

@@ -1,5 +1,6 @@
 package custody.core.peers;
 
+import custody.api.RecentLeast;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -7,11 +8,11 @@ import java.util.function.LongSupplier;
 public final class Pulse {
   private final LongSupplier clockMs;
   private final IntSupplier silentAfterMs;
+  private final RecentLeast leastRoundTripMs = new RecentLeast(2000, 0);
   private long heardMs = Long.MIN_VALUE / 2;
   private long heardSinceMs = Long.MAX_VALUE;
   private long echoedMs = Long.MIN_VALUE;
   private int roundTripMs;
-  private int leastRoundTripMs = Integer.MAX_VALUE;
 
   Pulse(LongSupplier clockMs, IntSupplier silentAfterMs) {
     this.clockMs = clockMs;
@@ -44,15 +45,14 @@ public final class Pulse {
     return roundTripMs;
   }
 
-  /** Since its last silence. Pings queue too, and a busy site must not pass for a distant one. */
+  /** Of late. Pings queue too, and a busy site must not pass for a distant one. */
   public int leastRoundTripMs() {
-    return Math.min(leastRoundTripMs, roundTripMs);
+    return (int) leastRoundTripMs.get();
   }
 
   void onHeard() {
     if (isSilent()) {
       heardSinceMs = clockMs.getAsLong();
-      leastRoundTripMs = Integer.MAX_VALUE;
     }
     heardMs = clockMs.getAsLong();
   }
@@ -61,7 +61,7 @@ public final class Pulse {
     if (sentMs > echoedMs) {
       echoedMs = sentMs;
       roundTripMs = Math.clamp(clockMs.getAsLong() - sentMs, 0, Integer.MAX_VALUE);
-      leastRoundTripMs = Math.min(leastRoundTripMs, roundTripMs);
+      leastRoundTripMs.add(roundTripMs, clockMs.getAsLong());
     }
   }
 }

@@ -1,5 +1,6 @@
 package custody.transport.coded;
 
+import custody.api.RecentLeast;
 import custody.api.carrier.Report;
 import custody.transport.coded.Progress.Sent;
 import java.util.ArrayDeque;
@@ -22,10 +23,9 @@ final class Path {
 
   private final Pace pace = new Pace(losses);
   private final ArrayDeque<Sent> flight = new ArrayDeque<>();
+  private final RecentLeast leastTripUs = new RecentLeast(2_000_000, 500_000);
   private Sent newest = Progress.NONE.sent();
   private Progress reported = Progress.NONE;
-  private long reportedAt;
-  private double leastTripUs = 500_000;
   private int crowd = 1;
   private double freeAt;
 
@@ -73,8 +73,7 @@ final class Path {
             report.getBytes(),
             report.getGaps());
     long tripUs = Math.max(0, now - covered.at() - report.getHeldUs());
-    // The least trip creeps up, since a route can grow longer.
-    leastTripUs = Math.min((double) tripUs, leastTripUs + (now - reportedAt) / 1000.0);
+    leastTripUs.add(tripUs, now);
     long queueUs = tripUs - leastTripUs();
     if (wasCut) {
       pace.restart(now);
@@ -82,7 +81,6 @@ final class Path {
       pace.onReport(reported, latest, queueUs, crowd, now);
     }
     reported = latest;
-    reportedAt = now;
   }
 
   /** How many datagrams are sent in this time, of late. */
@@ -100,7 +98,7 @@ final class Path {
   }
 
   long leastTripUs() {
-    return (long) leastTripUs;
+    return leastTripUs.get();
   }
 
   double rate(long now) {

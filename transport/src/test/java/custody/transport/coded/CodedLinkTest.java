@@ -112,6 +112,24 @@ class CodedLinkTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"10,0", "10,5", "30,0", "30,5"})
+  void aRouteThatGrowsLongerIsNotTakenForAQueue(int mbit, int secondsBefore) {
+    out.mbit = mbit;
+    End end = wan.connect(new Crowd(), out, new Crowd(), back, 2 * MS);
+    end.sendFor(60 * SECOND, 1, () -> 100);
+    wan.run(10 * SECOND);
+    out.detourUs = TRIP;
+    wan.run(secondsBefore * SECOND);
+    long idealUs = 30 * SECOND;
+    long startedAt = wan.now;
+    Flow backlog = end.sendBacklog(new Flow(), idealUs * mbit / 8);
+    wan.run(10 * idealUs);
+
+    assertThat(backlog.tookUs).hasSize(backlog.sent);
+    assertThat(idealUs / (double) (backlog.lastArrivedAt - startedAt)).isGreaterThan(0.65);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "true,100,20",
     "true,100,340",

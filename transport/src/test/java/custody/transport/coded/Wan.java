@@ -64,6 +64,7 @@ final class Wan {
     double loss;
     int burst = 1;
     long jitterUs;
+    long detourUs;
     long cutUntil;
     long bytes;
     private double freeAt;
@@ -80,7 +81,9 @@ final class Wan {
         losing--;
       } else if (now >= cutUntil && freeAt - now <= queueUs) {
         freeAt = Math.max(freeAt, (double) now) + size * 8 / mbit;
-        after((long) freeAt - now + delayUs + random.nextLong(jitterUs + 1), () -> deliver(arrive));
+        after(
+            (long) freeAt - now + delayUs + detourUs + random.nextLong(jitterUs + 1),
+            () -> deliver(arrive));
       }
     }
 
