@@ -18,6 +18,7 @@ export const rehearsedPolicy: Scene = {
 
     const { preview } = await client.read(zone, 'setPolicy', { policy, dryRun: true });
     expect('the jobs that the rule would evict', jobs, preview?.movableJobs.sort());
+    expect('what blocks the eviction', {}, preview?.blocked);
     expect('the zone after a dry run', before, await rules());
 
     const ifVersion = (before.policy?.version ?? 0) + 1;

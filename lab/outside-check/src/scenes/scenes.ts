@@ -31,7 +31,8 @@ export interface Scene {
 /** The scenes of one act do not disturb each other, and run together. */
 const ACTS: Scene[][] = [
   [httpStatuses, strangers, stateStaysHome],
-  [clumsyWorker, hastyWorker, rehearsedPolicy, unfitZone],
+  [clumsyWorker, hastyWorker, rehearsedPolicy],
+  [unfitZone],
   [stalledMoves, failingJobs],
   [silentZone],
   [drainThroughPeers, pausedWorker, differingReplay],
