@@ -79,3 +79,7 @@ A lone backlog uses 75 to 82% of 2, 10 and 100 Mbit/s, headers and parity not co
 **Missed.** When 39 peers begin to send to one behind 100 Mbit/s in the same instant, 1.8 to 1.9% of small messages are late, all in the
 first 2.5 s: each sender's first flight is blind. One link over 340 ms carries at most about 380 Mbit/s, since the flight must stay under
 QUIC's fixed window.
+
+Behind 50,000 transfers and a cut with 1% loss, new moves take over 500 ms for 5 to 6 s after the heal, with every process on 8 cores. One guess was
+that redials go over gRPC, since a cut looks like blocked UDP. Dialling both at once changed nothing (all running in 5.4 s against 5.5), and was not kept.
+Even stopping, sealing and signing take 100 to 460 ms each meanwhile, so the sender is probably busy with the 46,000 Returns.
