@@ -24,7 +24,7 @@ written or compacted since, and the rounds shrink as long as the link outruns th
 - **An id** is a hash of a file's name, size and last 16 KiB. A table ends with its properties, among them an id that RocksDB gives no
   other table. Hashing whole files would have the source read all of its rows before sending anything. A wrong match cannot
   pass: every block's checksum is checked before a copy is used.
-- **The directory is the only record.** A file gets its name once it is whole and synced. A crash costs at most one table, 64 MiB.
+- **The directory is the only record.** A file gets its name once it is whole and synced. A crash costs at most one table, about 64 MiB.
 - **A copy sticks to its source,** for half a second for each file in hand and a minute at most. Turning to the next replica at each
   failure, as before, would throw everything away because a source was busy for a moment.
 - **The leader pins its log** for a member that is in touch, or was copying in the last minute, in up to three quarters of its free disk. A
@@ -48,6 +48,32 @@ On a disk of 972 MiB, a zone's follower with 564 MiB was away for five minutes, 
 
 The test of that path found an older bug, in one run of several. An empty log that was reopened noted term 0, and kept the note through a copy. The entries that
 followed then seemed to be of term 0, and the replica stopped as if its leader had lost commits. Any empty replica that restarted during its copy could meet it.
+
+## Room for compactions
+
+A follower with 533 MiB on a disk of 918 MiB missed 100 MiB of big states. It needed no copy, and still filled its disk at every start. We suspected
+the log that it was sent. Listing its files ten times a second showed 92 MiB of log, and one compaction that had written 253 MiB and was not done.
+A compaction keeps its inputs until it ends. Every batch spans all keys, so level 0 is merged with the whole of the next level, which RocksDB
+lets grow to 256 MiB. And a purge went in steps of 1,600 MiB, which is all of a zone's states.
+
+RocksDB alone, with our options, took 900 MiB of states and then a purge. A second load was 3.5 GiB, a quarter of it under random keys. All are MiB, from one run each.
+
+| First level, table, step | Extra disk while writing | While purging | Second load: extra disk | Written by its compactions |
+| --- | --- | --- | --- | --- |
+| 256, 64, 1,600: RocksDB's defaults | 351 | 772 | 402 | 11,612 |
+| 256, 64, 128 | 321 | 229 | | |
+| 128, 64, 128 | 168 | 129 | | |
+| 128, 32, 128 | | | 267 | 10,569 |
+| **64, 32, 64** | 102 | 127 | 151 | 14,574 |
+| 32, 32, 64 | 123 | 62 | | |
+
+We chose the smaller need for disk, at a quarter more writing by compactions. The follower now catches up, and uses at most the 702 MiB that a live replica does.
+The need is about constant, so it is under a tenth only of rows over 1.5 GiB. It is more if a burst outruns compaction, since level 0 is merged whole.
+
+On 8 cores, in two runs each, a drain of 150,000 took 12.5 and 14.7 s before, and 12.3 and 14.2 s after. Its disk a move rose from 619 and 653 B to 787 and 830.
+A saturated sink paid 132,000 to 138,000 a second either way. Its first payments' p99 was about 1 s before. After, it was about 3 s in the first, cold 20 s, and 0.7 s in the next.
+
+RocksDB's `SstFileManager` can put off compactions that do not fit. We did not try it: level 0 would grow until writes stall in silence, and erased states would stay.
 
 ## Scrubbing
 

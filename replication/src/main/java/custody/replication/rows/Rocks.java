@@ -46,6 +46,12 @@ final class Rocks implements AutoCloseable {
    */
   private static final long MEMTABLE_BYTES = 8 << 20;
 
+  /**
+   * A compaction keeps its inputs until it ends, so it needs their size in free disk. This bounds
+   * level 0, the level below it, which is rewritten whole with it, and each step further down.
+   */
+  private static final long COMPACTION_BYTES = 64 << 20;
+
   /** RocksDB takes a newer format for damage, so its default must not decide what is written. */
   private static final int TABLE_FORMAT = 7;
 
@@ -243,6 +249,9 @@ final class Rocks implements AutoCloseable {
         .setLevel0FileNumCompactionTrigger(16)
         .setLevel0SlowdownWritesTrigger(32)
         .setLevel0StopWritesTrigger(48)
+        .setMaxBytesForLevelBase(COMPACTION_BYTES)
+        .setMaxCompactionBytes(COMPACTION_BYTES)
+        .setTargetFileSizeBase(COMPACTION_BYTES / 2)
         .setMaxBackgroundJobs(2)
         .setMaxOpenFiles(512)
         .setMaxFileOpeningThreads(1)

@@ -1,6 +1,7 @@
 package custody.replication.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +17,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +102,26 @@ class RowStoreTest {
   }
 
   @Test
+  void rewritingBigRowsNeedsNoRoomForASecondCopy(@TempDir Path root) throws IOException {
+    try (var store = new RowStore(root, 1 << 20)) {
+      WriteBehind rows = store.view(Runnable::run);
+      appendMebibytes(rows, 512);
+      purgeAll(store, rows);
+      var rewritten =
+          CompletableFuture.runAsync(() -> {
+            appendMebibytes(rows, 64);
+            purgeAll(store, rows);
+          });
+      long peak = 0;
+      do {
+        peak = Math.max(peak, bytes(root));
+      } while (!rewritten.isDone());
+      rewritten.join();
+      assertThat(peak >> 20).isBetween(512L + 64, 512L + 64 + 256);
+    }
+  }
+
+  @Test
   void refusesAPathThatRocksDbWouldMisread(@TempDir Path root) {
     assertThatThrownBy(() -> Rocks.nativePath(root + "/\uD83D\uDCB6"))
         .hasMessageContaining("rename");
@@ -118,6 +141,31 @@ class RowStoreTest {
     rows.apply(
         LogRecord.newBuilder().setIndex(index).build(),
         () -> rows.put(key(index), Int64Value.of(index).toByteArray()));
+  }
+
+  /** As in a zone, every batch has keys on both sides of the big rows. */
+  private static void appendMebibytes(WriteBehind rows, int count) {
+    byte[] state = new byte[1 << 20];
+    new Random(1).nextBytes(state);
+    for (int i = 0; i < count; i++) {
+      long index = rows.appliedIndex() + 1;
+      rows.apply(
+          LogRecord.newBuilder().setIndex(index).build(),
+          () -> {
+            rows.put(key(index), state);
+            rows.put(ByteString.copyFromUtf8("z"), new byte[1]);
+          });
+    }
+    rows.flush().run();
+  }
+
+  private static void purgeAll(RowStore store, WriteBehind rows) {
+    rows.purgeDeletedFrom('r', ByteString.copyFromUtf8("s"));
+    assertThatCode(store::purge).doesNotThrowAnyException();
+  }
+
+  private static long bytes(Path directory) throws IOException {
+    return tables(directory).stream().mapToLong(table -> table.toFile().length()).sum();
   }
 
   private static void assertWhole(WriteBehind rows) {
