@@ -83,3 +83,22 @@ QUIC's fixed window.
 Behind 50,000 transfers and a cut with 1% loss, new moves take over 500 ms for 5 to 6 s after the heal, with every process on 8 cores. One guess was
 that redials go over gRPC, since a cut looks like blocked UDP. Dialling both at once changed nothing (all running in 5.4 s against 5.5), and was not kept.
 Even stopping, sealing and signing take 100 to 460 ms each meanwhile, so the sender is probably busy with the 46,000 Returns.
+
+## Forty zones on one machine
+
+Every test of the carrier had eight zones or fewer. The first 40-zone drill took 63 to 231 s to start, where 0.2.0 took 12 to 25, with all 32 cores busy. It was a
+failure that feeds itself, with three loops in it. We guessed the first, and found the others only by counting terms in the logs and connections in a heap. One run each:
+
+| Change, added in turn | Ready within 64 s | Leaders in all | TCP sockets in TIME_WAIT |
+| --- | --- | --- | --- |
+| While other handshakes complete, an unanswered one is slow, not blocked: no second dial, and no gRPC. A refused TCP dial clears the doubt of UDP | No | 207 | 52,000 |
+| A leader that is connecting does not hand over, unless it hears nobody | No | 123 | 29,000 |
+| Where UDP has worked, three dials in four stay with it. The accepting end does not probe a silence. An overloaded leader gets longer to hear a site | No | 180 | 2,300 |
+| No exception for a leader that hears nobody. A silent connection is not given up while handshakes complete | At 71 s | 73 | 2,300 |
+
+TCP had hidden this. A far kernel answers a dial however busy its process is, so "slow" and "cut off" could be told apart. Over UDP they cannot, and each
+wrong guess costs a handshake on a thread that is already behind. Handing over then multiplied it: an idle follower always looks healthier than a starved leader, and each new leader makes 78 connections and
+has 39 peers make theirs again.
+
+**Missed.** It now ends, but the start is still three times slower than 0.2.0's. A small message costs a shard, a parity shard, a report and QUIC's own acknowledgements, all in user space. With 1,560 links, the UDP threads then
+take 7 to 9 of 32 cores, where 1.5 were allowed. Next we would try one connection for both lanes and both directions, reports that ride on replies, and no parity on a link that has lost nothing.

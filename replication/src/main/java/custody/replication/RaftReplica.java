@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -77,6 +78,7 @@ final class RaftReplica<E> implements Replica {
   private final CountDownLatch succeeded = new CountDownLatch(1);
   private final StallMeter stalls = new StallMeter(Mesh.TICK);
   private final Set<String> heard = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean connecting = new AtomicBoolean();
   private volatile View view;
   private volatile @Nullable Throwable failure;
   private boolean retiring;
@@ -212,6 +214,11 @@ final class RaftReplica<E> implements Replica {
   }
 
   @Override
+  public void onConnecting() {
+    connecting.set(true);
+  }
+
+  @Override
   public void askForTurn() {
     step(raft::askForTurn);
   }
@@ -286,6 +293,9 @@ final class RaftReplica<E> implements Replica {
     for (String site : List.copyOf(heard)) {
       heard.remove(site);
       raft.onHeardFrom(site);
+    }
+    if (connecting.getAndSet(false)) {
+      raft.onConnecting();
     }
     raft.tick();
     compactor.tick();

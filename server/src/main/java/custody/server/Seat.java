@@ -223,6 +223,11 @@ final class Seat implements StateMachine<Committed>, Siblings {
   }
 
   @Override
+  public void onConnecting() {
+    replica.onConnecting();
+  }
+
+  @Override
   public Set<Integer> all() {
     return replica.members().keySet();
   }

@@ -130,6 +130,10 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     return reached;
   }
 
+  boolean isGrpc() {
+    return connection instanceof Connection.Grpc;
+  }
+
   /** Null unless it is over QUIC. Any thread may call this. */
   CodedLink.@Nullable Health health() {
     return connection == null ? null : connection.health();

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -38,6 +39,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private final Supplier<List<String>> replicas;
   private final Function<String, Attempt<O, I>> dialer;
   private final Predicate<String> hasStandby;
+  private final BooleanSupplier isBusy;
   private final List<Attempt<O, I>> attempts = new ArrayList<>();
   private final Map<String, Long> lastDialNanos = new HashMap<>();
   private String likelyLeader = "";
@@ -49,7 +51,9 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   LeaderSearch(
       Supplier<List<String>> replicas,
       Function<String, Attempt<O, I>> dialer,
-      Predicate<String> hasStandby) {
+      Predicate<String> hasStandby,
+      BooleanSupplier isBusy) {
+    this.isBusy = isBusy;
     this.hasStandby = hasStandby;
     this.replicas = replicas;
     this.dialer = dialer;
@@ -172,7 +176,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private boolean answering(String address, long now) {
     return attempts.stream()
         .anyMatch(it ->
-            it.address.equals(address) && it.unhindered() && it.waitedNanos(now) < BUSY_NANOS);
+            it.address.equals(address) && (it.unhindered() || isBusy.getAsBoolean()) && it.waitedNanos(now) < BUSY_NANOS);
   }
 
   private long life(Attempt<O, I> attempt) {

@@ -85,7 +85,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());
     this.pulse = new Pulse(timing);
     this.standbys = new Standbys<>(this::replicas, this::dial);
-    this.search = new LeaderSearch<>(this::replicas, this::dial, standbys::covers);
+    this.search = new LeaderSearch<>(this::replicas, this::dial, standbys::covers, dialer.udp()::isBusy);
   }
 
   public void start() {
@@ -350,6 +350,9 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       } else {
         // Never ask twice on a failed channel: that would wait out gRPC's backoff.
         search.discard(attempt);
+        if (attempt.isGrpc() && !attempt.reached()) {
+          dialer.udp().onRefused(site, attempt.address);
+        }
       }
       tell(() -> handler.onAttemptFailed(attempt.address, status));
       tick();

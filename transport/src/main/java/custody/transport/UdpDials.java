@@ -8,6 +8,7 @@ import com.google.common.net.InetAddresses;
 import custody.api.Caller;
 import custody.transport.quic.QuicConnection;
 import custody.transport.quic.QuicDialer;
+import custody.transport.quic.Udp;
 import io.grpc.ClientInterceptors;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.codec.quic.Quic;
@@ -16,13 +17,25 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A dialer's QUIC side, which remembers where UDP seems not to get through. Thread-safe. */
 final class UdpDials implements AutoCloseable {
   private static final long DOUBT_NANOS = SECONDS.toNanos(1);
 
-  private record Far(QuicSslContext tls, Map<String, Long> unansweredSince) {}
+  /** Where UDP has worked, silence is more often a cut or a busy peer than a new firewall. */
+  private static final double DOUBTFUL_SHARE = 0.25;
+
+  private static final class Far {
+    final QuicSslContext tls;
+    final Map<String, Long> unansweredSince = new HashMap<>();
+    boolean hasAnswered;
+
+    Far(QuicSslContext tls) {
+      this.tls = tls;
+    }
+  }
 
   private final Credentials credentials;
   private final Directory directory;
@@ -63,7 +76,22 @@ final class UdpDials implements AutoCloseable {
   synchronized boolean isPromising(String site, String address) {
     Far far = sites.get(site);
     Long since = far == null ? null : far.unansweredSince.get(address);
-    return mayReach(site) && (since == null || System.nanoTime() - since < DOUBT_NANOS);
+    if (far == null || since == null || System.nanoTime() - since < DOUBT_NANOS || isBusy()) {
+      return mayReach(site);
+    }
+    return far.hasAnswered && ThreadLocalRandom.current().nextDouble() >= DOUBTFUL_SHARE;
+  }
+
+  synchronized boolean isBusy() {
+    return socket != null && Udp.isBusy();
+  }
+
+  /** Nothing listens there, so its silence said nothing of UDP. */
+  synchronized void onRefused(String site, String address) {
+    Far far = sites.get(site);
+    if (far != null) {
+      far.unansweredSince.remove(address);
+    }
   }
 
   synchronized Connection dial(String site, String address, Runnable onReached) {
@@ -95,13 +123,13 @@ final class UdpDials implements AutoCloseable {
   }
 
   private synchronized void onAnswer(Far far) {
+    far.hasAnswered = true;
     far.unansweredSince.clear();
   }
 
   private Far newFar(String site) {
     return new Far(
-        QuicDialer.tls(credentials.keyManager(), directory.trust().ofReplicas(site)),
-        new HashMap<>());
+        QuicDialer.tls(credentials.keyManager(), directory.trust().ofReplicas(site)));
   }
 
   /** Looking a name up may block. */

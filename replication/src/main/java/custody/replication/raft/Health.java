@@ -26,10 +26,14 @@ final class Health {
   /** A replica that has just started is cold, and may not stay up. */
   private static final int WARM_TICKS = 300;
 
+  /** Connections that are made this close together are one spell of connecting. */
+  private static final int CONNECTING_TICKS = 60;
+
   private final Map<String, Long> heardAt = new HashMap<>();
   private final Set<String> unreported = new HashSet<>();
   private final Set<String> missed = new HashSet<>();
   private long now;
+  private long connectingUntil;
   private double stallTicks;
   private double stalled;
   private double delayTicks;
@@ -51,6 +55,14 @@ final class Health {
     heardAt.put(site, now);
     unreported.add(site);
     missed.remove(site);
+  }
+
+  void onConnecting() {
+    connectingUntil = now + CONNECTING_TICKS;
+  }
+
+  boolean isConnecting() {
+    return now < connectingUntil;
   }
 
   void askForTurn() {

@@ -35,6 +35,11 @@ final class Heirs {
   /** A new leader that some sites have found gives the rest this long. */
   private static final int SETTLING_TICKS = 200;
 
+  /** A leader that waits this much may miss sites by being late, so it gets longer to hear them. */
+  private static final double OVERLOADED = 0.03;
+
+  private static final int OVERLOADED_TICKS = 400;
+
   /**
    * @param unheard the sites that the heir hears and the leader does not
    */
@@ -48,9 +53,9 @@ final class Heirs {
     Condition condition = Condition.getDefaultInstance();
     long reportedAt;
 
-    Set<String> provenSites() {
+    Set<String> provenSites(int extraTicks) {
       return spells.entrySet().stream()
-          .filter(it -> it.getValue().last >= it.getValue().provenAt)
+          .filter(it -> it.getValue().last >= it.getValue().provenAt + extraTicks)
           .map(Map.Entry::getKey)
           .collect(toCollection(TreeSet::new));
     }
@@ -108,8 +113,13 @@ final class Heirs {
   private Optional<Choice> judge(Member member) {
     Condition condition = follower(member).condition;
     double stalled = condition.getStalledPercent() / 100.0;
-    Set<String> unheard = follower(member).provenSites();
     boolean isDeaf = !own.hearsAnySiteWithin(QUIET_TICKS);
+    boolean mayBeLate = !isDeaf && own.delayed() >= OVERLOADED;
+    Set<String> unheard = follower(member).provenSites(mayBeLate ? OVERLOADED_TICKS : 0);
+    if (own.isConnecting()) {
+      // Its heir would have to connect too, and so would every peer, which makes them seem ill.
+      return Optional.empty();
+    }
     if (unheard.size() > condition.getMissed()
         && stalled < Health.SLOW
         && (isDeaf || now >= SETTLING_TICKS)) {

@@ -137,6 +137,11 @@ public final class Raft {
     node.health.onHeard(site);
   }
 
+  /** It is making connections to other sites, and is slow or misses some for that reason. */
+  public void onConnecting() {
+    node.health.onConnecting();
+  }
+
   /** Has the leader hand over to this replica, once, when both are settled. */
   public void askForTurn() {
     node.health.askForTurn();

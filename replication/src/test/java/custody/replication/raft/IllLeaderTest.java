@@ -31,6 +31,18 @@ class IllLeaderTest {
   }
 
   @Test
+  void aLeaderThatIsSlowWhileItConnectsStaysUntilItIsDone() {
+    first.stallsPerTick = () -> 1;
+    for (int i = 0; i < 10; i++) {
+      first.raft.onConnecting();
+      world.pass(2 * SECOND);
+    }
+    assertThat(elections()).isZero();
+    world.pass(2 * SECOND);
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
   void everyLeaderThatFallsIllInTurnIsReplaced() {
     for (int turn = 1; turn <= 10; turn++) {
       Run leader = world.awaitLeader();
@@ -111,6 +123,19 @@ class IllLeaderTest {
     better.hears = SITES;
     world.pass(SECOND);
     assertThat(world.awaitLeader()).isEqualTo(better);
+  }
+
+  @Test
+  void anOverloadedLeaderGetsLongerToHearASiteButNotForEver() {
+    first.stallsPerTick = () -> 0.1;
+    first.hears = SITES;
+    world.pass(5 * SECOND);
+    first.hears = Set.of("z01", "z02");
+    world.followers().getLast().hears = SITES;
+    world.pass(15 * SECOND);
+    assertThat(elections()).isZero();
+    world.pass(10 * SECOND);
+    assertThat(elections()).isEqualTo(1);
   }
 
   @Test

@@ -30,6 +30,11 @@ public final class CodedLink {
     receiver = new Receiver(crowd);
   }
 
+  /** Leaves it to the other end to find the end of a silence, since that end may have gone. */
+  public void waitForPeer() {
+    sender.waitsForPeer = true;
+  }
+
   /** Queues a message that is not empty. The caller bounds {@link #unsentBytes}. */
   public void send(byte[] message, long now) {
     sender.add(message, now);
@@ -41,6 +46,7 @@ public final class CodedLink {
       sender.onReport(datagram.getReport(), now);
     } else {
       receiver.accept(datagram, now);
+      sender.onHeard(now);
     }
   }
 

@@ -24,6 +24,7 @@ final class Sender {
   private static final long BACKLOG_US = 60_000;
 
   final Path path = new Path();
+  boolean waitsForPeer;
 
   private final Crowd crowd;
   private final Consumer<Datagram> out;
@@ -114,7 +115,14 @@ final class Sender {
   /** Draws a report, which exposes a lost tail, the end of a cut, or a peer that has gone. */
   void probe(long now) {
     write(Datagram.newBuilder().setPieces(pieces), false, now);
-    probeAt = now + PROBE_US;
+    probeAt = waitsForPeer && isSilent(now) ? Long.MAX_VALUE : now + PROBE_US;
+  }
+
+  /** The peer has sent something, so a probe is worth sending again. */
+  void onHeard(long now) {
+    if (probeAt == Long.MAX_VALUE && isSilent(now)) {
+      probeAt = now;
+    }
   }
 
   private void write(Datagram.Builder content, boolean isPaced, long now) {

@@ -101,7 +101,7 @@ public final class QuicConnection extends Channel {
     /** An accepted call sits out a cut. Any other is better made again. */
     @Override
     public void onSilence() {
-      if (call == null || !call.isAccepted) {
+      if ((call == null || !call.isAccepted) && !Udp.isBusy()) {
         fail(Status.UNAVAILABLE.withDescription("it has stopped answering"));
       }
     }

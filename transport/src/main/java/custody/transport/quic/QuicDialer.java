@@ -89,6 +89,7 @@ public final class QuicDialer implements AutoCloseable {
         .connect()
         .addListener(handshake -> {
           if (handshake.isSuccess()) {
+            Udp.onHandshake();
             onHandshake.run();
           } else {
             dialled.fail(Status.UNAVAILABLE.withDescription("QUIC").withCause(handshake.cause()));

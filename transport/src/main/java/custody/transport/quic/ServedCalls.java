@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The server's end of a connection, which has one call at a time. */
 final class ServedCalls implements Wire.Owner {
-  final Wire wire = new Wire(this);
+  final Wire wire = new Wire(this).waitingForPeer();
 
   private final QuicChannel connection;
   private final Map<String, ServerMethodDefinition<?, ?>> methods;

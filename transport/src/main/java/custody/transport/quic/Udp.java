@@ -47,13 +47,28 @@ public final class Udp {
 
   private static final long START_NANOS = System.nanoTime();
 
+  private static final long BUSY_US = 1_000_000;
+
   private static volatile int grantedBytes;
+  private static volatile long busyUntilUs;
 
   private Udp() {}
 
   /** What the kernel granted the newest socket. */
   public static int grantedBytes() {
     return grantedBytes;
+  }
+
+  /**
+   * Whether handshakes are being completed, so that a silent peer is more likely slow than gone, and
+   * another dial would slow it further. Over TCP its kernel would answer, however busy it was.
+   */
+  public static boolean isBusy() {
+    return nowUs() < busyUntilUs;
+  }
+
+  static void onHandshake() {
+    busyUntilUs = nowUs() + BUSY_US;
   }
 
   static long nowUs() {

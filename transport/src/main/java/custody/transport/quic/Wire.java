@@ -59,6 +59,11 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     this.owner = owner;
   }
 
+  Wire waitingForPeer() {
+    link.waitForPeer();
+    return this;
+  }
+
   /** Any thread may call this. */
   void send(Frame.Builder frame) {
     byte[] bytes = frame.build().toByteArray();
