@@ -102,3 +102,6 @@ has 39 peers make theirs again.
 
 **Missed.** It now ends, but the start is still three times slower than 0.2.0's. A small message costs a shard, a parity shard, a report and QUIC's own acknowledgements, all in user space. With 1,560 links, the UDP threads then
 take 7 to 9 of 32 cores, where 1.5 were allowed. Next we would try one connection for both lanes and both directions, reports that ride on replies, and no parity on a link that has lost nothing.
+
+With those changes, 30,000 moves a minute among 40 zones (200,000 jobs) still saturated the machine: 23 more leaders were elected, and the moves had not settled 75 s after the last was asked, when we stopped the run.
+0.2.0 holds that load on the same machine. We did not run 40 zones on separate machines.

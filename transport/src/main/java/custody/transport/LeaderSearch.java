@@ -176,7 +176,9 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private boolean answering(String address, long now) {
     return attempts.stream()
         .anyMatch(it ->
-            it.address.equals(address) && (it.unhindered() || isBusy.getAsBoolean()) && it.waitedNanos(now) < BUSY_NANOS);
+            it.address.equals(address)
+                && (it.unhindered() || isBusy.getAsBoolean())
+                && it.waitedNanos(now) < BUSY_NANOS);
   }
 
   private long life(Attempt<O, I> attempt) {

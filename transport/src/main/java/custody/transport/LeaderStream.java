@@ -85,7 +85,8 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());
     this.pulse = new Pulse(timing);
     this.standbys = new Standbys<>(this::replicas, this::dial);
-    this.search = new LeaderSearch<>(this::replicas, this::dial, standbys::covers, dialer.udp()::isBusy);
+    this.search =
+        new LeaderSearch<>(this::replicas, this::dial, standbys::covers, dialer.udp()::isBusy);
   }
 
   public void start() {

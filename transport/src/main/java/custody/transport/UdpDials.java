@@ -128,8 +128,7 @@ final class UdpDials implements AutoCloseable {
   }
 
   private Far newFar(String site) {
-    return new Far(
-        QuicDialer.tls(credentials.keyManager(), directory.trust().ofReplicas(site)));
+    return new Far(QuicDialer.tls(credentials.keyManager(), directory.trust().ofReplicas(site)));
   }
 
   /** Looking a name up may block. */

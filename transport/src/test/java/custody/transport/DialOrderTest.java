@@ -78,7 +78,8 @@ class DialOrderTest {
 
   private LeaderSearch<Requests, Replies> begin(String name) {
     var search =
-        new LeaderSearch<>(() -> zone.addresses, address -> attempt(name, address), _ -> false, () -> false);
+        new LeaderSearch<>(
+            () -> zone.addresses, address -> attempt(name, address), _ -> false, () -> false);
     searches.add(search);
     search.begin(0);
     return search;

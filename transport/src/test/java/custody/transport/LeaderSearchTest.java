@@ -24,7 +24,8 @@ class LeaderSearchTest {
     try (var zone = new Fixture(home)) {
       Dialer dialer = zone.dialer("z02/worker", Route.DIRECT);
       var search =
-          new LeaderSearch<>(() -> zone.addresses, to -> neverReaching(dialer, to), _ -> false, () -> false);
+          new LeaderSearch<>(
+              () -> zone.addresses, to -> neverReaching(dialer, to), _ -> false, () -> false);
       long now = System.nanoTime();
       loop.execute(() -> search.follow(zone.leader, now));
       assertThat(Fixture.next(dialled)).isEqualTo(zone.leader);

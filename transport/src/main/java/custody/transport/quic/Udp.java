@@ -60,8 +60,8 @@ public final class Udp {
   }
 
   /**
-   * Whether handshakes are being completed, so that a silent peer is more likely slow than gone, and
-   * another dial would slow it further. Over TCP its kernel would answer, however busy it was.
+   * Whether handshakes are being completed, so that a silent peer is more likely slow than gone,
+   * and another dial would slow it further. Over TCP its kernel would answer, however busy it was.
    */
   public static boolean isBusy() {
     return nowUs() < busyUntilUs;
