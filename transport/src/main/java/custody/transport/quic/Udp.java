@@ -102,14 +102,14 @@ public final class Udp {
         .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, RECEIVE_BYTES)
         .option(
             ChannelOption.RECVBUF_ALLOCATOR,
-            new FixedRecvByteBufAllocator(PACKETS_PER_READ * RECEIVE_BYTES).maxMessagesPerRead(16))
+            new FixedRecvByteBufAllocator(PACKETS_PER_READ * RECEIVE_BYTES).maxMessagesPerRead(256))
         .handler(
             new ChannelInitializer<EpollDatagramChannel>() {
               @Override
               protected void initChannel(EpollDatagramChannel socket) {
                 // Linux reports twice what it grants.
                 grantedBytes = socket.config().getReceiveBufferSize() / 2;
-                socket.pipeline().addLast(handlers);
+                socket.pipeline().addLast(new Inbox()).addLast(handlers);
               }
             })
         .bind(address);
