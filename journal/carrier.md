@@ -105,3 +105,9 @@ take 7 to 9 of 32 cores, where 1.5 were allowed. Next we would try one connectio
 
 With those changes, 30,000 moves a minute among 40 zones (200,000 jobs) still saturated the machine: 23 more leaders were elected, and the moves had not settled 75 s after the last was asked, when we stopped the run.
 0.2.0 holds that load on the same machine. We did not run 40 zones on separate machines.
+
+## A cold reader
+
+On separate machines with a default buffer, lone states of 1 MiB took 885 to 955 ms for the first 20 s, and then 545 to 600. The interpreter read more slowly than the first pace, the socket
+overflowed, and each piece needed a second trip. `Inbox` now empties the socket between every 16 packets that it hands on. In one run of 20 each the median fell from 602 to 533 ms, but the first few moves still took a
+second trip: one long task, such as loading a class, outlasts the buffer. Warming the path at start was not tried.

@@ -40,7 +40,7 @@ public final class AbortCommand implements Runnable {
       String sender =
           from == null ? await(client.locate(job)).getZone() : Sites.zone(client.directory(), from);
       AbortReply reply = await(client.zone(sender).abort(job));
-      if (reply.getCalledOff()) {
+      if (reply.getCalledOff() && !reply.getReclaiming()) {
         output.say(reply, "The move of %s has ended. It stays in %s.".formatted(job, sender));
         return;
       }

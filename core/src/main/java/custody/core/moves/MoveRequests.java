@@ -133,15 +133,16 @@ public final class MoveRequests {
     if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }
-    abort(Inputs.name("the job's id", request.getJob()), 0, answer);
+    abort(Inputs.name("the job's id", request.getJob()), 0, /* endedOne= */ false, answer);
   }
 
   /**
    * A move that is being stopped or sealed may yet get no Seal, so the answer waits to see.
    *
    * @param caughtEpoch the epoch of such a move, or 0
+   * @param endedOne whether an earlier look has called off a move that was waiting
    */
-  private void abort(String job, long caughtEpoch, Answer answer) {
+  private void abort(String job, long caughtEpoch, boolean endedOne, Answer answer) {
     term.proposals()
         .submit(
             Command.newBuilder().setReclaim(job),
@@ -152,12 +153,13 @@ public final class MoveRequests {
                       .filter(Call::isWaiting)
                       .toList();
               waiting.forEach(this::callOff);
+              boolean ended = endedOne || !waiting.isEmpty();
               boolean reclaiming = moves.reclaim(job);
               JobRow row = term.state().jobs().get(job);
               if (moves.isLeaving(job)) {
-                abort(job, row.getHead().getEpoch(), answer);
+                abort(job, row.getHead().getEpoch(), ended, answer);
               } else {
-                boolean calledOff = !waiting.isEmpty() || JobView.holds(row, caughtEpoch);
+                boolean calledOff = ended || JobView.holds(row, caughtEpoch);
                 answer.send(
                     Reply.newBuilder()
                         .setAbort(

@@ -88,6 +88,23 @@ class OperatingMovesTest extends Script {
   }
 
   @Test
+  void anAbortTellsOfBothAMoveThatWaitedAndOneThatWasStopping() {
+    network.cut("z1", "z3");
+    seconds(10);
+    Call waiting = z1.operator.move(JOB, "z3");
+    z1.workers().getFirst().setDelay(5000);
+    z1.operator.move(JOB, "z2");
+    world.time.runFor(30);
+    var reply = z1.operator.abort(JOB).await().getAbort();
+
+    assertThat(waiting.outcome()).isEqualTo(GAVE_UP);
+    assertThat(reply.getCalledOff()).isTrue();
+    assertThat(reply.getReclaiming()).isTrue();
+    z1.workers().getFirst().setDelay(1);
+    network.heal();
+  }
+
+  @Test
   void pagesListEachSealedAndEachWaitingMoveOnce() {
     List<String> jobs = createJobs(z1, "eu", 10, 600_000);
     network.cut("z1", "z2");
