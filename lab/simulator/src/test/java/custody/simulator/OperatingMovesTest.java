@@ -89,9 +89,11 @@ class OperatingMovesTest extends Script {
 
   @Test
   void anAbortTellsOfBothAMoveThatWaitedAndOneThatWasStopping() {
+    z3.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    seconds(2);
     network.cut("z1", "z3");
-    seconds(10);
     Call waiting = z1.operator.move(JOB, "z3");
+    world.time.runFor(100);
     z1.workers().getFirst().setDelay(5000);
     z1.operator.move(JOB, "z2");
     world.time.runFor(30);
