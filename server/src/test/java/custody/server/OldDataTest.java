@@ -57,7 +57,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens what each release wrote. The script {@code fixtures/record} tells the story in the data.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
 class OldDataTest {
   private final String release;
   private final Path home;
@@ -163,7 +163,8 @@ class OldDataTest {
     Transfer transfer = requireNonNull(zone.transfers().get("stranded", 1));
     CustodyRecord seal = zone.archive().record(transfer.getLeaf());
     assertThat(seal.getPeer()).isEqualTo("z02");
-    assertThat(Hashes.sha256(zone.jobs().state(transfer.getStay()))).isEqualTo(seal.getStateHash());
+    assertThat(Hashes.state(transfer.getStay().getSalt(), zone.jobs().state(transfer.getStay())))
+        .isEqualTo(seal.getStateHash());
   }
 
   private void checkHistory(ZoneState zone) {
