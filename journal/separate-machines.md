@@ -214,3 +214,30 @@ learn of a policy or a dark link only when they tried to move a job. It is not b
 
 With 198 zones down, two live zones got to the end of a small drain, and each leader spent 0.47 of a core on dialling
 the rest. That drill was stopped while it fetched its evidence, so it checked nothing.
+
+## A soak
+
+f1522a14 ran for 30 minutes with each of 12 replicas and 3 workers on its own machine of 4 cores, on the launcher's flags. Round trips were 20 to 340 ms, with
+mostly 1% loss. 50,001 jobs made 5,000 payments and 500 moves a second. Half of the moves had 256 bytes of state, and half a mix of up to 256 KiB.
+
+There were 23 faults, from the fifth minute to the 27th: three leaders and a worker paused, five leaders slowed, one killed, power lost by three leaders, a worker
+and the whole sink, rolling restarts of three sites, two restarts of a worker, and the three faults in [suspension.md](suspension.md#on-separate-machines).
+No process of z02 was restarted, so that a leak there could show.
+
+One drill checked it all: 900,404 moves, all done, and 9,361,000 payments, with no violation. No process crashed. The only warnings were three of gRPC's,
+from leaders that woke from a pause and wrote to closed streams.
+
+| Minute | 4 | 12 | 22 | 30 |
+| --- | --- | --- | --- | --- |
+| Zones' replicas, resident MiB | 277 to 329 | 312 to 375 | 315 to 477 | 290 to 360 |
+| The sink's replicas | 989 to 1,052 | 701 to 1,115 | 1,085 to 1,153 | **1,225 to 1,337** |
+| The worker that was never restarted | 507 | 561 | 584 | **600** |
+| Any replica's file descriptors | 136 to 143 | 138 to 148 | 135 to 153 | 138 to 157 |
+
+Handoff p99 was 414 to 451 ms in the first three minutes, and 390 to 393 in the last three. Over the whole run it was 1,411 ms. A fault of one leader
+stopped its site's moves for 0.9 s at most, though single moves took up to 3.9 s. After the whole sink lost power, every zone finished moves within 6 s of its start.
+
+**The sink's resident memory was not level at the end,** nor quite the worker's. The sink's rose by about 20 MiB a minute, 13 minutes after its last restart.
+We suspected a leak, but after a full collection it held 210 MiB, of which 171 are the cache's fixed table, against 195 in use before the first job. Its heap
+had 1,612 MiB committed, so the likely cause is the collector touching pages for the first time. The run was too short to show that end, and native memory was not
+measured apart. The worker held 64 MiB after a full collection, and the z02 replica that we looked at 35.

@@ -55,3 +55,16 @@ killing one replica for good, and then cutting the power of the rest. Each rule 
 
 Random faults missed five of eleven, so the scripts follow the model's counterexamples. The table is of the first version.
 Later changes altered what each seed does, and the second fault then showed first as a site that stops.
+
+## On separate machines
+
+This was the last 8 minutes of [the soak](separate-machines.md#a-soak), under its traffic. The leader of z03 was destroyed for good,
+and its successor suspended it 123 s later. Each restart was unaided, and each figure is from one run.
+
+| Power lost by | From the start of the processes: elected | Leading | First move done | The slowest move |
+| --- | --- | --- | --- | --- |
+| The new leader | 1.4 s | 2.6 s | 3.0 s | 5.8 s |
+| Both survivors | 1.7 s | 3.4 s | 3.9 s | 8.3 s |
+
+The target is 10 s. The survivors' directories grew from under 400 MiB to about 800 in two minutes and then stayed there, since the log is
+kept for 150 s for a replica that is away. A rolled-back disk was not tried here.
