@@ -72,7 +72,7 @@ final class JvmFlags {
         flags.add("-XX:CompileThresholdScaling=0.1");
       }
     } else if (cores >= CORES_FOR_COMPILING_AT_START) {
-      flags.add("-XX:+AOTReplayTraining");
+      flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:+AOTReplayTraining"));
     }
     if (node.isReplica()) {
       // A worker fails only the job that asked for too much.
