@@ -18,6 +18,9 @@ public final class SinkLink {
   private static final int IDLE_PROBE_MS = 500;
   private static final int UNREACHABLE_AFTER_MS = 1500;
 
+  /** Until the shard's clock has been heard, nothing shows that this zone's is not far behind. */
+  private static final int LONGEST_UNCHECKED_WAIT_MS = 10_000;
+
   /** The shard's reply, or what a peer says that it was. */
   public record Said(Reply reply, boolean relayed) {}
 
@@ -84,7 +87,10 @@ public final class SinkLink {
    * short a wait costs one refused write, and too long a one makes a payment late.
    */
   public long waitMs(long dueMs) {
-    long shardMs = calendarMs == 0 ? 0 : calendarMs + term.nowMs() - calendarHeardMs;
+    if (calendarMs == 0) {
+      return Math.clamp(dueMs - term.host().wallMs(), 0, LONGEST_UNCHECKED_WAIT_MS);
+    }
+    long shardMs = calendarMs + term.nowMs() - calendarHeardMs;
     return Math.max(0, dueMs - Math.max(shardMs, term.host().wallMs()));
   }
 

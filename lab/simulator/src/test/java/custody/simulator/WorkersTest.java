@@ -134,6 +134,19 @@ final class WorkersTest extends Script {
   }
 
   @Test
+  void aNewLeaderWhoseClockIsBehindMakesNoJobLateThoughItHasYetToHearTheSink() {
+    long paidMs = createSlowJob();
+    world.zones().forEach(zone -> network.cut(zone.name, SINK));
+    z2.replaceLeader();
+    seconds(3);
+    requireNonNull(z2.leader()).jumpClocks(0, -3_600_000);
+    z1.operator.move(SLOW, z2.name);
+    until(() -> worker(z2).epochOf(SLOW) == 2);
+    network.heal();
+    assertSlowJobPaysAfter(paidMs);
+  }
+
+  @Test
   void aJobThatIsSealedWithoutItsWorkerKeepsItsTimeToo() {
     long paidMs = createSlowJob();
     worker(z1).pause();
