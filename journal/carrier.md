@@ -86,7 +86,7 @@ Even stopping, sealing and signing take 100 to 460 ms each meanwhile, so the sen
 
 ## Forty zones on one machine
 
-Every test of the carrier had eight zones or fewer. The first 40-zone drill took 63 to 231 s to start, where 0.2.0 took 12 to 25, with all 32 cores busy. It was a
+Every test of the carrier had eight zones or fewer. The first 40-zone drill took 63 to 231 s to start, where 0.2.0 took 25, with all 32 cores busy. It was a
 failure that feeds itself, with three loops in it. We guessed the first, and found the others only by counting terms in the logs and connections in a heap. One run each:
 
 | Change, added in turn | Ready within 64 s | Leaders in all | TCP sockets in TIME_WAIT |

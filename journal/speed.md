@@ -193,3 +193,38 @@ nine stages, tens of milliseconds apart, and finds its row out of the cache each
 
 None of these was built. Only the last could reach the target, and the whole machine would then be the limit: at 0.5 ms of CPU a move,
 28 cores need 2.7 s. etcd's batched mode spends 0.19 ms, with no signatures, TLS, workers or payments.
+
+## 0.3.0 on 32 cores
+
+The new carrier, event loop and move path were each tuned on 8 cores, with eight zones at most. They first met a quiet 32-core machine less than
+an hour before the code was frozen. Every run is in docs/performance.md.
+
+- **Forty zones did not start.** The first run took 150 s to be ready, and the drill then gave up over packets that its proxies had lost meanwhile.
+  We guessed at a storm of QUIC handshakes. A profile of 12 replicas, about 40 s into a start, did not show one: the quick compiler took 39%, and
+  dialling 4%. Counting leaders and sockets found the loops, which [carrier.md](carrier.md#forty-zones-on-one-machine) describes. One 40-zone drill
+  on the carrier's first build would have left time to mend it.
+- **The drill now counts lost packets only after set-up,** which is untimed.
+- **The carrier may not be the whole cause.** With UDP blocked on every link, 40 zones did settle, but at 57 ms of CPU a move against 0.2.0's 42. That run does
+  not isolate the carrier: links are blocked only as set-up ends, so every stream fell back to gRPC under load, and kept trying UDP. The worst second's p99 fell
+  from 17 s to 0.5 s over the run, and was 2.3 s at its end. 18,844 of 19,897 moves were done, against 19,794.
+- **Gains on 8 cores did not carry over.** A drain there went from about 10.7 to 9.0 s, and its CPU fell by a seventh. On 32 cores a cold one went from 6.53 to 6.24 s on the same machine, with
+  no less CPU, and a warm one took 4.47 s, inside 0.2.0's range. We did not profile it there.
+- **Blackouts are shorter.** In the uncapped storm on one machine, p50 / p99 went from 427 / 792 ms to 132 / 361. In `peak` they are 53 / 185, and the first
+  payment of a due job comes 162 / 279 ms after its stop, trips included.
+- **The later storm was worse:** 6.38 s, and blackouts of 309 / 777 ms. Between the two runs, 6c6da55a let the least round trip follow a route that grows longer, which widens a drain's window in a drill.
+  That would explain the blackouts. But the machine differed too, each is one run, and we did not run them alternately.
+- **`timeout-race` went from about 2 s to 2.8 s,** in one run. The cause was not looked for.
+
+## What 0.3.0 did not measure again
+
+These are of 0.2.0, at d27f02e on 32 cores. Its docs/performance.md has the rest, and the plot of p99 against rate.
+
+| Measure | 0.2.0 |
+| --- | --- |
+| `full-size`, warm, for five minutes | p99 411 ms, 152 over the round trip; p99.9 478 ms |
+| Highest rate held by 3 zones, a second | 33,200 to 37,800; signed etcd 14,300; batched etcd 24,900 to 32,700 |
+| `drain-storm` at 30,000 a minute | On pace; p99 379 ms, and other moves 358 ms |
+| `slowest` | p99 358 ms, worst 774 ms |
+| Restart of a replica, from 100,000 to 30 million moves | 1.1 to 1.8 s |
+| Offline check of 1,000 hops, with start-up | 0.65 to 0.79 s |
+| `custody status`; `job show` | 563 to 627 ms; 654 to 670 ms |
