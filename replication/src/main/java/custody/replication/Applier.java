@@ -100,12 +100,14 @@ final class Applier<E> {
   }
 
   void depose() {
-    then(() -> {
-      if (leadingTerm != 0) {
-        leadingTerm = 0;
-        machine.onDeposed();
-      }
-    });
+    then(this::deposeNow);
+  }
+
+  void deposeNow() {
+    if (leadingTerm != 0) {
+      leadingTerm = 0;
+      machine.onDeposed();
+    }
   }
 
   /** Makes the rows durable, and passes on the index of the last entry in them. */

@@ -251,6 +251,8 @@ final class RaftReplica<E> implements Replica {
       var _ = Uninterruptibles.awaitUninterruptibly(succeeded, electionTimeout.multipliedBy(2));
     }
     threads.stop();
+    // The loop outlives the rows, so a leader that found no heir must not go on using them.
+    var _ = threads.lastOnRaft(applier::deposeNow);
     threads.lastOnRaft(mesh::close).awaitUninterruptibly(STOP_WITHIN.toMillis());
     threads.awaitStopped(STOP_WITHIN);
     try {
