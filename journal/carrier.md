@@ -104,7 +104,8 @@ has 39 peers make theirs again.
 take 7 to 9 of 32 cores, where 1.5 were allowed. Next we would try one connection for both lanes and both directions, reports that ride on replies, and no parity on a link that has lost nothing.
 
 With those changes, 30,000 moves a minute among 40 zones (200,000 jobs) still saturated the machine: 23 more leaders were elected, and the moves had not settled 75 s after the last was asked, when we stopped the run.
-0.2.0 holds that load on the same machine. We did not run 40 zones on separate machines.
+0.2.0 holds that load on the same machine. On 18 machines of 8 cores at 1% loss, the same 40 zones were ready, with their jobs, within 36 s, elected 44 leaders in all, and held it with load averages under 4.
+Our first figure there, a p99 of 813 ms, had the client up to 235 ms from the senders. Beside them it was 404.
 
 ## A cold reader
 

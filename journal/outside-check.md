@@ -121,4 +121,5 @@ All of these passed at d27f02e:
 
 Losing unsynced writes, full disks, PostgreSQL, lying quorums, more than three zones, the erasing of
 old state, imports and the console.
-Its checks compare times, and so need every process on one machine.
+Its checks compare times, and so need clocks that agree. On separate machines, with 1% loss, eight power cuts and a partition, five checks failed as recorded. One leader's clock was 301 ms
+ahead of the client's. Offsets worked out from the record alone matched those that we measured, and with them taken off nothing failed. The check should measure them itself.

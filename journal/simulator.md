@@ -56,3 +56,11 @@ epoch paid its step" reverted, `SETTLES` fails in 7 of 1,000 seeds.
   older can still seal. The job moves once, since the epoch is pinned.
 - A zone restored from a backup can tell its own client "done" for a branch that the sink then
   refuses: any reply that shows the old epoch ended satisfies R6. Nothing is paid on that branch.
+
+## Still open
+
+About 140,000 seeds ran on the move path of 0.3.0, and five failed. One blamed a sound job for its workers' deaths, and three made a payment up to ten minutes late; those are fixed.
+
+- **Seed 70054** throws in `EnvelopePacker.parcel`, which finds no stored state. A lying quorum has forked the job there. We guess that two of its transfers share one state, and that settling one erases it.
+- **`chaos --zones 3 --per-minute 120000 --seed 7109`,** with every process on 8 cores, left 24 transfers stalled for 30 to 35 s after their faults had healed. The median handoff was 1 s and p99 27 s, so the
+  machine was overloaded, but promise 4 has no such exception. We have not found where they waited. The other twelve runs passed.
