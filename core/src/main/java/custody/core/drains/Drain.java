@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
-import custody.api.DrainedJob;
 import custody.api.Head;
 import custody.api.LeftJob;
 import custody.api.Limits;
@@ -27,7 +26,6 @@ import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.zone.Confirmations;
 import custody.core.zone.Drains;
-import custody.core.zone.Obstacle;
 import custody.core.zone.Routing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -257,9 +255,9 @@ final class Drain {
   }
 
   private @Nullable String objection(JobRow row, String to) {
-    Obstacle obstacle = zones.obstacle(row.getHead(), to);
-    if (obstacle != null) {
-      return obstacle.detail();
+    String objection = zones.objectionToDrain(row.getHead(), to);
+    if (objection != null) {
+      return objection;
     }
     Abort abort = aborts.getOrDefault(row.getHead().getJob(), Map.of()).get(to);
     return abort != null && abort.advertVersion() == moves.route(to).neighbour().advertVersion()
@@ -270,14 +268,7 @@ final class Drain {
   private void onOwnEnd(Move move, @Nullable MoveReply outcome) {
     if (outcome != null && outcome.getOutcome() == MoveReply.Outcome.DONE) {
       long wallMs = term.host().wallMs();
-      feed.add(
-          DrainedJob.newBuilder()
-              .setJob(move.job())
-              .setTo(outcome.getZone())
-              .setEpoch(outcome.getEpoch())
-              .setSlotMs(wallMs - (term.nowMs() - move.askedMs()))
-              .setDoneMs(wallMs)
-              .build());
+      feed.onDone(move.leaf(), wallMs - (term.nowMs() - move.askedMs()), wallMs);
     }
     onEnd(move, outcome);
   }

@@ -25,13 +25,11 @@ import java.util.stream.Stream;
 
 /** Answers requests about drains, and runs each one that is unfinished. */
 public final class DrainDesk {
-  private static final int FEED_KEPT_MS = 30_000;
-
   private final Term term;
   private final Moves moves;
   private final Queries queries;
   private final Map<String, Drain> active = new TreeMap<>();
-  private final Map<String, DrainFeed> feeds = new TreeMap<>();
+  private final DrainFeed feed;
 
   /** The plans that have been proposed and not yet applied. */
   private final List<DrainPlan> starting = new ArrayList<>();
@@ -40,6 +38,7 @@ public final class DrainDesk {
     this.term = term;
     this.moves = moves;
     this.queries = queries;
+    this.feed = new DrainFeed(term);
   }
 
   public void start(Caller caller, DrainPlan plan, Answer answer) {
@@ -134,8 +133,7 @@ public final class DrainDesk {
 
   public void watch(WatchDrainRequest request, Answer answer) {
     String id = Inputs.name("the drain's id", request.getId());
-    term.barriers()
-        .after(answer, () -> feed(info(id).getPlan().getId()).watch(request.getCursor(), answer));
+    term.barriers().after(answer, () -> feed.watch(id, request.getCursor(), answer));
   }
 
   public void tick() {
@@ -149,27 +147,18 @@ public final class DrainDesk {
     for (DrainRow drain : term.state().drains().recent()) {
       String id = drain.getInfo().getPlan().getId();
       if (!Drains.hasEnded(drain.getInfo()) && !active.containsKey(id)) {
-        active.put(id, new Drain(term, moves, feed(id), drain));
+        active.put(id, new Drain(term, moves, feed, drain));
       }
     }
-
-    feeds
-        .entrySet()
-        .removeIf(
-            feed -> !active.containsKey(feed.getKey()) && feed.getValue().idleMs() > FEED_KEPT_MS);
   }
 
   public void flush() {
     active.values().forEach(Drain::flush);
-    feeds.values().forEach(DrainFeed::flush);
+    feed.flush();
   }
 
   public boolean isPacing() {
     return !active.isEmpty() && active.values().stream().anyMatch(Drain::isPacing);
-  }
-
-  private DrainFeed feed(String id) {
-    return feeds.computeIfAbsent(id, _ -> new DrainFeed(term, id));
   }
 
   private DrainInfo info(String id) {

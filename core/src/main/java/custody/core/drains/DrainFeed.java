@@ -1,91 +1,105 @@
 package custody.core.drains;
 
+import static java.util.Objects.requireNonNull;
+
+import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.DrainedJob;
 import custody.api.Reply;
 import custody.api.WatchDrainReply;
 import custody.core.Answer;
 import custody.core.Refused;
+import custody.core.Store;
+import custody.core.peers.Outbox;
+import custody.core.rows.DrainRow;
 import custody.core.term.Term;
 import custody.core.zone.Drains;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The moves that one drain has finished in this term, for those who watch it. */
+/** Tells those who watch drains of each move, once, in the order that the log counted them. */
 final class DrainFeed {
-  private static final int PAGE = 10_000;
-  private static final int POSITION_BITS = 36;
+  private static final int PAGE = 5000;
   private static final int WAIT_MS = 1000;
 
-  /** A busy drain's watchers are answered no more often than this. */
-  private static final int GATHER_MS = 20;
-
   private static final int MAX_WATCHERS = 1000;
+  private static final int TIMED_LEAVES = 1 << 17;
 
-  private record Watcher(long cursor, long askedMs, Answer answer) {}
+  private record Watcher(String drain, long cursor, long askedMs, Answer answer) {}
 
   private final Term term;
-  private final String id;
-  private final DrainedJobs done;
   private final List<Watcher> watchers = new ArrayList<>();
-  private long usedMs;
 
-  DrainFeed(Term term, String id) {
+  /** The leaf, slot and end of the latest moves, at the leaf's place in a ring. */
+  private long @Nullable [] times;
+
+  DrainFeed(Term term) {
     this.term = term;
-    this.id = id;
-    // Another term's cursor then falls outside this feed.
-    this.done = new DrainedJobs(term.number() << POSITION_BITS);
-    this.usedMs = term.nowMs();
   }
 
-  long idleMs() {
-    return watchers.isEmpty() ? term.nowMs() - usedMs : 0;
-  }
-
-  void add(DrainedJob job) {
-    usedMs = term.nowMs();
-    done.add(job);
-  }
-
-  void watch(long cursor, Answer answer) {
-    if (watchers.size() >= MAX_WATCHERS) {
-      throw Refused.overloaded("callers are watching the drain");
+  void onDone(long leaf, long slotMs, long doneMs) {
+    if (times == null) {
+      times = new long[3 * TIMED_LEAVES];
     }
-    usedMs = term.nowMs();
-    watchers.add(new Watcher(cursor, usedMs, answer));
+    int at = placeOf(leaf);
+    times[at] = leaf;
+    times[at + 1] = slotMs;
+    times[at + 2] = doneMs;
+  }
+
+  private static int placeOf(long leaf) {
+    return 3 * (int) (leaf % TIMED_LEAVES);
+  }
+
+  void watch(String drain, long cursor, Answer answer) {
+    if (watchers.size() >= MAX_WATCHERS) {
+      throw Refused.overloaded("callers are watching drains");
+    }
+    boolean isKnown =
+        Long.compareUnsigned(cursor, term.state().drains().get(drain).getCounts()) <= 0;
+    watchers.add(new Watcher(drain, isKnown ? cursor : 0, term.nowMs(), answer));
   }
 
   void flush() {
-    if (!watchers.isEmpty()) {
-      watchers.removeIf(this::answer);
-    }
+    long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
+    watchers.removeIf(watcher -> term.nowMs() < turnEndsMs && answer(watcher));
   }
 
   private boolean answer(Watcher watcher) {
-    DrainInfo drain = term.state().drains().get(id).getInfo();
-    long cursor = watcher.cursor();
-    long from = cursor < done.first() || cursor > done.end() ? done.first() : cursor;
-    long to = Math.min(done.end(), from + PAGE);
-    if (!Drains.hasEnded(drain)
-        && to == done.end()
-        && term.nowMs() - watcher.askedMs() < (from < to ? GATHER_MS : WAIT_MS)) {
+    Drains drains = term.state().drains();
+    DrainRow drain = drains.get(watcher.drain());
+    boolean hasEnded = Drains.hasEnded(drain.getInfo());
+    long next = watcher.cursor();
+    if (!hasEnded && next == drain.getCounts() && term.nowMs() - watcher.askedMs() < WAIT_MS) {
       return false;
     }
-    usedMs = term.nowMs();
+    var reply = WatchDrainReply.newBuilder().setDrain(drain.getInfo());
+    while (next < drain.getCounts() && reply.getDoneCount() < PAGE) {
+      drains.counted(watcher.drain(), next++).getLeavesList().stream()
+          // A move that was admitted before leaves were noted has none.
+          .filter(leaf -> leaf > 0)
+          .forEach(leaf -> reply.addDone(describe(leaf)));
+    }
     // The end is shown with the last page, so that a watcher who stops there has missed nothing.
-    DrainInfo shown =
-        to < done.end() && Drains.hasEnded(drain)
-            ? drain.toBuilder().setState(DrainInfo.State.RUNNING).build()
-            : drain;
-    watcher
-        .answer()
-        .send(
-            Reply.newBuilder()
-                .setWatchDrain(
-                    WatchDrainReply.newBuilder()
-                        .setDrain(shown)
-                        .addAllDone(done.between(from, to))
-                        .setCursor(to)));
+    if (hasEnded && next < drain.getCounts()) {
+      reply.getDrainBuilder().setState(DrainInfo.State.RUNNING);
+    }
+    watcher.answer().send(Reply.newBuilder().setWatchDrain(reply.setCursor(next)));
     return true;
+  }
+
+  private DrainedJob.Builder describe(long leaf) {
+    CustodyRecord seal =
+        Store.parse(requireNonNull(term.state().archive().leaf(leaf)), CustodyRecord.parser());
+    var job =
+        DrainedJob.newBuilder()
+            .setJob(seal.getJob())
+            .setTo(seal.getPeer())
+            .setEpoch(seal.getEpoch() + 1);
+    int at = placeOf(leaf);
+    return times != null && times[at] == leaf
+        ? job.setSlotMs(times[at + 1]).setDoneMs(times[at + 2])
+        : job.setSlotMs(seal.getTimeMs());
   }
 }

@@ -22,14 +22,34 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     return obstacle(job, to, term.state().policy(), 0);
   }
 
-  /**
-   * Why the job could not be sealed there now: an obstacle, or a reason to wait. It is judged as if
-   * this zone had that policy, and had first sent jobs that take so much room.
-   */
-  public @Nullable String objection(Head job, String to, Policy own, long aheadBytes) {
+  /** Why a drain may not send it there. A drain that succeeds leaves every job able to pay. */
+  public @Nullable String objectionToDrain(Head job, String to) {
+    return objectionToDrain(job, to, term.state().policy(), 0);
+  }
+
+  private @Nullable String objectionToDrain(Head job, String to, Policy own, long aheadBytes) {
     Obstacle obstacle = obstacle(job, to, own, aheadBytes);
     if (obstacle != null) {
       return obstacle.detail();
+    }
+    PeerRoom room = neighbours.get(to).room();
+    boolean isUnfit =
+        room.lacks(job.getKind()) || (room.hasNoWorker() && !term.pool().has(job.getKind()));
+    return isUnfit ? lacksKind(to, job.getKind()) : null;
+  }
+
+  private static String lacksKind(String zone, String kind) {
+    return "no worker in " + zone + " has the kind " + kind;
+  }
+
+  /**
+   * Why a drain could not seal the job there now: an obstacle, or a reason to wait. It is judged as
+   * if this zone had that policy, and had first sent jobs that take so much room.
+   */
+  public @Nullable String objection(Head job, String to, Policy own, long aheadBytes) {
+    String objection = objectionToDrain(job, to, own, aheadBytes);
+    if (objection != null) {
+      return objection;
     }
     return neighbours.get(to).isSilent() ? to + " is silent" : whyNotYet(job, to);
   }
@@ -66,7 +86,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     PeerRoom room = neighbours.get(to).room();
     String kind = job.getKind();
     if (room.lacks(kind)) {
-      return isRunAnywhere(kind) ? "no worker in " + to + " has the kind " + kind : null;
+      return isRunAnywhere(kind) ? lacksKind(to, kind) : null;
     }
     long freeBytes = room.freeBytes(kind) - aheadBytes;
     boolean fits =

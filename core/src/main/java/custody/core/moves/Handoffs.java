@@ -3,15 +3,18 @@ package custody.core.moves;
 import custody.api.MoveTimes;
 import custody.core.Durations;
 import custody.core.term.Term;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** How long moves take, and where their time goes. */
 public final class Handoffs {
   /** A move that takes this long is logged, but only one in this time. */
   private static final int SLOW_MS = 1000;
 
+  private static final int RECENT_MS = 300_000;
+
   private final Term term;
   private final long[] recentMs = new long[1000];
+  private final long[] endedMs = new long[recentMs.length];
   private long count;
   private long notedMs = Long.MIN_VALUE / 2;
   private long unnoted;
@@ -24,14 +27,21 @@ public final class Handoffs {
     return new Durations(10, 25, 50, 100, 200, 300, 400, 500, 750, 1000, 2500, 10_000, 60_000);
   }
 
-  /** Of the last thousand, by nearest rank, so that it never rounds down. */
+  /** Of the recent ones, by nearest rank, so that it never rounds down. */
   public double percentile(int percent) {
-    long[] sorted = Arrays.stream(recentMs).limit(count).sorted().toArray();
+    long[] sorted =
+        IntStream.range(0, recentMs.length)
+            .limit(count)
+            .filter(i -> term.nowMs() - endedMs[i] <= RECENT_MS)
+            .mapToLong(i -> recentMs[i])
+            .sorted()
+            .toArray();
     return sorted.length == 0 ? 0 : (double) sorted[Math.ceilDiv(sorted.length * percent, 100) - 1];
   }
 
   void onDone(Move move, long nowMs) {
     long tookMs = nowMs - move.askedMs;
+    endedMs[(int) (count % recentMs.length)] = nowMs;
     recentMs[(int) (count++ % recentMs.length)] = tookMs;
     move.run().route.handoffs().add(tookMs);
     if (tookMs >= SLOW_MS && nowMs - notedMs < SLOW_MS) {

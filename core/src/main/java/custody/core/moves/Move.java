@@ -56,6 +56,7 @@ public final class Move {
   /** Whether it counts towards its route's load. */
   boolean weighs;
 
+  long leaf;
   long verdictMs;
   long fencedMs;
   private @Nullable Run run;
@@ -87,6 +88,11 @@ public final class Move {
 
   public int stateBytes() {
     return stateBytes;
+  }
+
+  /** Of its Seal, if this leader made that. */
+  public long leaf() {
+    return leaf;
   }
 
   public long askedMs() {

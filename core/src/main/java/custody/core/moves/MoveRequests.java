@@ -15,6 +15,7 @@ import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
+import custody.core.log.RefuseMove;
 import custody.core.peers.Neighbour;
 import custody.core.rows.JobRow;
 import custody.core.term.JobView;
@@ -47,13 +48,16 @@ public final class MoveRequests {
     static Identity before(String job) {
       return new Identity(job, 0, "", "", "");
     }
-  }
 
-  /** How current this leader's knowledge is. Only a refusal needs it to be. */
-  private enum Checked {
-    NOTHING,
-    LEADERSHIP,
-    ADVERT_TOO
+    MoveRequest request() {
+      return MoveRequest.newBuilder()
+          .setJob(job)
+          .setEpoch(epoch)
+          .setTo(to)
+          .setRequestId(requestId)
+          .setReason(reason)
+          .build();
+    }
   }
 
   /** A request and its copies. */
@@ -70,6 +74,9 @@ public final class MoveRequests {
     /** Whether it waits for the destination to say if its policy or its closure still stands. */
     boolean refreshing;
 
+    /** Whether its refusal is on its way through the log. */
+    boolean refused;
+
     Call(Identity identity, Caller caller, long patienceMs) {
       this.identity = identity;
       this.caller = caller;
@@ -77,7 +84,7 @@ public final class MoveRequests {
     }
 
     boolean isWaiting() {
-      return refreshing || (move != null && move.run().phase() == Run.Phase.WAITING);
+      return !refused && (refreshing || (move != null && move.run().phase() == Run.Phase.WAITING));
     }
 
     @Override
@@ -89,7 +96,7 @@ public final class MoveRequests {
             ended.run().isTimed()
                 ? outcome.toBuilder().setTimes(Handoffs.times(ended)).build()
                 : outcome);
-      } else if (!answers.isEmpty()) {
+      } else if (!refused) {
         onUnsealed(this, ended);
       }
     }
@@ -137,7 +144,8 @@ public final class MoveRequests {
   }
 
   /**
-   * A move that is being stopped or sealed may yet get no Seal, so the answer waits to see.
+   * A move that is being stopped or sealed may yet get no Seal, so the answer waits to see. It
+   * waits too until the log has the refusal of a move that it called off.
    *
    * @param caughtEpoch the epoch of such a move, or 0
    * @param endedOne whether an earlier look has called off a move that was waiting
@@ -147,17 +155,15 @@ public final class MoveRequests {
         .submit(
             Command.newBuilder().setReclaim(job),
             _ -> {
-              List<Call> waiting =
-                  from(job)
-                      .takeWhile(call -> call.identity.job().equals(job))
-                      .filter(Call::isWaiting)
-                      .toList();
+              List<Call> waiting = calls(job).filter(Call::isWaiting).toList();
               waiting.forEach(this::callOff);
               boolean ended = endedOne || !waiting.isEmpty();
               boolean reclaiming = moves.reclaim(job);
               JobRow row = term.state().jobs().get(job);
               if (moves.isLeaving(job)) {
                 abort(job, row.getHead().getEpoch(), ended, answer);
+              } else if (calls(job).anyMatch(call -> call.refused)) {
+                abort(job, caughtEpoch, ended, answer);
               } else {
                 boolean calledOff = ended || JobView.holds(row, caughtEpoch);
                 answer.send(
@@ -172,7 +178,7 @@ public final class MoveRequests {
 
   private void callOff(Call call) {
     Move move = call.move;
-    answer(call, calledOff(call));
+    refuse(call, calledOff(call));
     if (move != null) {
       move.run().route.waiting().drop(move);
     }
@@ -216,8 +222,9 @@ public final class MoveRequests {
         .build();
   }
 
-  private Stream<Call> from(String job) {
-    return open.tailMap(Identity.before(job)).values().stream();
+  private Stream<Call> calls(String job) {
+    return open.tailMap(Identity.before(job)).values().stream()
+        .takeWhile(call -> call.identity.job().equals(job));
   }
 
   private void accept(Caller caller, MoveRequest request, Answer answer) {
@@ -237,6 +244,11 @@ public final class MoveRequests {
       first.answers.add(answer);
       return;
     }
+    MoveReply refusal = term.state().refusedMoves().find(request);
+    if (refusal != null) {
+      answer.send(Reply.newBuilder().setMove(refusal));
+      return;
+    }
     // A move that may be sealed already is never told that it changed nothing.
     if (isOverloaded(identity.to()) && !hasEnded(identity)) {
       throw Refused.overloaded("moves are waiting");
@@ -248,7 +260,7 @@ public final class MoveRequests {
     var call = new Call(identity, caller, patienceMs);
     call.answers.add(answer);
     open.put(identity, call);
-    decide(call, Checked.NOTHING);
+    decide(call, /* hasFreshAdvert= */ false);
   }
 
   private boolean isOverloaded(String to) {
@@ -261,15 +273,15 @@ public final class MoveRequests {
         && outcomes.endOf(move.job(), move.epoch()) != null;
   }
 
-  private void decide(Call call, Checked checked) {
-    if (call.answers.isEmpty()) {
+  private void decide(Call call, boolean hasFreshAdvert) {
+    if (call.refused) {
       return;
     }
     call.refreshing = false;
     Identity move = call.identity;
     JobRow row = term.state().jobs().get(move.job());
     if (JobView.holds(row, move.epoch())) {
-      decideHeld(call, row, checked);
+      decideHeld(call, row, hasFreshAdvert);
       return;
     }
     CustodyRecord end = outcomes.endOf(move.job(), move.epoch());
@@ -282,27 +294,21 @@ public final class MoveRequests {
     } else if (row.getStanding() == JobRow.Standing.RETIRED) {
       awaitRetirement(call);
     } else {
-      MoveReply refusal = whyNotHeld(row);
-      // If another record ended the epoch, no later leader can say otherwise.
-      boolean isFinal = end != null && refusal.getOutcome() == Outcome.EPOCH_NOT_HELD;
-      refuse(call, isFinal ? Checked.LEADERSHIP : checked, refusal);
+      refuse(call, whyNotHeld(row));
     }
   }
 
-  private void decideHeld(Call call, JobRow row, Checked checked) {
+  private void decideHeld(Call call, JobRow row, boolean hasFreshAdvert) {
     Identity move = call.identity;
     Obstacle obstacle = destinations.obstacle(row.getHead(), move.to());
     if (moves.isLeaving(move.job())) {
-      refuse(
-          call,
-          checked,
-          here(row, Outcome.IN_ANOTHER_MOVE, "another move of the job is under way"));
-    } else if (obstacle != null && obstacle.byAdvert() && checked != Checked.ADVERT_TOO) {
-      refreshAdvert(call, row, checked);
+      refuse(call, here(row, Outcome.IN_ANOTHER_MOVE, "another move of the job is under way"));
+    } else if (obstacle != null && obstacle.byAdvert() && !hasFreshAdvert) {
+      refreshAdvert(call);
     } else if (obstacle != null) {
-      refuse(call, checked, here(row, obstacle.outcome(), obstacle.detail()));
+      refuse(call, here(row, obstacle.outcome(), obstacle.detail()));
     } else if (term.nowMs() >= call.deadlineMs) {
-      refuse(call, checked, gaveUp(move, row));
+      refuse(call, gaveUp(move, row));
     } else {
       call.move = new Move(row, move.requestId(), call.askedMs, call.deadlineMs, call);
       moves.request(move.to(), new Cause(call.caller.toString(), move.reason(), ""), call.move);
@@ -313,10 +319,10 @@ public final class MoveRequests {
   private void onUnsealed(Call call, Move move) {
     JobRow row = term.state().jobs().get(move.job);
     if (JobView.holds(row, move.epoch) && (move.reclaiming || term.nowMs() >= call.deadlineMs)) {
-      MoveReply refusal = move.reclaiming ? calledOff(call) : gaveUp(call.identity, row);
-      term.barriers().after(() -> answer(call, refusal));
+      refuse(call, move.reclaiming ? calledOff(call) : gaveUp(call.identity, row));
     } else {
-      afterBarrier(call, Checked.LEADERSHIP);
+      // Not at once, since its line is being looked over.
+      term.barriers().after(() -> decide(call, /* hasFreshAdvert= */ false));
     }
   }
 
@@ -326,18 +332,28 @@ public final class MoveRequests {
   }
 
   /** The destination may have reopened or changed its policy, so only its own word refuses. */
-  private void refreshAdvert(Call call, JobRow row, Checked checked) {
+  private void refreshAdvert(Call call) {
     Neighbour neighbour = moves.route(call.identity.to()).neighbour();
     long askedMs = term.nowMs();
-    if (askedMs >= call.deadlineMs && checked != Checked.NOTHING) {
-      answer(
-          call, here(row, Outcome.GAVE_UP, neighbour.zone() + " is silent; the job has not moved"));
-    } else {
-      call.refreshing = true;
-      neighbour.afterRefresh(() ->
-          afterBarrier(
-              call, neighbour.isFreshSince(askedMs) ? Checked.ADVERT_TOO : Checked.LEADERSHIP));
-    }
+    call.refreshing = true;
+    neighbour.afterRefresh(() ->
+        term.barriers()
+            .after(() -> {
+              boolean isFresh = neighbour.isFreshSince(askedMs);
+              JobRow row = term.state().jobs().get(call.identity.job());
+              if (isFresh
+                  || term.nowMs() < call.deadlineMs
+                  || !JobView.holds(row, call.identity.epoch())) {
+                decide(call, isFresh);
+              } else {
+                refuse(
+                    call,
+                    here(
+                        row,
+                        Outcome.GAVE_UP,
+                        neighbour.zone() + " is silent; the job has not moved"));
+              }
+            }));
   }
 
   private MoveReply whyNotHeld(JobRow row) {
@@ -378,17 +394,17 @@ public final class MoveRequests {
                         : Outcomes.disputed()));
   }
 
-  /** A deposed leader might refuse a move that its successor has sealed. */
-  private void refuse(Call call, Checked checked, MoveReply refusal) {
-    if (checked == Checked.NOTHING) {
-      afterBarrier(call, Checked.LEADERSHIP);
-    } else {
-      answer(call, refusal);
+  /**
+   * Copies of the request join it until the log has the refusal, and then find it there. A deposed
+   * leader, which might refuse a move that its successor has sealed, can log nothing.
+   */
+  private void refuse(Call call, MoveReply refusal) {
+    if (!call.refused) {
+      call.refused = true;
+      var command = RefuseMove.newBuilder().setRequest(call.identity.request()).setReply(refusal);
+      term.proposals()
+          .submit(Command.newBuilder().setRefuseMove(command), _ -> answer(call, refusal));
     }
-  }
-
-  private void afterBarrier(Call call, Checked checked) {
-    term.barriers().after(() -> decide(call, checked));
   }
 
   private void answer(Call call, MoveReply reply) {

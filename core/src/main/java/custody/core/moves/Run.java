@@ -188,6 +188,7 @@ public final class Run {
         next++;
         unsettled++;
         move.transfer = transfer;
+        move.leaf = transfer.getLeaf();
         Checkpoint handed = command.getCheckpoints(i);
         if (handed.getStep() > 0 && handed.getStep() == transfer.getStay().getStep()) {
           move.state = handed.getState();

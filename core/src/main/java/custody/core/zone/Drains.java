@@ -1,5 +1,7 @@
 package custody.core.zone;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import custody.api.DrainInfo;
 import custody.api.DrainInfo.State;
@@ -13,6 +15,7 @@ import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.log.LeaveBehind;
+import custody.core.rows.CountedMoves;
 import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.rows.UncountedMove;
@@ -32,11 +35,13 @@ public final class Drains {
   private static final int MAX_UNFINISHED = 32;
   private static final int ENDED_IN_MEMORY = 20;
 
+  private record Counted(String job, long leaf) {}
+
   private final Store store;
   private final Map<String, DrainRow> recent = new TreeMap<>();
 
   /** The jobs that each drain has moved in the entry that is being applied. */
-  private final Map<String, List<String>> moved = new TreeMap<>();
+  private final Map<String, List<Counted>> moved = new TreeMap<>();
 
   Drains(Store store) {
     this.store = store;
@@ -195,7 +200,9 @@ public final class Drains {
     for (int i = row.getUncountedCount() - 1; i >= 0; i--) {
       UncountedMove move = row.getUncounted(i);
       if (move.getEpoch() <= row.getEndedEpoch()) {
-        moved.computeIfAbsent(move.getDrain(), _ -> new ArrayList<>()).add(job);
+        moved
+            .computeIfAbsent(move.getDrain(), _ -> new ArrayList<>())
+            .add(new Counted(job, move.getLeaf()));
         row.removeUncounted(i);
       }
     }
@@ -209,17 +216,25 @@ public final class Drains {
   }
 
   /** A move can end after its drain gave up on it, and then the job is no longer left behind. */
-  private void countMoved(String id, List<String> jobs) {
+  private void countMoved(String id, List<Counted> jobs) {
     DrainRow row = get(id);
     var drain = row.getInfo().toBuilder().setMoved(row.getInfo().getMoved() + jobs.size());
     for (int i = 0; i < jobs.size() && drain.getLeft() > 0; i++) {
-      ByteString key = Keys.leftJob(id, jobs.get(i));
+      ByteString key = Keys.leftJob(id, jobs.get(i).job());
       if (store.get(key, LeftJob.parser()) != null) {
         store.delete(key);
         drain.setLeft(drain.getLeft() - 1);
       }
     }
-    put(row, drain);
+    var counted = CountedMoves.newBuilder();
+    jobs.forEach(job -> counted.addLeaves(job.leaf()));
+    store.put(Key.of(Keys.COUNTED_MOVES, id, row.getCounts()), counted.build());
+    put(row.toBuilder().setCounts(row.getCounts() + 1).build(), drain);
+  }
+
+  /** Takes a number below the drain's {@code counts}. */
+  public CountedMoves counted(String id, long number) {
+    return requireNonNull(store.get(Key.of(Keys.COUNTED_MOVES, id, number), CountedMoves.parser()));
   }
 
   private void put(DrainRow row, DrainInfo.Builder drain) {

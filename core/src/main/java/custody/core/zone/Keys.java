@@ -47,6 +47,12 @@ final class Keys {
 
   static final char LEFT_JOBS = 'e';
 
+  /** By drain and number: CountedMoves. */
+  static final char COUNTED_MOVES = 'k';
+
+  /** By request: the MoveReply that refused it. */
+  static final char REFUSED_MOVES = 'n';
+
   /** DatesRow. By a slot's length and number: the Span of its leaves. */
   static final ByteString DATES = Key.of('T');
 

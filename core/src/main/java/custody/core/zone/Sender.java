@@ -168,7 +168,10 @@ record Sender(ZoneState zone, Scribe scribe) {
     }
     if (!transfer.getDrain().isEmpty()) {
       next.addUncounted(
-          UncountedMove.newBuilder().setDrain(transfer.getDrain()).setEpoch(seal.getEpoch()));
+          UncountedMove.newBuilder()
+              .setDrain(transfer.getDrain())
+              .setEpoch(seal.getEpoch())
+              .setLeaf(transfer.getLeaf()));
     }
     zone.jobs().put(seal.getJob(), zone.drains().countEnded(seal.getJob(), next));
     close(transfer, RecordType.ADMIT, admit);

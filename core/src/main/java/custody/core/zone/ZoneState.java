@@ -117,6 +117,10 @@ public final class ZoneState {
     }
   }
 
+  public RefusedMoves refusedMoves() {
+    return new RefusedMoves(store);
+  }
+
   public SinkMarks sinkMarks() {
     return new SinkMarks(store);
   }
@@ -194,6 +198,7 @@ public final class ZoneState {
           peers.witness(command.getWitness(), entry.timeMs());
         }
       }
+      case REFUSE_MOVE -> refusedMoves().add(command.getRefuseMove());
       case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
       case SINK_CALL,
           LEDGER_MARK,

@@ -12,16 +12,20 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.promises.Promise;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Checks each answer to a client against what has been committed, as it leaves a leader. */
 final class Answers {
   private final Lineages lineages;
   private final Books books;
 
-  /** For each move, how many of its attempts have arrived and not been told "nothing is sealed". */
-  private final Map<String, Integer> openAttempts = new HashMap<>();
+  /** The first outcome that each move heard, and the ids of those that were refused. */
+  private final Map<MoveRequest, MoveReply.Outcome> outcomes = new HashMap<>();
+
+  private final Set<String> refused = new HashSet<>();
 
   /** The first create that had each request id. */
   private final Map<String, CreateJobRequest> creates = new HashMap<>();
@@ -36,14 +40,11 @@ final class Answers {
   void onRequest(Request request) {
     anyZoneIsWrittenOff |= request.getSetSite().getSite().getWrittenOff();
     creates.putIfAbsent(request.getCreateJob().getRequestId(), request.getCreateJob());
-    if (request.hasMove()) {
-      openAttempts.merge(request.getMove().getRequestId(), 1, Integer::sum);
-    }
   }
 
   void onSealed(CustodyRecord seal) {
     Promise.TRUTHFUL_ANSWERS.require(
-        openAttempts.getOrDefault(seal.getRequestId(), 1) > 0,
+        !refused.contains(seal.getRequestId()),
         "%s sealed %s after its client heard that it would not",
         seal.getRequestId(),
         seal.getJob());
@@ -84,6 +85,9 @@ final class Answers {
         outcome,
         sealed ? "sealed" : "did not seal",
         job);
+    MoveReply.Outcome first = outcomes.computeIfAbsent(move, _ -> outcome);
+    Promise.TRUTHFUL_ANSWERS.require(
+        outcome == first, "%s heard %s, and then %s", move.getRequestId(), first, outcome);
     Promise.NO_FALSE_ALARM.require(
         outcome != MoveReply.Outcome.DISPUTED, "%s was called disputed", job);
     if (outcome == MoveReply.Outcome.DONE) {
@@ -96,7 +100,7 @@ final class Answers {
           move.getEpoch());
       checkFenced(job, move.getEpoch());
     } else {
-      openAttempts.merge(move.getRequestId(), -1, Integer::sum);
+      refused.add(move.getRequestId());
       if (outcome == MoveReply.Outcome.RETIRED) {
         checkRetired(job);
       }

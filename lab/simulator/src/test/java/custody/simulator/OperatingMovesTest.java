@@ -198,5 +198,7 @@ class OperatingMovesTest extends Script {
     z1.deliver(term -> notes.addAll(term.notes));
     seconds(1);
     assertThat(notes).singleElement().asString().contains("job to z2");
+    seconds(300);
+    assertThat(z1.operator.getZone().await().getGetZone().getHandoffP99Ms()).isZero();
   }
 }

@@ -9,12 +9,16 @@ import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
+import custody.api.MoveReply;
 import custody.api.MoveRequest;
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetPolicyRequest;
 import custody.api.UpdateDrainRequest;
+import custody.api.WatchDrainReply;
+import custody.api.WatchDrainRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -144,5 +148,51 @@ class RepeatsTest extends Script {
                 .getPlan()
                 .getPerMinute())
         .isEqualTo(30);
+  }
+
+  @Test
+  void aRefusedMoveNeverSealsThoughItsCauseEndsAndTheLeaderChanges() {
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    seconds(2);
+    Call forbidden = z1.operator.move(JOB, "z2");
+    assertThat(forbidden.outcome()).isEqualTo(MoveReply.Outcome.FORBIDDEN);
+    network.cut("z1", "z3");
+    seconds(5);
+    Call aborted = z1.operator.move(JOB, "z3");
+    seconds(1);
+    z1.operator.abort(JOB).await();
+
+    z1.replaceLeader();
+    network.heal();
+    z2.operator.setPolicy(Policy.newBuilder()).await();
+    seconds(2);
+
+    assertThat(forbidden.again().outcome()).isEqualTo(MoveReply.Outcome.FORBIDDEN);
+    assertThat(aborted.again().outcome()).isEqualTo(MoveReply.Outcome.GAVE_UP);
+    assertThat(lineage()).isEqualTo("z1 CREATE");
+    moveAndWait(z1, z2);
+  }
+
+  @Test
+  void aWatcherHearsOfEachMoveOnceThroughChangesOfLeader() {
+    var jobs = new ArrayList<>(createJobs(z1, "us", 30, 5000));
+    jobs.add(JOB);
+    network.setRoundTrip("z1", "z2", 340);
+    z1.operator.drain(slowPlan("night").setPerMinute(300)).await();
+    var watch = WatchDrainRequest.newBuilder().setId("night");
+    var heard = new ArrayList<String>();
+    WatchDrainReply news;
+    do {
+      seconds(2);
+      z1.replaceLeader();
+      news = z1.operator.call(Request.newBuilder().setWatchDrain(watch)).await().getWatchDrain();
+      news.getDoneList().forEach(job -> heard.add(job.getJob()));
+      watch.setCursor(news.getCursor());
+    } while (news.getDrain().getState() == DrainInfo.State.RUNNING);
+
+    assertThat(heard).containsExactlyInAnyOrderElementsOf(jobs);
+    seconds(60);
+    assertThat(z1.operator.watchDrain("night").await().getWatchDrain().getDoneList())
+        .hasSameSizeAs(jobs);
   }
 }

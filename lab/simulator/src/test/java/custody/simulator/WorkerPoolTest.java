@@ -164,6 +164,19 @@ final class WorkerPoolTest extends Script {
   }
 
   @Test
+  void aDrainNamesAJobWhoseKindNoZoneRuns() {
+    List.of(z1, z2).forEach(zone -> replaceWorker(zone, it -> it.clearKinds().addKinds("other")));
+    worker(z3).leave();
+    seconds(3);
+
+    assertThat(awaitEnd(z1, drain(z1)).getLeftJobsList())
+        .singleElement()
+        .satisfies(left -> assertThat(left.getReason()).contains("has the kind"));
+    assertThat(holds(z1)).isTrue();
+    z1.addWorker();
+  }
+
+  @Test
   void aMoveWaitsUnsealedForAZoneWhoseWorkerIsAway() {
     worker(z2).leave();
     seconds(1);

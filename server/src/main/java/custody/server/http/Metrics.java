@@ -152,14 +152,12 @@ final class Metrics {
         "oldest_unsettled_seconds",
         "The age of the oldest such seal.",
         zone.getOldestUnsettledMs() / 1e3);
-    out.gauge(
-        "handoff_p50_seconds",
-        "Median handoff of the last thousand moves.",
-        zone.getHandoffP50Ms() / 1e3);
-    out.gauge(
-        "handoff_p99_seconds",
-        "p99 handoff of the last thousand moves.",
-        zone.getHandoffP99Ms() / 1e3);
+    if (zone.getHandoffP99Ms() > 0) {
+      out.gauge(
+          "handoff_p50_seconds", "Median handoff of recent moves.", zone.getHandoffP50Ms() / 1e3);
+      out.gauge(
+          "handoff_p99_seconds", "p99 handoff of recent moves.", zone.getHandoffP99Ms() / 1e3);
+    }
     out.flag("zone_closed", "1 if the zone takes no arrivals.", zone.getClosed());
     out.flag("sink_reachable", "1 if the zone reaches the sink directly.", zone.getSinkReachable());
     out.gauge("workers", "Workers attached.", zone.getWorkersCount());
