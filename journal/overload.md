@@ -115,10 +115,20 @@ change. They now refuse the newest, whose call really did change nothing. A newe
 room, since it may be the cure for a change that cannot finish.
 
 The client also needs to know when to stop sending. A bound on unanswered calls cannot tell it, since 50,000 moves
-rightly wait out a cut. So `Backlog` puts an empty request after every 1,024 calls, which the leader refuses on
+rightly wait out a cut. So `Unread` puts an empty request after every 1,024 calls, which the leader refuses on
 sight. With four of these unread, the oldest for 500 ms, the client sends no more: `exchange` is refused at once,
 and `call` waits its turn. A count alone would refuse a healthy zone at 30,000 a second after one short pause. A time
 alone would refuse every call during an election.
+
+That limit was for the whole stream, so 52,000 moves towards a dark zone got moves to a healthy one refused whenever the leader fell behind. Each mark now
+remembers how many calls to each destination went before it.
+
+| Who is held back while the leader is behind | Verdict |
+| --- | --- |
+| Each destination by marks of its own | A flood spread over 39 zones would leave 39 times as much unread |
+| Whoever holds more than is still free, as for bytes | A flood has overshot any limit by the time that its marks are late, and then nothing is free |
+| Whoever holds more than the average | Thirty quiet destinations pull the average below a healthy, busy one |
+| **Whoever holds at least half as much as the longest line** | Chosen. The longest line never grows, so an even flood is bounded too |
 
 ## Two hundred workers at one sink
 

@@ -10,15 +10,19 @@ import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.transport.Dialer;
+import custody.transport.Intake;
 import custody.transport.LeaderStream;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,6 +37,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>A stream loses nothing, so a call goes again only after a refusal, or on a new stream. A
  * second copy would add to an overload, and could take effect after the first was answered with a
  * no.
+ *
+ * <p>Every limit is for each destination, so that moves to a dark zone hold up no others.
  */
 final class Session implements LeaderStream.Handler<Replies> {
   private static final LeaderStream.Timing TIMING =
@@ -41,7 +47,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   private static final int BATCH_BYTES = 1 << 20;
   // Each call counts for this much beside its request, so one bound limits their number too.
   private static final int CALL_OVERHEAD_BYTES = 512;
-  private static final long MAX_PENDING_BYTES = 256 << 20;
+  private static final long MAX_PENDING_BYTES = 512 << 20;
   private static final long CROWDED_BYTES = 256 * CALL_OVERHEAD_BYTES;
   private static final long SWEEP_MILLIS = 50;
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
@@ -77,6 +83,10 @@ final class Session implements LeaderStream.Handler<Replies> {
       return place == Place.ON_STREAM || hasStrayCopy;
     }
 
+    String destination() {
+      return Unread.destination(request);
+    }
+
     int bytes() {
       return request.getSerializedSize() + CALL_OVERHEAD_BYTES;
     }
@@ -87,14 +97,14 @@ final class Session implements LeaderStream.Handler<Replies> {
   private final LeaderStream<Requests, Replies> stream;
   private final CompletableFuture<Boolean> firstConnected = new CompletableFuture<>();
   private final AtomicLong lastId = new AtomicLong();
-  private final AtomicLong pendingBytes = new AtomicLong();
+  private final Intake<String> room = new Intake<>(MAX_PENDING_BYTES);
   private final Queue<Call> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean admitting = new AtomicBoolean();
 
   private final Map<Long, Call> pending = new LinkedHashMap<>();
-  private final Deque<Call> unsent = new ArrayDeque<>();
+  private final Map<String, Deque<Call>> unsent = new HashMap<>();
   private final FailedDials failedDials = new FailedDials();
-  private Backlog backlog = new Backlog();
+  private Unread unread = new Unread();
   private boolean sweeping;
   private volatile boolean closed;
 
@@ -124,9 +134,8 @@ final class Session implements LeaderStream.Handler<Replies> {
               Status.Code.INVALID_ARGUMENT,
               "the request is over the limit of 16 MiB, and a job's state may be 4 MiB: send less"));
     }
-    if (pendingBytes.addAndGet(call.bytes()) > MAX_PENDING_BYTES) {
-      refuse(call);
-      return call.result;
+    if (!room.take(call.destination(), call.bytes())) {
+      return CompletableFuture.completedFuture(refusalOf(call));
     }
     submitted.add(call);
     if (!admitting.getAndSet(true)) {
@@ -145,7 +154,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   @Override
   public void onConnected() {
     failedDials.clear();
-    backlog = new Backlog();
+    unread = new Unread();
     for (Call call : pending.values()) {
       call.hasStrayCopy |= call.place == Place.ON_STREAM;
       enqueue(call);
@@ -158,9 +167,10 @@ final class Session implements LeaderStream.Handler<Replies> {
   public void onMessage(Replies replies) {
     long now = System.nanoTime();
     for (Reply reply : replies.getRepliesList()) {
-      backlog.onReply(reply, now);
       Call call = pending.get(reply.getId());
-      if (call != null && !backOff(call, reply)) {
+      if (reply.getId() == Unread.MARK.getId()) {
+        unread.onMarkRead(now);
+      } else if (call != null && !backOff(call, reply, now)) {
         pending.remove(reply.getId());
         answer(call, reply);
       }
@@ -179,7 +189,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   /** A caller with many calls open is after throughput, so its calls wait to share a message. */
   @SuppressWarnings("FutureReturnValueIgnored") // Admitting cannot fail.
   private void admitSoon() {
-    if (pendingBytes.get() < CROWDED_BYTES) {
+    if (MAX_PENDING_BYTES - room.freeBytes() < CROWDED_BYTES) {
       stream.executor().execute(this::admit);
     } else {
       dialer.scheduler().schedule(() -> stream.executor().execute(this::admit), 1, MILLISECONDS);
@@ -189,13 +199,15 @@ final class Session implements LeaderStream.Handler<Replies> {
   /** Brings what other threads have submitted onto the stream's thread. */
   private void admit() {
     admitting.set(false);
-    boolean isOverloaded = stream.address() != null && backlog.isLong(System.nanoTime());
+    long now = System.nanoTime();
     for (Call call; (call = submitted.poll()) != null; ) {
-      if (isOverloaded && !call.waitOutOverload) {
-        refuse(call);
+      if (!call.waitOutOverload
+          && stream.address() != null
+          && unread.isTooMuch(call.destination(), now)) {
+        answer(call, refusalOf(call));
       } else {
         pending.put(call.request.getId(), call);
-        unsent.add(call);
+        lineOf(call).add(call);
       }
     }
     if (closed) {
@@ -208,34 +220,56 @@ final class Session implements LeaderStream.Handler<Replies> {
   private void enqueue(Call call) {
     if (call.place != Place.QUEUED) {
       call.place = Place.QUEUED;
-      unsent.add(call);
+      lineOf(call).add(call);
     }
   }
 
-  /** Sends whatever is waiting, in as few messages as it fits, unless the leader is far behind. */
+  private Deque<Call> lineOf(Call call) {
+    return unsent.computeIfAbsent(call.destination(), _ -> new ArrayDeque<>());
+  }
+
+  /** Sends whatever may go, in as few messages as it fits. */
   private void flush() {
-    while (!unsent.isEmpty() && stream.address() != null && !backlog.isLong(System.nanoTime())) {
-      List<Call> batch = takeBatch();
-      var requests = Requests.newBuilder();
-      batch.forEach(call -> requests.addRequests(call.request));
-      Requests message = backlog.marked(requests);
-      if (!batch.isEmpty() && !stream.send(message)) {
-        batch.reversed().forEach(unsent::addFirst);
+    while (!unsent.isEmpty() && stream.address() != null) {
+      List<Call> batch = takeBatch(System.nanoTime());
+      if (batch.isEmpty()) {
         return;
       }
-      backlog.onSent(message, System.nanoTime());
+      var requests = Requests.newBuilder();
+      batch.forEach(call -> requests.addRequests(call.request));
+      Requests message = unread.marked(requests);
+      if (!stream.send(message)) {
+        batch.reversed().forEach(call -> lineOf(call).addFirst(call));
+        return;
+      }
+      unread.onSent(message, System.nanoTime());
       batch.forEach(call -> call.place = Place.ON_STREAM);
     }
   }
 
-  private List<Call> takeBatch() {
+  /** Takes calls in the order in which they were made, but for those that are held back. */
+  private List<Call> takeBatch(long now) {
+    var open =
+        new PriorityQueue<Deque<Call>>(
+            Comparator.comparingLong(line -> line.element().request.getId()));
+    unsent.forEach((destination, line) -> {
+      if (!unread.isTooMuch(destination, now)) {
+        open.add(line);
+      }
+    });
     var batch = new ArrayList<Call>();
     int bytes = 0;
-    while (!unsent.isEmpty() && batch.size() < BATCH_CALLS) {
-      if (!batch.isEmpty() && bytes + unsent.element().bytes() > BATCH_BYTES) {
+    while (!open.isEmpty() && batch.size() < BATCH_CALLS) {
+      Deque<Call> line = open.remove();
+      if (!batch.isEmpty() && bytes + line.element().bytes() > BATCH_BYTES) {
         break;
       }
-      Call call = unsent.remove();
+      Call call = line.remove();
+      if (line.isEmpty()) {
+        unsent.remove(call.destination());
+      } else {
+        open.add(line);
+      }
       if (!call.result.isDone()) {
         batch.add(call);
         bytes += call.bytes();
@@ -245,17 +279,19 @@ final class Session implements LeaderStream.Handler<Replies> {
   }
 
   /** Returns whether the reply only puts the call off, so that it will go again. */
-  private boolean backOff(Call call, Reply reply) {
+  private boolean backOff(Call call, Reply reply, long now) {
+    if (reply.getRefusal().getCode() != Refusal.Code.RESOURCE_EXHAUSTED) {
+      return false;
+    }
+    unread.onOverload(call.destination(), now);
     // While another copy may yet take effect, "this changed nothing" would be a lie.
-    if (reply.getRefusal().getCode() != Refusal.Code.RESOURCE_EXHAUSTED
-        || !(call.waitOutOverload || call.hasStrayCopy)) {
+    if (!call.waitOutOverload && !call.hasStrayCopy) {
       return false;
     }
     call.place = Place.BACKING_OFF;
     call.whyRefused = reply.getRefusal().getMessage();
     long backoff = FIRST_BACKOFF_NANOS << Math.min(call.overloads++, MAX_DOUBLINGS);
-    call.resendNanos =
-        System.nanoTime() + ThreadLocalRandom.current().nextLong(backoff / 2, backoff);
+    call.resendNanos = now + ThreadLocalRandom.current().nextLong(backoff / 2, backoff);
     return true;
   }
 
@@ -283,7 +319,8 @@ final class Session implements LeaderStream.Handler<Replies> {
         enqueue(call);
       }
     }
-    unsent.removeIf(call -> call.result.isDone());
+    unsent.values().forEach(line -> line.removeIf(call -> call.result.isDone()));
+    unsent.values().removeIf(Deque::isEmpty);
     flush();
     scheduleSweep();
   }
@@ -330,22 +367,20 @@ final class Session implements LeaderStream.Handler<Replies> {
   }
 
   private void answer(Call call, Reply reply) {
-    pendingBytes.addAndGet(-call.bytes());
+    room.giveBack(call.destination(), call.bytes());
     call.result.complete(reply);
   }
 
-  private void refuse(Call unsentCall) {
+  private Reply refusalOf(Call unsentCall) {
     var refusal =
         Refusal.newBuilder()
             .setCode(Refusal.Code.RESOURCE_EXHAUSTED)
             .setMessage("too many calls are waiting for " + site + "; try again shortly");
-    answer(
-        unsentCall,
-        Reply.newBuilder().setId(unsentCall.request.getId()).setRefusal(refusal).build());
+    return Reply.newBuilder().setId(unsentCall.request.getId()).setRefusal(refusal).build();
   }
 
   private void fail(Call call, Status.Code code, String message) {
-    pendingBytes.addAndGet(-call.bytes());
+    room.giveBack(call.destination(), call.bytes());
     call.result.completeExceptionally(
         call.mayTakeEffect()
             ? CustodyException.unanswered(code, message)

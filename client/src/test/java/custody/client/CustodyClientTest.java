@@ -198,6 +198,30 @@ class CustodyClientTest {
   }
 
   @Test
+  void butNotTheCallsForAnotherDestination() throws Exception {
+    flood(request -> request.hasMove() ? Reply.newBuilder() : null);
+    var heldBack = client.call("z01", INFO);
+
+    assertThat(await(client.exchange("z01", moveTo("z02", 0), LONG)).hasRefusal()).isFalse();
+    assertThat(await(client.call("z01", moveTo("z02", 0))).hasRefusal()).isFalse();
+    assertThat(heldBack).isNotDone();
+  }
+
+  @Test
+  void movesThatWaitForOneZoneLeaveTheClientRoomForOthers() {
+    var big = moveTo("z02", 8 << 20);
+    var calls = Stream.generate(() -> client.exchange("z01", big, LONG)).limit(70).toList();
+
+    assertThat(await(calls.getLast()).hasRefusal()).isTrue();
+    assertThat(client.exchange("z01", moveTo("z03", 8 << 20), LONG)).isNotDone();
+  }
+
+  private static Request moveTo(String zone, int reasonBytes) {
+    var move = MoveRequest.newBuilder().setTo(zone).setReason("x".repeat(reasonBytes));
+    return Request.newBuilder().setMove(move).build();
+  }
+
+  @Test
   void callsThatTheLeaderHasReadAreNoBacklog() throws Exception {
     var flood = flood(request -> request.hasGetJob() ? null : Reply.newBuilder());
     await(client.call("z01", INFO));

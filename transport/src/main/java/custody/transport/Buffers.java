@@ -1,5 +1,6 @@
 package custody.transport;
 
+import custody.api.Caller;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.netty.channel.Channel;
@@ -27,7 +28,7 @@ final class Buffers {
 
   private final long limitBytes;
   private final Connections connections;
-  private final Intake intake;
+  private final Intake<Caller> intake;
   private final Set<CallMeter> calls = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean dropping = new AtomicBoolean();
 
@@ -35,7 +36,7 @@ final class Buffers {
     this.limitBytes = limitBytes;
     this.connections = connections;
     // Well below the limit, so that single calls are refused before any connection is dropped.
-    this.intake = new Intake(limitBytes / 3);
+    this.intake = new Intake<>(limitBytes / 3);
   }
 
   ServerStreamTracer.Factory meters() {
@@ -61,7 +62,7 @@ final class Buffers {
     return socket;
   }
 
-  Intake intake() {
+  Intake<Caller> intake() {
     return intake;
   }
 

@@ -1,33 +1,38 @@
 package custody.transport;
 
-import custody.api.Caller;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds the requests of single calls, from their first byte until their answer. A caller may hold
- * as much as is still free: half of the whole if it is alone, and less as others take theirs.
+ * Bounds the bytes of unanswered calls. An owner may hold as much as is still free: half of the
+ * whole if it is alone, and less as others take theirs.
+ *
+ * @param <K> the owner: a caller, or a destination
  */
-final class Intake {
-  private final Map<Caller, Long> held = new HashMap<>();
+public final class Intake<K> {
+  private final Map<K, Long> held = new HashMap<>();
   private long freeBytes;
 
-  Intake(long totalBytes) {
+  public Intake(long totalBytes) {
     freeBytes = totalBytes;
   }
 
-  synchronized boolean take(Caller caller, long bytes) {
-    if (held.getOrDefault(caller, 0L) + bytes > freeBytes) {
+  public synchronized boolean take(K owner, long bytes) {
+    if (held.getOrDefault(owner, 0L) + bytes > freeBytes) {
       return false;
     }
-    giveBack(caller, -bytes);
+    giveBack(owner, -bytes);
     return true;
   }
 
-  synchronized void giveBack(Caller caller, long bytes) {
+  public synchronized long freeBytes() {
+    return freeBytes;
+  }
+
+  public synchronized void giveBack(K owner, long bytes) {
     freeBytes += bytes;
     held.compute(
-        caller,
+        owner,
         (_, old) -> {
           long left = (old == null ? 0 : old) - bytes;
           return left == 0 ? null : left;

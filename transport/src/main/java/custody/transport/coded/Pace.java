@@ -30,7 +30,7 @@ final class Pace {
   private static final long MOST_TRUST_US = 600_000_000;
   private static final long MOST_HOLD_US = 20_000_000;
 
-  private final Losses losses;
+  private final LossModel losses;
   private double rate = FIRST_RATE;
   private double step = 1;
   private double flightBytes = FIRST_FLIGHT_BYTES;
@@ -45,7 +45,7 @@ final class Pace {
   private Progress sampleStart = Progress.NONE;
   private long sampleQueueUs = Long.MAX_VALUE;
 
-  Pace(Losses losses) {
+  Pace(LossModel losses) {
     this.losses = losses;
   }
 

@@ -19,7 +19,7 @@ final class Path {
   /** How long urgent messages can make the others wait. */
   private static final long MOST_DEBT_US = 200_000;
 
-  final Losses losses = new Losses();
+  final LossModel losses = new LossModel();
 
   private final Pace pace = new Pace(losses);
   private final ArrayDeque<Sent> flight = new ArrayDeque<>();

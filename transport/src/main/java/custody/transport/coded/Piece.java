@@ -66,7 +66,7 @@ final class Piece {
     }
   }
 
-  Shard nextShard(Losses losses, double between) {
+  Shard nextShard(LossModel losses, double between) {
     int index = nextIndex++ % ReedSolomon.SHARDS;
     if (++sentInRound == needed) {
       roundShards = needed + losses.parityFor(needed, between);
@@ -85,7 +85,7 @@ final class Piece {
     return sentInRound >= roundShards;
   }
 
-  boolean needsRest(Losses losses) {
+  boolean needsRest(LossModel losses) {
     return sentInRound >= needed && losses.restsBefore(sentInRound - needed, needed);
   }
 

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
 
-class LossesTest {
+class LossModelTest {
   @Test
   void aNewLinkHasParityButShowsOnlyWhatItLost() {
-    var losses = new Losses();
+    var losses = new LossModel();
     losses.learn(100, 0, 0);
     assertThat(losses.parityFor(1, 0)).isPositive();
     assertThat(losses.measuredShare()).isZero();

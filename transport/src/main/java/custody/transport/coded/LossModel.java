@@ -1,7 +1,7 @@
 package custody.transport.coded;
 
 /** How a link loses datagrams, as a chain of two states, and the parity that this calls for. */
-final class Losses {
+final class LossModel {
   /** The chance that a piece needs a second trip. A move has four messages, and p99 to meet. */
   private static final double RISK = 0.0005;
 
