@@ -1,11 +1,17 @@
 package custody.cli.local;
 
+import custody.cli.Errors;
 import custody.cli.Failure;
 import custody.cli.HomeDirectory;
 import custody.cli.output.Output;
 import custody.drill.Directories;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
+import custody.replication.disk.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +40,7 @@ public final class DownCommand implements Runnable {
       cluster.stopAll();
     }
     if (delete) {
+      checkNoReplicaRuns();
       Directories.delete(home.directory());
     }
     output.say(
@@ -41,5 +48,17 @@ public final class DownCommand implements Runnable {
         "Stopped %d processes. %s"
             .formatted(
                 running, delete ? "The data is erased." : "`custody up` resumes from their data."));
+  }
+
+  /** A replica that was started by hand is not `up`'s to stop, and must not lose its disk. */
+  private void checkNoReplicaRuns() {
+    try (Stream<Path> locks =
+        Files.find(home.directory(), 4, (path, _) -> path.endsWith("data/lock"))) {
+      for (Path lock : locks.toList()) {
+        new DataDirectory(lock.resolveSibling("")).close();
+      }
+    } catch (IOException e) {
+      throw Failure.failed("Nothing was erased: %s", Errors.messageOf(e));
+    }
   }
 }
