@@ -28,6 +28,8 @@ A seed has about 38 records and 26 simulated seconds, and takes about 27 ms of a
 | A worker gave up on a stream and opened another. The first stream's opening message came late and displaced the second. The worker's heartbeats kept it alive, but it got no order again. | Reading. Once workers redialled in the simulator, `SETTLES` in 837 of 8,000 seeds | "Let a worker's live stream win back its place" |
 | The receiver skipped the look-up of a stored verdict when the job's row equalled an empty one. The relay fix above made such rows possible, and a late envelope then got a second verdict: a fork. | `ONE_CHAIN` in 15 of 12,000 seeds, a minute after that fix, with every script passing | "Remember a verdict even if the job's row is empty" |
 | The state of a disputed job stayed on disk for ever once the true branch arrived. | Reading, then a script | "Erase a disputed branch's state when another replaces it" |
+| A liar's branch made a zone seal epoch 9 twice. The first Seal's settlement shared an entry with the second Seal. The leader found moves by epoch, so it closed the new one and resent the old, whose state was erased. We had guessed that the two shared a state, and they did not. | `NO_CRASH` in seed 70054, one of 140,000 | "Let no lying peer crash or stall a zone" |
+| A peer that padded its bundles made an advance too big for the sink, which refused it for ever, with the honest jobs packed beside them. | Reading for the rest of that kind, then a script | The same commit |
 
 The fifth is the case for having a simulator: a fix that looked safe, in another class, broke the
 main promise. The fourth is the case against trusting one: it found nothing until it was taught the
@@ -61,6 +63,5 @@ epoch paid its step" reverted, `SETTLES` fails in 7 of 1,000 seeds.
 
 About 140,000 seeds ran on the move path of 0.3.0, and five failed. One blamed a sound job for its workers' deaths, and three made a payment up to ten minutes late; those are fixed.
 
-- **Seed 70054** throws in `EnvelopePacker.parcel`, which finds no stored state. A lying quorum has forked the job there. We guess that two of its transfers share one state, and that settling one erases it.
 - **`chaos --zones 3 --per-minute 120000 --seed 7109`,** with every process on 8 cores, left 24 transfers stalled for 30 to 35 s after their faults had healed. The median handoff was 1 s and p99 27 s, so the
   machine was overloaded, but promise 4 has no such exception. We have not found where they waited. The other twelve runs passed.

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.Certificate;
+import custody.api.Limits;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.core.log.Command;
@@ -33,6 +34,12 @@ public final class Advancer {
    * them to the sink at the same time as to this zone, and if they are late, the retry has them.
    */
   private static final int BACKLOG_JOBS = 64;
+
+  /**
+   * The sink would refuse a request that is too big, for all of its jobs. One job's records need
+   * this much only if a peer has padded them, and that job then stalls alone.
+   */
+  private static final int MAX_BYTES = Limits.REQUEST_BYTES / 3;
 
   /** Who hears what the sink says. */
   public interface Listener {
@@ -121,12 +128,17 @@ public final class Advancer {
   }
 
   private Outbox.@Nullable Letter<Due, Request, SinkLink.Said> pack(SequencedCollection<Due> line) {
+    return pack(line, Integer.MAX_VALUE);
+  }
+
+  private Outbox.@Nullable Letter<Due, Request, SinkLink.Said> pack(
+      SequencedCollection<Due> line, int mostJobs) {
     Certificate certificate = term.certifier().newest();
     if (certificate == null || line.getFirst().size() > certificate.getSize()) {
       return null;
     }
     var batch = new Batch(certificate, line.size() >= BACKLOG_JOBS);
-    while (!line.isEmpty() && batch.takes(line.getFirst())) {
+    while (!line.isEmpty() && batch.jobs.size() < mostJobs && batch.takes(line.getFirst())) {
       batch.add(line.removeFirst());
     }
     if (batch.jobs.isEmpty()) {
@@ -135,8 +147,14 @@ public final class Advancer {
     var advance =
         sink.emptyAdvance()
             .addAllBundles(term.state().archive().prove(certificate, batch.places.all));
-    return new Outbox.Letter<>(
-        Request.newBuilder().setAdvance(advance).build(), batch.jobs, batch::onReply);
+    Request request = Request.newBuilder().setAdvance(advance).build();
+    if (request.getSerializedSize() <= MAX_BYTES) {
+      return new Outbox.Letter<>(request, batch.jobs, batch::onReply);
+    } else if (batch.jobs.size() == 1) {
+      return null;
+    }
+    batch.jobs.reversed().forEach(line::addFirst);
+    return pack(line, batch.jobs.size() / 2);
   }
 
   private final class Batch {

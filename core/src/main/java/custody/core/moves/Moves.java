@@ -153,6 +153,16 @@ public final class Moves {
     return move;
   }
 
+  /** By the Seal's hash, since a peer that lies can make this zone seal one epoch twice. */
+  private @Nullable Move carrying(Head seal) {
+    Move move = byJob.get(seal.getJob());
+    while (move != null
+        && (move.transfer == null || !move.transfer.getSeal().getHash().equals(seal.getHash()))) {
+      move = move.earlier;
+    }
+    return move;
+  }
+
   /** Tells the listener, now or later, the outcome of this zone's Seal of that epoch. */
   public void follow(String job, long epoch, String to, Move.Listener listener) {
     Move move = sealed(job, epoch);
@@ -167,13 +177,13 @@ public final class Moves {
 
   /** Whether the transfer of this Seal is unsettled, though a certified Admit has been heard. */
   public boolean isAdmitted(Head seal) {
-    Move move = sealed(seal.getJob(), seal.getEpoch());
+    Move move = carrying(seal);
     return move != null && move.verdict == RecordType.ADMIT;
   }
 
   /** What an unsettled transfer waits for. */
   public String awaited(Transfer transfer) {
-    Move move = sealed(transfer.getSeal().getJob(), transfer.getSeal().getEpoch());
+    Move move = carrying(transfer.getSeal());
     Certificate certificate = term.certifier().newest();
     if (move == null || !move.awaitsVerdict()) {
       return "this zone's log";
@@ -312,7 +322,7 @@ public final class Moves {
   }
 
   private void onSettled(Transfer transfer) {
-    Move move = requireNonNull(sealed(transfer.getSeal().getJob(), transfer.getSeal().getEpoch()));
+    Move move = requireNonNull(carrying(transfer.getSeal()));
     move.transfer = null;
     move.state = null;
     move.run().route.release(move);

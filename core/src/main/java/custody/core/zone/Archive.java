@@ -32,14 +32,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The zone's history: its own records in a Merkle tree, and copies of its peers' with proofs. */
 public final class Archive {
-  private static final int CACHED_COPIED_RECORDS = 4096;
+  private static final int CACHED_COPY_BYTES = 1 << 20;
   private static final int LEAVES_IN_PAGE = 16;
 
   private final Store store;
   private final MerkleTree tree;
   private final Pages leaves;
   private final Lru<Long, OpenBundle> recentCopies =
-      new Lru<>(CACHED_COPIED_RECORDS, bundle -> bundle.records().size() + 8);
+      new Lru<>(CACHED_COPY_BYTES, open -> open.bundle().getSerializedSize());
   private long copies;
 
   Archive(Store store, ZoneRow row) {

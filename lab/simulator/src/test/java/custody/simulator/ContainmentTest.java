@@ -3,11 +3,13 @@ package custody.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.JobInfo;
+import custody.api.Limits;
 import custody.api.MoveReply;
 import custody.api.PeerAnswer;
 import custody.api.RecordType;
@@ -244,5 +246,57 @@ class ContainmentTest extends Script {
     z1.operator.abort(JOB);
 
     assertPaysIn(z1);
+  }
+
+  /** The settlement of a false branch's Seal shares an entry with a true Seal of the same epoch. */
+  @Test
+  void anEpochThatALiarHasTheZoneSealTwiceIsSettledTwice() {
+    world.lineages.expectForks();
+    var liar = new Forger("z3", z3.keys);
+    Head invented = z1.view().head(JOB).toBuilder().setHash(Hashes.sha256(LOOT)).build();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    Network.Tap envelopes = network.hold(packet -> packet.isEnvelope() && packet.goes("z2", "z3"));
+    z2.hearCall("z3", liar.envelope(liar.seal(invented, "z2", LOOT), LOOT));
+    until(() -> holds(z2));
+    z2.operator.move(JOB, "z3");
+    awaitPacket(envelopes);
+    Head falseSeal = z2.view().head(JOB);
+    advances.deliver();
+    awaitDispute(z2);
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    assertThat(z2.view().head(JOB).getEpoch()).isEqualTo(falseSeal.getEpoch());
+    seconds(2);
+
+    z2.hearAnswer("z3", liar.verdict(falseSeal, RecordType.ADMIT));
+    moveAndWait(z2, z1);
+
+    assertPaysIn(z1);
+    until(() -> !z2.view().isUnsettled(JOB));
+    assertThat(z2.store().rows().values()).noneMatch(PayingJob::hasStateIn);
+  }
+
+  @Test
+  void aPeerThatPadsItsEvidenceHoldsUpNoOtherJobsRecords() {
+    world.lineages.expectForks();
+    var liar = new Forger("z3", z3.keys);
+    var padding = UnknownFieldSet.Field.newBuilder();
+    padding.addLengthDelimited(ByteString.copyFrom(new byte[Limits.REQUEST_BYTES * 2 / 3]));
+    Network.Tap advances = network.hold(packet -> packet.isAdvance() && packet.from().equals("z2"));
+    for (String job : List.of("false-1", "false-2")) {
+      Head invented = z1.view().head(JOB).toBuilder().setJob(job).build();
+      var call = liar.envelope(liar.seal(invented, "z2", LOOT), LOOT).toBuilder();
+      call.getEnvelopesBuilder()
+          .getSealsBuilder()
+          .setUnknownFields(UnknownFieldSet.newBuilder().addField(99, padding.build()).build());
+      z2.hearCall("z3", call.build());
+      until(() -> z2.view().holds(job));
+    }
+    moveAndWait(z1, z2);
+
+    z2.replaceLeader();
+    advances.remove();
+
+    assertPaysIn(z2);
   }
 }

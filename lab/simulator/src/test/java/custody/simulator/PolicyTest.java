@@ -2,14 +2,18 @@ package custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Advert;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
 import custody.api.GetDrainReply;
+import custody.api.Limits;
 import custody.api.MoveReply;
 import custody.api.MoveReply.Outcome;
 import custody.api.Parcel;
 import custody.api.PeerAnswer;
+import custody.api.PeerCall;
 import custody.api.Policy;
 import custody.api.Pong;
 import custody.api.PreviewDrainRequest;
@@ -17,6 +21,7 @@ import custody.api.Refusal;
 import custody.api.Request;
 import custody.api.SetPolicyRequest;
 import custody.core.log.Command;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,39 @@ class PolicyTest extends Script {
     assertThat(reply.getOutcome()).isEqualTo(Outcome.RETURNED);
     assertThat(reply.getDetail()).isEqualTo("forbidden by the enter rule of z2's policy 1");
     assertThat(parcelsLoggedBy(z2)).isNotEmpty().noneMatch(Parcel::hasState);
+  }
+
+  /** The biggest state would enter the log in pieces. */
+  @ParameterizedTest
+  @ValueSource(ints = {PayingJob.SMALL, 200 << 10, Limits.STATE_BYTES})
+  void aStateSentBeforeTheRuleWasHeardIsNeitherLoggedNorStoredNorKeptInMemory(int bytes)
+      throws InvalidProtocolBufferException {
+    z1.operator.create("early", "eu", 20_000, PayingJob.FOR_EVER, bytes).await();
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call move = z1.operator.move("early", "z2");
+    awaitPacket(envelopes);
+    z2.operator.setPolicy(Policy.newBuilder().setEnter(ONLY_US)).await();
+
+    WeakReference<ByteString> arrived = deliverCopy(envelopes.packets().getFirst());
+    until(() -> z2.view().judgedEpoch("early") == 1);
+    seconds(1);
+    System.gc();
+    assertThat(arrived.get()).isNull();
+    envelopes.deliver();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+    assertThat(commandsLoggedBy(z2).map(Command::toByteString)).noneMatch(PayingJob::hasStateIn);
+    assertThat(z2.store().rows().values()).noneMatch(PayingJob::hasStateIn);
+  }
+
+  /** Returns the state in the copy, which only z2 has. */
+  private WeakReference<ByteString> deliverCopy(Packet envelope)
+      throws InvalidProtocolBufferException {
+    PeerCall copy = PeerCall.parseFrom(envelope.body().toByteArray());
+    ByteString state = copy.getEnvelopes().getParcels(0).getState();
+    assertThat(PayingJob.hasStateIn(state)).isTrue();
+    z2.hearCall("z1", copy);
+    return new WeakReference<>(state);
   }
 
   @Test
