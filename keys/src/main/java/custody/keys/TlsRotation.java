@@ -1,10 +1,16 @@
 package custody.keys;
 
+import static java.util.stream.Collectors.joining;
+
 import custody.api.Caller;
+import custody.api.ReplicaInfo;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.transport.Credentials;
 import custody.transport.Trust;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /** Replaces a site's TLS authority, checking before each step that it will lock nobody out. */
 public record TlsRotation(SiteChange change) {
@@ -17,12 +23,45 @@ public record TlsRotation(SiteChange change) {
     return Rotation.renewCertificates(change.directory());
   }
 
-  /** Drops the old authorities at every site, and returns the others. */
-  public List<String> finish() {
-    checkRenewed(Rotation.withoutOldAuthorities(change.directory()));
+  /**
+   * Drops the old authorities at every site, and returns the others.
+   *
+   * @param lockOutWorkers whether to go on while workers use an old certificate, as a thief's would
+   */
+  public List<String> finish(boolean lockOutWorkers) {
+    Site next = Rotation.withoutOldAuthorities(change.directory());
+    checkRenewed(next);
+    if (!lockOutWorkers && !Shards.isSink(next.getName())) {
+      change.sites().await(() -> workersAtRisk(next));
+    }
     Rotation.dropOldAuthorities(change.directory());
     change.tellItself();
     return change.tellOthers(List.of());
+  }
+
+  /** Every running worker calls the leader, so only its answer shows that there is none. */
+  private Optional<String> workersAtRisk(Site zone) {
+    List<ReplicaInfo> answers =
+        change.sites().askReplicas(zone).stream()
+            .map(RunningSites.Replica::info)
+            .filter(Objects::nonNull)
+            .toList();
+    String hosts =
+        answers.stream()
+            .flatMap(it -> it.getOutdatedWorkersList().stream())
+            .distinct()
+            .sorted()
+            .collect(joining(", "));
+    if (!hosts.isEmpty()) {
+      return Optional.of(
+          "workers at %s still use an old certificate, so nothing was revoked. Give them the federation file and a new tls.key and tls.crt, or add --lock-out-workers"
+              .formatted(hosts));
+    }
+    return answers.stream().anyMatch(it -> it.getRole() == ReplicaInfo.Role.LEADER)
+        ? Optional.empty()
+        : Optional.of(
+            "%1$s has no leader to ask about its workers, so nothing was revoked. See `custody status %1$s`"
+                .formatted(zone.getName()));
   }
 
   private void checkRenewed(Site next) {

@@ -2,6 +2,7 @@ package custody.keys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.Caller;
 import custody.api.Member;
@@ -39,7 +40,7 @@ class KilledChangesTest {
       SiteKeys.issue(sites.zone, Caller.Role.OPERATOR, "alice", stolen);
 
       sites.run(change -> new TlsRotation(change).begin(List.of()));
-      sites.run(change -> new TlsRotation(change).finish());
+      sites.run(change -> new TlsRotation(change).finish(false));
 
       assertThat(sites.known.values())
           .noneMatch(it -> Trust.of(it).accepts(Credentials.load(stolen)));
@@ -93,6 +94,24 @@ class KilledChangesTest {
         .withMessageContaining("no newer key");
   }
 
+  @Test
+  void nothingIsRevokedWhileAWorkerNeedsItOrNoLeaderCanSay() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    Path old = home.resolve("old");
+    SiteKeys.issue(sites.zone, Caller.Role.WORKER, "worker", old);
+    var rotation = new TlsRotation(new SiteChange(sites.zone, sites));
+    rotation.begin(List.of());
+
+    sites.said = sites.said.toBuilder().addOutdatedWorkers("10.0.0.7").build();
+    assertThatThrownBy(() -> rotation.finish(false)).hasMessageContaining("workers at 10.0.0.7");
+    sites.said = ReplicaInfo.getDefaultInstance();
+    assertThatThrownBy(() -> rotation.finish(false)).hasMessageContaining("no leader");
+    assertThat(sites.known.values()).allMatch(it -> Trust.of(it).accepts(Credentials.load(old)));
+
+    rotation.finish(true);
+    assertThat(sites.known.values()).noneMatch(it -> Trust.of(it).accepts(Credentials.load(old)));
+  }
+
   private void atEveryPoint(Consumer<FakeSites> story) {
     int point = 0;
     FakeSites sites;
@@ -111,6 +130,7 @@ class KilledChangesTest {
     final Path zone;
     final Map<String, Site> known = new HashMap<>();
     Roster roster;
+    ReplicaInfo said = ReplicaInfo.newBuilder().setRole(ReplicaInfo.Role.LEADER).build();
     boolean killed;
     private int pointsLeft;
 
@@ -198,7 +218,7 @@ class KilledChangesTest {
 
     private Replica answer(int number) {
       List<String> keys = SigningKeys.list(new SiteDirectory(zone).replica(number));
-      return new Replica(number, ReplicaInfo.newBuilder().addAllSigningKeys(keys).build(), "");
+      return new Replica(number, said.toBuilder().addAllSigningKeys(keys).build(), "");
     }
 
     @Override
@@ -208,7 +228,11 @@ class KilledChangesTest {
 
     @Override
     public void await(Supplier<Optional<String>> obstacle) {
-      assertThat(obstacle.get()).isEmpty();
+      obstacle
+          .get()
+          .ifPresent(why -> {
+            throw new ChangeException("%s", why);
+          });
     }
   }
 }

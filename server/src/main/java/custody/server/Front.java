@@ -11,12 +11,15 @@ import custody.replication.Replica;
 import custody.server.health.ReplicaReport;
 import custody.server.http.Backend;
 import custody.transport.Dialer;
+import custody.transport.Listener;
 import custody.transport.Protocol;
 import custody.transport.Trust;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The replica as callers see it: its calls, and its account of itself. Any thread may use it. */
 final class Front implements Backend {
@@ -27,6 +30,7 @@ final class Front implements Backend {
   private final Dialer dialer;
   private final Caller self;
   private final DiskUse disk;
+  private volatile @Nullable Listener listener;
 
   Front(int number, Path directory, Seat seat, Notary notary, Dialer dialer) {
     this.number = number;
@@ -36,6 +40,10 @@ final class Front implements Backend {
     this.dialer = dialer;
     this.self = dialer.credentials().caller();
     this.disk = new DiskUse(directory.resolve("data"));
+  }
+
+  void onListening(Listener started) {
+    listener = started;
   }
 
   @Override
@@ -77,6 +85,9 @@ final class Front implements Backend {
     var info = replica().toBuilder();
     seat.describeKnowledge(info);
     disk.describe(info);
+    Optional.ofNullable(listener)
+        .map(Listener::outdatedWorkers)
+        .ifPresent(info::addAllOutdatedWorkers);
     for (Trust.Expiry expiry : dialer.directory().trust().expiring(dialer.credentials())) {
       info.addExpiring(
           ExpiringCertificate.newBuilder()

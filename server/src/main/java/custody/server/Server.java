@@ -137,17 +137,16 @@ public final class Server implements AutoCloseable {
                         siblings));
     var front = new Front(member.getNumber(), config.directory(), seat, notary, dialer);
     try {
-      undo.push(
+      Listener listener =
           Listener.start(
-                  member.getAddress(),
-                  credentials,
-                  directory,
-                  new Services(site, seat, front::replicaInFull).all(),
-                  new Listener.Options(
-                      config.route(),
-                      loop.thread(),
-                      caller -> peers.accept(caller, seat.replica())))
-              ::close);
+              member.getAddress(),
+              credentials,
+              directory,
+              new Services(site, seat, front::replicaInFull).all(),
+              new Listener.Options(
+                  config.route(), loop.thread(), caller -> peers.accept(caller, seat.replica())));
+      undo.push(listener::close);
+      front.onListening(listener);
       undo.push(HttpFront.start(member.getAddress(), credentials, directory, front)::close);
     } finally {
       // First to close, since it needs the listener to hand over.

@@ -3,13 +3,17 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import custody.api.Caller;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -21,25 +25,26 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for a socket to close.
 final class Connections implements AutoCloseable {
   private static final int EXPIRY_CHECK_SECONDS = 30;
-  private static final int LOSS_CHECK_SECONDS = 3;
+  private static final int GLANCE_SECONDS = 3;
 
   private final Credentials credentials;
   private final Directory directory;
   private final Set<Channel> open = ConcurrentHashMap.newKeySet();
   private final Runnable review = this::reviewAll;
   private final Future<?> timer;
-  private final Future<?> lossTimer;
+  private final Future<?> glanceTimer;
+  private X509Certificate own;
 
   Connections(Credentials credentials, Directory directory) {
     this.credentials = credentials;
     this.directory = directory;
+    own = credentials.certificate();
     directory.watch(review);
     timer =
         Network.LOOPS.scheduleWithFixedDelay(
             review, EXPIRY_CHECK_SECONDS, EXPIRY_CHECK_SECONDS, SECONDS);
-    lossTimer =
-        Network.LOOPS.scheduleWithFixedDelay(
-            () -> open.forEach(LossyTcp::adapt), LOSS_CHECK_SECONDS, LOSS_CHECK_SECONDS, SECONDS);
+    glanceTimer =
+        Network.LOOPS.scheduleWithFixedDelay(this::glance, GLANCE_SECONDS, GLANCE_SECONDS, SECONDS);
   }
 
   Channel add(Channel socket) {
@@ -69,8 +74,43 @@ final class Connections implements AutoCloseable {
   public void close() {
     directory.unwatch(review);
     timer.cancel(false);
-    lossTimer.cancel(false);
+    glanceTimer.cancel(false);
     open.stream().filter(Channel::isRegistered).forEach(Connections::drop);
+  }
+
+  /** The addresses of its site's workers that are connected with an outdated certificate. */
+  List<String> outdatedWorkers() {
+    return open.stream()
+        .filter(this::isOutdatedWorker)
+        .map(socket -> (InetSocketAddress) socket.remoteAddress())
+        .filter(Objects::nonNull)
+        .map(InetSocketAddress::getHostString)
+        .distinct()
+        .toList();
+  }
+
+  private boolean isOutdatedWorker(Channel socket) {
+    var tls = socket.pipeline().get(SslHandler.class);
+    try {
+      return tls != null
+          && tls.handshakeFuture().isSuccess()
+          && directory.trust().isOutdatedWorker(tls.engine().getSession());
+    } catch (CertificateException _) {
+      // It is locked out already.
+      return false;
+    }
+  }
+
+  private void glance() {
+    open.forEach(LossyTcp::adapt);
+    if (isWorker() && !own.equals(credentials.certificate())) {
+      own = credentials.certificate();
+      reviewAll();
+    }
+  }
+
+  private boolean isWorker() {
+    return credentials.caller().role() == Caller.Role.WORKER;
   }
 
   private void reviewAll() {
@@ -90,7 +130,7 @@ final class Connections implements AutoCloseable {
   private void review(Channel socket, @Nullable SSLEngine tls) {
     try {
       if (tls != null && socket.isActive()) {
-        directory.trust().identify(tls.getSession());
+        directory.trust().identifyForRaft(tls.getSession());
         checkOwn(tls.getSession().getLocalCertificates());
       }
     } catch (CertificateException e) {
@@ -99,13 +139,17 @@ final class Connections implements AutoCloseable {
     }
   }
 
-  /** The far end would go on warning of a certificate that has been renewed. */
+  /**
+   * The far end would go on warning of a certificate that has been renewed, or waiting to revoke a
+   * worker's. One whose federation file lacks the new authority could not dial again, so it stays.
+   */
   private void checkOwn(Certificate @Nullable [] shown) throws CertificateException {
     if (shown != null
         && shown.length > 0
         && shown[0] instanceof X509Certificate old
-        && Trust.expiresSoon(old)
-        && !old.equals(credentials.certificate())) {
+        && (Trust.expiresSoon(old) || isWorker())
+        && !old.equals(credentials.certificate())
+        && directory.trust().accepts(credentials)) {
       throw new CertificateException(
           "its certificate of " + credentials.caller() + " has been renewed");
     }

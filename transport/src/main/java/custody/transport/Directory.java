@@ -24,7 +24,7 @@ public final class Directory {
     this(federation, null);
   }
 
-  /** For a replica of that site, if there is one. It refuses other sites' removed replicas. */
+  /** For a replica of that site, if there is one. Raft then judges that site's removed ones. */
   public Directory(Federation federation, @Nullable String ownSite) {
     Shards.sitesIn(federation).forEach(this::put);
     trust = new Trust(sites::get, ownSite);

@@ -211,6 +211,11 @@ public final class Listener implements AutoCloseable {
         failure);
   }
 
+  /** Where its site's workers call from, whose certificates are not from the newest authority. */
+  public List<String> outdatedWorkers() {
+    return connections.outdatedWorkers();
+  }
+
   public int port() {
     return server.getPort();
   }

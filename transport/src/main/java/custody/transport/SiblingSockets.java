@@ -155,7 +155,7 @@ final class SiblingSockets {
       public void userEventTriggered(ChannelHandlerContext own, Object event)
           throws CertificateException {
         if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess()) {
-          ChannelHandler handler = siblings.apply(trust.identify(tls.engine().getSession()));
+          ChannelHandler handler = siblings.apply(trust.identifyForRaft(tls.engine().getSession()));
           if (handler == null) {
             own.close();
           } else {

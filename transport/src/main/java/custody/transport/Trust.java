@@ -1,5 +1,6 @@
 package custody.transport;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.cache.Cache;
@@ -76,16 +77,35 @@ public final class Trust {
 
   /** Who is at the far end of the session, if they are still trusted now. */
   public Caller identify(SSLSession session) throws CertificateException {
+    return identify(certificateOf(session), null);
+  }
+
+  /**
+   * The same, but takes a removed replica of this replica's own site too. It must hand over and be
+   * told of its removal, so Raft is its judge.
+   */
+  Caller identifyForRaft(SSLSession session) throws CertificateException {
+    return identify(certificateOf(session), ownSite);
+  }
+
+  /** Whether it is a worker of this replica's site, whom only an older authority vouches for. */
+  boolean isOutdatedWorker(SSLSession session) throws CertificateException {
+    Caller caller = identify(session);
+    if (caller.role() != Caller.Role.WORKER || !caller.site().equals(ownSite)) {
+      return false;
+    }
     try {
-      return identify((X509Certificate) session.getPeerCertificates()[0]);
-    } catch (SSLPeerUnverifiedException e) {
-      throw new CertificateException("no certificate was presented", e);
+      var listed = Pem.certificates(requireNonNull(sites.apply(caller.site())).getTlsAuthority());
+      checkIssuer(certificateOf(session), caller, Pem.of(listed.getLast()));
+      return false;
+    } catch (GeneralSecurityException _) {
+      return true;
     }
   }
 
   /** Throws unless the sites that share this view will believe these credentials. */
   public void check(Credentials credentials) throws CertificateException {
-    identify(credentials.certificate());
+    identify(credentials.certificate(), null);
   }
 
   /** What is due to be renewed: these credentials, and their site's that were seen just now. */
@@ -110,7 +130,7 @@ public final class Trust {
     return new Manager(null, null);
   }
 
-  /** For a client: accepts only that site's replicas, whatever their host names. */
+  /** For a client: accepts only that site's present replicas, whatever their host names. */
   public X509ExtendedTrustManager ofReplicas(String site) {
     return new Manager(site, null);
   }
@@ -120,7 +140,16 @@ public final class Trust {
     return new Manager(site, name);
   }
 
-  private Caller identify(X509Certificate certificate) throws CertificateException {
+  private static X509Certificate certificateOf(SSLSession session) throws CertificateException {
+    try {
+      return (X509Certificate) session.getPeerCertificates()[0];
+    } catch (SSLPeerUnverifiedException e) {
+      throw new CertificateException("no certificate was presented", e);
+    }
+  }
+
+  private Caller identify(X509Certificate certificate, @Nullable String judgedByRaft)
+      throws CertificateException {
     var caller = Subjects.claimedBy(certificate);
     var site = sites.apply(caller.site());
     if (site == null) {
@@ -131,18 +160,12 @@ public final class Trust {
       throw new CertificateException(
           "the certificate of %s is from a zone that is written off".formatted(caller));
     }
-    // A replica that is being removed still serves its own site and its clients, until it hands
-    // over.
-    if (ownSite != null && !ownSite.equals(caller.site()) && isRemoved(caller, site)) {
+    if (!caller.site().equals(judgedByRaft) && isRemoved(caller, site)) {
       throw new CertificateException(
-          "the certificate of %s is of a replica that was removed".formatted(caller));
+          "%s was removed, and is not a present member of its site: stop it".formatted(caller));
     }
     checkDates(certificate, caller);
-    var issued = new Issued(ByteString.copyFrom(certificate.getEncoded()), site.getTlsAuthority());
-    if (verified.getIfPresent(issued) == null) {
-      checkIssuer(certificate, caller, issued.authorities());
-      verified.put(issued, true);
-    }
+    checkIssuer(certificate, caller, site.getTlsAuthority());
     noteIfExpiring(certificate, caller);
     return caller;
   }
@@ -186,8 +209,12 @@ public final class Trust {
     return certificate.getNotAfter().toInstant().isBefore(Instant.now().plus(RENEW_WITHIN));
   }
 
-  private static void checkIssuer(X509Certificate certificate, Caller caller, String authorities)
+  private void checkIssuer(X509Certificate certificate, Caller caller, String authorities)
       throws CertificateException {
+    var issued = new Issued(ByteString.copyFrom(certificate.getEncoded()), authorities);
+    if (verified.getIfPresent(issued) != null) {
+      return;
+    }
     try {
       var anchors = Pem.certificates(authorities).stream().map(ca -> new TrustAnchor(ca, null));
       var parameters = new PKIXParameters(anchors.collect(toSet()));
@@ -195,6 +222,7 @@ public final class Trust {
       parameters.setSigProvider(signatureProvider);
       var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate));
       CertPathValidator.getInstance("PKIX").validate(path, parameters);
+      verified.put(issued, true);
     } catch (GeneralSecurityException e) {
       throw new CertificateException(
           ("the certificate of %s is not from an authority that the federation lists for %s:"
@@ -217,7 +245,7 @@ public final class Trust {
     public void checkClientTrusted(X509Certificate[] chain, String type)
         throws CertificateException {
       try {
-        identify(chain[0]);
+        identify(chain[0], ownSite);
       } catch (CertificateException e) {
         Denials.log(String.valueOf(e.getMessage()));
         throw e;
@@ -239,7 +267,7 @@ public final class Trust {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type)
         throws CertificateException {
-      var server = identify(chain[0]);
+      var server = identify(chain[0], name == null ? null : ownSite);
       if (server.role() != Caller.Role.PEER || !server.site().equals(dialled)) {
         throw new CertificateException(
             "%s answered, and is not a replica of %s: check the addresses in the federation file"

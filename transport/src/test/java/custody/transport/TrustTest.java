@@ -14,8 +14,11 @@ import java.security.cert.CertificateNotYetValidException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TrustTest {
   private static final Caller WORKER = new Caller("z01", Caller.Role.WORKER, "worker");
@@ -83,8 +86,73 @@ class TrustTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"z01/operator", "z01/worker", "z01/replica-1", "z02/replica-1"})
+  void nobodyIsServedByARemovedReplica(String holder, @TempDir Path keys) throws Exception {
+    try (var fixture = new Fixture(keys)) {
+      fixture.startReplica(3);
+      Credentials caller = fixture.credentials(holder);
+      boolean isReplica = caller.caller().role() == Caller.Role.PEER;
+      var known =
+          new Directory(
+              FederationFile.of(fixture.sites), isReplica ? caller.caller().site() : null);
+      Dialer dialer = fixture.keep(new Dialer(caller, known, Route.DIRECT));
+      var channel = dialer.dial("z01", fixture.leader);
+      var open = SessionGrpc.newBlockingV2Stub(channel).withDeadlineAfter(60, SECONDS).open();
+      open.read();
+
+      Site site = fixture.sites.getFirst();
+      known.learn(site.toBuilder().removeReplicas(2).setHighestNumber(3).setVersion(2).build());
+
+      assertThatThrownBy(() -> Fixture.firstReply(dialer.dial("z01", fixture.leader)))
+          .hasStackTraceContaining("was removed");
+      if (!holder.equals("z01/replica-1")) {
+        assertThatThrownBy(open::read).hasMessageContaining("UNAVAILABLE");
+      }
+      channel.shutdownNow();
+    }
+  }
+
   @Test
-  void aRemovedReplicaIsRefusedByOtherSitesAndANewcomerIsNot(@TempDir Path keys) throws Exception {
+  void aReplicaNamesAWorkerThatStillUsesAnOlderAuthority(@TempDir Path keys) throws Exception {
+    try (var fixture = new Fixture(keys)) {
+      var own = new Directory(FederationFile.of(fixture.sites), "z01");
+      Listener replica =
+          fixture.keep(
+              Listener.start(
+                  fixture.leader,
+                  fixture.credentials("z01/replica-3"),
+                  own,
+                  List.of(fixture.echo(fixture.leader).bindService())));
+      Dialer worker = fixture.dialer("z01/worker", Route.DIRECT);
+      var channel = worker.dial("z01", fixture.leader);
+      var old = SessionGrpc.newBlockingV2Stub(channel).withDeadlineAfter(60, SECONDS).open();
+      old.read();
+      assertThat(replica.outdatedWorkers()).isEmpty();
+
+      var next = new Issuer();
+      Site site = fixture.sites.getFirst();
+      Site both =
+          site.toBuilder()
+              .setVersion(2)
+              .setTlsAuthority(site.getTlsAuthority() + next.pem())
+              .build();
+      own.learn(both);
+      fixture.directory.learn(both);
+      assertThat(replica.outdatedWorkers()).hasSize(1);
+
+      fixture.issue(next, WORKER);
+      assertThatThrownBy(old::read).hasMessageContaining("UNAVAILABLE");
+      channel.shutdownNow();
+      channel = worker.dial("z01", fixture.leader);
+      SessionGrpc.newBlockingV2Stub(channel).withDeadlineAfter(60, SECONDS).open().read();
+      assertThat(replica.outdatedWorkers()).isEmpty();
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
+  void aRemovedReplicaIsRefusedAndANewcomerIsNot(@TempDir Path keys) throws Exception {
     try (var fixture = new Fixture(keys)) {
       Site site = fixture.sites.getFirst();
       var other = new Directory(FederationFile.of(fixture.sites), "z02");
@@ -102,7 +170,7 @@ class TrustTest {
       other.learn(afterThird);
       own.learn(afterThird);
       assertThatThrownBy(() -> other.trust().check(third)).hasMessageContaining("was removed");
-      own.trust().check(third);
+      assertThatThrownBy(() -> own.trust().check(third)).hasMessageContaining("was removed");
     }
   }
 }

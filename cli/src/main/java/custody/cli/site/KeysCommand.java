@@ -202,8 +202,14 @@ public final class KeysCommand {
   @Command(
       name = "revoke-old-tls",
       description = "Revoke every certificate from before `keys rotate-tls`.")
-  void revokeOldTls(@Mixin OwnSite own) {
-    Announcement told = own.toldTo(own.change(change -> new TlsRotation(change).finish()));
+  void revokeOldTls(
+      @Mixin OwnSite own,
+      @Option(
+              names = "--lock-out-workers",
+              description = "Do not wait for running workers to use their new certificates.")
+          boolean lockOutWorkers) {
+    Announcement told =
+        own.toldTo(own.change(change -> new TlsRotation(change).finish(lockOutWorkers)));
     own.output.say(
         told,
         "Every certificate of %s from before its last `keys rotate-tls` is revoked. %s"

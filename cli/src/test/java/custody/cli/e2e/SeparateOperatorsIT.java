@@ -86,6 +86,11 @@ class SeparateOperatorsIT {
     as("west", "keys", "revoke-old-tls", "west").exits(1).says("still has its old certificate");
     as("west", "keys", "issue", "west", "worker", "worker").exits(0);
     for (String part : List.of("replica-1", "replica-2", "replica-3", "worker")) {
+      if (part.equals("worker")) {
+        as("west", "keys", "revoke-old-tls", "west", "--timeout=10s")
+            .exits(1)
+            .says("still use an old certificate");
+      }
       for (String file : List.of("tls.key", "tls.crt")) {
         Files.move(
             keys("west").resolve(part).resolve(file),

@@ -139,6 +139,7 @@ final class WorkerLoop {
     if (nowMs >= statusAtMs) {
       status = core.status(nowMs);
       statusAtMs = nowMs + STATUS_EVERY_MS;
+      federation.refresh();
     }
     output.ready().forEach(ready -> Starts.log(ready.job(), ready.epoch()));
     unsent.addAll(output.toZone());
