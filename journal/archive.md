@@ -28,8 +28,8 @@ The path is a setting of the replicas and not an argument, so an operator's cert
 4. Log the file.
 5. Log the freeing, 4,096 payments an entry, since each of 0.2.0's has its own row. Applying it frees nothing past the last logged file.
 
-A crash before step 4 leaves a file that nothing names. It is not deleted: after a restore from a backup, such a file may be the only trace of real payments.
-For the same reason a name includes the hash of the contents, so no sink can replace another's file.
+A crash before step 4 used to leave a file that nothing named, since the next call ended its file elsewhere. Deleting such files was turned down: after a restore from a backup, one may be the only trace of real payments.
+Now the file's last sequence is logged before step 2, and the next call writes the same file again. Drafts are deleted after each file. A name includes the hash of the contents, so no sink can replace another's file.
 
 Files are zips, because the JDK has them, they can be read a block at a time, and they will still open in thirty years. `ZipFile` does not check an entry's CRC,
 and a CRC would not expose the wrong file, so the hashes are in the replicas: about 40 bytes for 1,000 payments.

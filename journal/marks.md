@@ -30,6 +30,25 @@ These were settled by reasoning and by the model of R14. Only the chosen ones we
 - **The audit cannot compare epochs.** A zone commits before the sink hears, so being ahead is normal. It shows each zone's logged mark to the shard instead,
   which also works while that zone is cut off from the sink.
 
+## Narrowing the window
+
+Nobody inside a restored shard can know, so the question is who may write before a witness gets through. A worker that paid a lost step shows its own mark. That left new workers, which raced their zone's probe.
+
+| Option | Verdict |
+| --- | --- |
+| After a cold start, pay nothing until every zone has shown its mark | One dead zone would stop all payments. With a time limit, it delays every such start and protects only until the limit |
+| Refuse a worker that has no mark | Workers of 0.2.0 have none, and a zone that is cut off from the sink could start no worker |
+| **A zone gives its marks to its workers,** with its first orders after each inventory | Chosen. It waits for nothing |
+| Workers give theirs to the zone too | It would cover a zone that was cut off from the sink for the whole lost time. But a mark from a worker is hearsay, and one confused worker would shut out the rest |
+
+Two faults showed when the runbook's way back was made a test.
+
+- **Marks named every entry, elections included.** A restored shard that had decided nothing could still give a new worker a mark that the true data lacked. That mark then halted the true data, for good.
+  A mark now names the last entry that changed a job or wrote off a zone.
+- **Putting back a majority's data was not enough.** The third replica has the highest term, so R11 makes its log the floor, and it spreads the halt over the true data. `RestoredSinkIT`, with that replica left as it was, never paid again. The runbook now empties it.
+
+A worker whose mark the shard never gave was told to try again, which it took for a busy sink, so it kept its jobs. It now gets a plain refusal, reports the shard as unreachable, and loses them to another worker.
+
 ## Left out
 
 No command lifts a halt. Zones do not send confirmed records again, so a shard that went on would leave those jobs behind for ever, and pay the others' steps twice.

@@ -38,10 +38,19 @@ let lastRequestId = 0;
 /** The sink's objection to a step. Its text holds nothing of the state. */
 class Refused extends Error {}
 
+/**
+ * @param {number} shard
+ * @param {T.Mark} mark
+ */
+function keep(shard, mark) {
+  if (mark.position > (marks[shard]?.position ?? 0)) marks[shard] = mark;
+}
+
 /** @param {T.WorkerOrders} orders */
-function obey({ term, sequence, orders, sendInventory }) {
+function obey({ term, sequence, orders, sendInventory, marks: ofZone }) {
   if (term < newest.term || (term === newest.term && sequence <= newest.sequence)) return;
   newest = { term, sequence };
+  for (const [shard, mark] of ofZone.entries()) keep(shard, mark);
   for (const order of orders) {
     if (order.start) start(order.start);
     if (order.stop) stop(order.stop);
@@ -151,7 +160,7 @@ async function write(run, step) {
  */
 function takeReplies(shard, { replies }) {
   for (const { id, mark, write, refusal } of replies) {
-    if (mark && mark.position > (marks[shard]?.position ?? 0)) marks[shard] = mark;
+    if (mark) keep(shard, mark);
     if (write) awaitingReply.get(id)?.(write.results[0]);
     if (refusal) console.error(`the sink refused a payment, which will wait: ${refusal.message}`);
   }

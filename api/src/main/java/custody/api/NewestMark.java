@@ -9,7 +9,8 @@ public final class NewestMark {
   }
 
   /**
-   * Keeps it if it is newer. It must have come from the shard itself, on the present connection.
+   * Keeps it if it is newer. It must have come from the shard itself, on the present connection, or
+   * to a worker from its own zone.
    */
   public void hear(Mark heard) {
     if (heard.getPosition() > mark.getPosition()) {

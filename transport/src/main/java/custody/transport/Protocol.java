@@ -28,10 +28,10 @@ import org.slf4j.LoggerFactory;
  * whether it can work with the older. Clients and workers state none.
  */
 public final class Protocol {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** Releases up to 0.2.0 state nothing, which counts as 0. */
-  private static final int OLDEST = 1;
+  private static final int OLDEST = 2;
 
   private static final Metadata.Key<String> HEADER =
       Metadata.Key.of("custody-protocol", Metadata.ASCII_STRING_MARSHALLER);

@@ -1,6 +1,7 @@
 package custody.client.worker;
 
 import custody.api.Limits;
+import custody.api.Mark;
 import custody.api.NewestMark;
 import custody.api.Refusal;
 import custody.api.Reply;
@@ -101,6 +102,10 @@ final class SinkWrites {
     if (run.phase == Run.Phase.PAYING) {
       lineOf(run).queued.remove(run);
     }
+  }
+
+  void hear(Mark ofZone) {
+    mark.hear(ofZone);
   }
 
   void onConnected() {

@@ -131,6 +131,9 @@ public final class WorkerCore {
     }
     term = orders.getTerm();
     sequence = orders.getSequence();
+    for (int shard = 0; shard < Math.min(orders.getMarksCount(), sinks.size()); shard++) {
+      sinks.get(shard).hear(orders.getMarks(shard));
+    }
     for (Order order : orders.getOrdersList()) {
       switch (order.getOrderCase()) {
         case START -> start(order.getStart(), nowMs);

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import custody.api.GetHeadsRequest;
 import custody.api.Limits;
+import custody.api.Mark;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.core.peers.SinkLink;
@@ -25,6 +26,11 @@ record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
   @Override
   public long waitMs(String job, long dueMs) {
     return sink.waitMs(job, dueMs);
+  }
+
+  @Override
+  public List<Mark> marks() {
+    return sink.all().stream().map(SinkLink::mark).toList();
   }
 
   @Override

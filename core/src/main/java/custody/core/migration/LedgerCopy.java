@@ -2,6 +2,7 @@ package custody.core.migration;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.api.SinkInfo;
@@ -18,6 +19,7 @@ import custody.core.rows.TrustRow;
 import custody.core.sink.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ public final class LedgerCopy {
 
   private final Store store;
   private final Trust trust;
-  private final Ledger ledger;
+  private final Supplier<Ledger> ledger;
   private @Nullable LedgerMark floor;
   private List<TrustRow> copiedSites = List.of();
 
@@ -40,14 +42,16 @@ public final class LedgerCopy {
     var sites = new ArrayList<TrustRow>();
     store.forEach(Key.of(SITES), TrustRow.parser(), (_, row) -> sites.add(row));
     trust = new Trust(sites, row -> store.put(Key.of(SITES, row.getSite().getName()), row));
+    // Most sinks never copy, and a ledger has a big cache.
     ledger =
-        new Ledger(store, cacheBytes) {
-          // The sink starts while the last entry is being applied, when no rows may be scanned.
-          @Override
-          public List<TrustRow> trust() {
-            return copiedSites;
-          }
-        };
+        Suppliers.memoize(() ->
+            new Ledger(store, cacheBytes) {
+              // The sink starts while the last entry is being applied, when no rows may be scanned.
+              @Override
+              public List<TrustRow> trust() {
+                return copiedSites;
+              }
+            });
   }
 
   public boolean isUnfinished() {
@@ -69,7 +73,7 @@ public final class LedgerCopy {
 
   /** What has been copied so far. */
   public Ledger ledger() {
-    return ledger;
+    return ledger.get();
   }
 
   public void apply(Committed entry) {
@@ -87,23 +91,23 @@ public final class LedgerCopy {
 
   private void add(CopiedRows rows) {
     for (Payment payment : rows.getPaymentsList()) {
-      ledger.addPayment(payment);
-      ledger.putJob(CopyCheck.jobAfter(payment));
+      ledger().addPayment(payment);
+      ledger().putJob(CopyCheck.jobAfter(payment));
     }
     if (rows.getPaymentsCount() > 0) {
       long last = rows.getPaymentsList().getLast().getSequence();
-      ledger.putTotals(SinkInfo.newBuilder().setPayments(last).build());
+      ledger().putTotals(SinkInfo.newBuilder().setPayments(last).build());
     }
     for (SinkJob job : rows.getJobsList()) {
-      ledger.putJob(job);
+      ledger().putJob(job);
     }
     for (CopiedHash row : rows.getHashesList()) {
       Format1Ledger.putRecordHash(store, row.getJob(), row.getPosition(), row.getHash());
     }
     if (rows.hasTotals()) {
-      ledger.putTotals(rows.getTotals());
+      ledger().putTotals(rows.getTotals());
       copiedSites = rows.getSitesList();
-      copiedSites.forEach(ledger::putTrust);
+      copiedSites.forEach(ledger()::putTrust);
       trust.sites().forEach(site -> store.delete(Key.of(SITES, site.getName())));
       store.delete(FLOOR);
       floor = null;

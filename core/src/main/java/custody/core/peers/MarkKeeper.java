@@ -27,6 +27,10 @@ final class MarkKeeper {
     loggedMs = term.nowMs();
   }
 
+  Mark newest() {
+    return newest.get();
+  }
+
   Request showIn(Request.Builder request) {
     return newest.showIn(request.clearMark()).build();
   }

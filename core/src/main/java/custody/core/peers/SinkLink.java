@@ -1,6 +1,7 @@
 package custody.core.peers;
 
 import custody.api.AdvanceRequest;
+import custody.api.Mark;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
@@ -72,6 +73,10 @@ public final class SinkLink {
 
   public int shard() {
     return shard;
+  }
+
+  public Mark mark() {
+    return marks.newest();
   }
 
   public Pulse pulse() {

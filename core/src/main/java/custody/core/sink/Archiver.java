@@ -20,9 +20,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves one file of the oldest payments to the archive for each call: writes it, logs it, and then
- * frees its rows. A call that a crash cut short leaves at most a file that the log never names, or
- * rows that the next call frees.
+ * Moves one file of the oldest payments to the archive for each call: logs where it ends, writes
+ * it, logs it, and then frees its rows. After a crash the next call writes the very same file, so
+ * none is left that the log never names.
  */
 final class Archiver {
   /** A file is gathered in memory. */
@@ -79,7 +79,7 @@ final class Archiver {
     if (call != null && call.next == null) {
       gatherBlock(call);
       if (call.next != null) {
-        write(call);
+        plan(call);
       }
       host.askForTurn();
     }
@@ -91,8 +91,8 @@ final class Archiver {
     var block = ListPaymentsReply.newBuilder();
     long lastDelivered = delivered.getAsLong();
     for (Payment payment : page.getPaymentsList()) {
-      if (payment.getTimeMs() >= current.beforeMs || payment.getSequence() > lastDelivered) {
-        current.next = payment.getTimeMs() >= current.beforeMs ? Next.NOTHING : Next.UNDELIVERED;
+      current.next = endBefore(payment, current.beforeMs, lastDelivered);
+      if (current.next != null) {
         break;
       }
       block.addPayments(payment);
@@ -109,11 +109,28 @@ final class Archiver {
     }
   }
 
-  private void write(Call current) {
+  /** What is left if the file must end before this payment, or null if it belongs in it. */
+  private @Nullable Next endBefore(Payment payment, long beforeMs, long lastDelivered) {
+    long planned = ledger.payments().planned();
+    if (planned > 0) {
+      return payment.getSequence() > planned ? Next.MORE : null;
+    }
+    if (payment.getTimeMs() >= beforeMs) {
+      return Next.NOTHING;
+    }
+    return payment.getSequence() > lastDelivered ? Next.UNDELIVERED : null;
+  }
+
+  private void plan(Call current) {
     if (current.blocks.isEmpty()) {
       free(current);
-      return;
+    } else {
+      proposals.submit(
+          Command.newBuilder().setPlanArchiveFile(current.file.getLast()), _ -> write(current));
     }
+  }
+
+  private void write(Call current) {
     ArchiveFile file = current.file.build();
     files.write(
         file,

@@ -58,10 +58,14 @@ public final class History {
     }
   }
 
-  /** Only once it {@link #hasBegun}. */
+  /**
+   * Of the last entry that decided something, and only once it {@link #hasBegun}. So a restored
+   * shard that has only held elections gives no mark that would halt the true data.
+   */
   Mark newest() {
     if (newest == null) {
-      var mark = Mark.newBuilder().setPosition(end.getPosition()).setHash(end.getHash());
+      long position = end.getPosition() - end.getIdle();
+      var mark = Mark.newBuilder().setPosition(position).setHash(hashes.get(position - 1));
       newest = mark.setTag(tag(mark.build())).build();
     }
     return newest;
@@ -88,9 +92,10 @@ public final class History {
   }
 
   /** Call once the entry's commands have been applied. */
-  void add(Committed entry) {
+  void add(Committed entry, boolean decided) {
     if (hasBegun()) {
-      end.setPosition(end.getPosition() + 1)
+      end.setIdle(decided || end.getPosition() == 0 ? 0 : end.getIdle() + 1)
+          .setPosition(end.getPosition() + 1)
           .setHash(Hashes.sha256(end.getHash().concat(entry.hash())).substring(0, BYTES));
       hashes.append(end.getHash());
       storedEnd.onChanged();

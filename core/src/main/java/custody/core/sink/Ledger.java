@@ -28,6 +28,7 @@ public class Ledger {
   private final Payments payments;
   private final History history;
   private final HeldRow<SinkInfo> storedTotals;
+  private long changes;
   private SinkInfo totals = SinkInfo.getDefaultInstance();
 
   public Ledger(Store store) {
@@ -75,6 +76,12 @@ public class Ledger {
 
   public void putJob(SinkJob job) {
     jobs.put(job);
+    changes++;
+  }
+
+  /** Rises whenever a job changes. */
+  long changes() {
+    return changes;
   }
 
   /** The hash of a record at or before the job's head. */

@@ -45,8 +45,10 @@ final class MarkDesk {
         strangersSeenMs.put(caller.toString(), host.monotonicMs());
       }
       if (holdsMarks(caller)) {
-        throw Refused.unavailable(
-            "this sink never gave the caller's mark: it was founded anew, or restored from before its first mark");
+        String why =
+            "this sink never gave the caller's mark: it was founded anew, or restored from before its first mark";
+        // A worker that is not told to wait says that it cannot pay, and its jobs go to another.
+        throw caller.role() == Caller.Role.WORKER ? Refused.notNow(why) : Refused.unavailable(why);
       }
     }
     return request.hasMark() ? request.toBuilder().clearMark().build() : request;

@@ -66,6 +66,18 @@ public final class Payments {
     return extent.getFreed();
   }
 
+  /** The last payment of a file that may have been written but is not logged, or 0. */
+  long planned() {
+    return extent.getPlanned() > archived() ? extent.getPlanned() : 0;
+  }
+
+  void planFile(long last) {
+    if (planned() == 0 && last <= extent.getLast()) {
+      extent.setPlanned(last);
+      storedExtent.onChanged();
+    }
+  }
+
   /** Ignores a file that does not follow the last, so the archive has no gap. */
   void addFile(ArchiveFile file) {
     if (file.getFirst() == archived() + 1 && file.getLast() <= extent.getLast()) {

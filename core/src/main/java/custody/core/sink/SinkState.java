@@ -71,7 +71,10 @@ public final class SinkState {
   /** Returns each command's reply. The commands must have passed {@link SinkRequests#check}. */
   public List<Reply.Builder> apply(Committed entry) {
     var replies = new ArrayList<Reply.Builder>(entry.commands().size());
+    long changes = ledger.changes();
+    boolean writesOff = false;
     for (Command command : entry.commands()) {
+      writesOff |= command.getSinkCall().getRequest().getSetSite().getSite().getWrittenOff();
       try {
         replies.add(apply(command, entry));
       } catch (Refused refused) {
@@ -79,12 +82,14 @@ public final class SinkState {
       }
     }
     ledger.putTotals(totals.build());
-    ledger.history().add(entry);
+    ledger.history().add(entry, writesOff || ledger.changes() > changes);
     return replies;
   }
 
   private Reply.Builder apply(Command command, Committed entry) {
-    if (command.hasAddArchiveFile()) {
+    if (command.hasPlanArchiveFile()) {
+      ledger.payments().planFile(command.getPlanArchiveFile());
+    } else if (command.hasAddArchiveFile()) {
       ledger.payments().addFile(command.getAddArchiveFile());
     } else if (command.hasFreePayments()) {
       ledger.payments().free(command.getFreePayments());

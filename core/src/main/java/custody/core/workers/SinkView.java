@@ -1,8 +1,10 @@
 package custody.core.workers;
 
+import custody.api.Mark;
 import custody.api.SinkJob;
 import custody.core.rows.JobRow;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** What the leader knows of the sink, as far as workers need it. */
@@ -12,6 +14,9 @@ public interface SinkView {
 
   /** R12: how long until a due time of this job. */
   long waitMs(String job, long dueMs);
+
+  /** R14: the zone's newest of each shard. */
+  List<Mark> marks();
 
   /** Asks what the ledger has of these jobs. Any answer may be lost. */
   void getHeads(Collection<String> jobs, Consumer<SinkJob> onAnswer);

@@ -56,6 +56,10 @@ final class WorkerLink {
   private boolean inventoryWanted;
   private boolean dismissed;
   private boolean dismissalWanted;
+
+  /** R14: a new worker has seen nothing, and would pay a restored sink's lost steps again. */
+  private boolean marksWanted;
+
   private int protocol;
   private int unreachableShards;
   private long overdueMs;
@@ -92,6 +96,7 @@ final class WorkerLink {
 
   void hear(Inventory inventory) {
     silentMs = 0;
+    marksWanted = true;
     kinds = inventory.getKindsList();
     protocol = inventory.getProtocol();
     leaving |= inventory.getLeaving();
@@ -163,7 +168,7 @@ final class WorkerLink {
     }
   }
 
-  void flush(long term, LongSupplier nextSequence) {
+  void flush(long term, LongSupplier nextSequence, SinkView sink) {
     while (stream != null && (inventoryWanted || dismissalWanted || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
@@ -171,6 +176,10 @@ final class WorkerLink {
               .setSequence(nextSequence.getAsLong())
               .setSendInventory(inventoryWanted)
               .setDismissed(dismissed);
+      if (marksWanted) {
+        message.addAllMarks(sink.marks());
+        marksWanted = false;
+      }
       int bytes = 0;
       while (bytes < MESSAGE_BYTES && !orders.isEmpty()) {
         bytes += orders.element().getSerializedSize();

@@ -35,6 +35,7 @@ public final class Workers {
   private final long term;
   private final WorkerPool pool;
   private final ZoneState state;
+  private final SinkView sink;
   private final Scheduler scheduler;
   private final Placements placements;
   private final Handovers handovers;
@@ -46,6 +47,7 @@ public final class Workers {
     this.term = term;
     this.pool = pool;
     this.state = pool.state;
+    this.sink = sink;
     this.scheduler = new Scheduler(term, pool, sink, randomBytes);
     this.placements = scheduler.placements;
     this.handovers = new Handovers(pool, scheduler);
@@ -125,7 +127,7 @@ public final class Workers {
     finishes.flush();
     scheduler.flush();
     for (WorkerLink worker : pool.all()) {
-      worker.flush(term, () -> ++sequence);
+      worker.flush(term, () -> ++sequence, sink);
     }
   }
 

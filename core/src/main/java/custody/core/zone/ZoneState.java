@@ -205,6 +205,7 @@ public final class ZoneState {
           COPY_ROWS,
           START_MARKS,
           JUDGE_MARK,
+          PLAN_ARCHIVE_FILE,
           ADD_ARCHIVE_FILE,
           FREE_PAYMENTS,
           UNDECIDED_SEAL,

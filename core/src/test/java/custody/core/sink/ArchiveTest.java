@@ -84,6 +84,31 @@ final class ArchiveTest {
   }
 
   @Test
+  void aCrashLeavesNoSpareFileThoughTheNextCallAsksForMoreOrLess() {
+    pay(1, 60);
+    PayingSink before = sink;
+    for (long beforeMs : List.of(START_MS + 10, START_MS + 50)) {
+      before.archived.clear();
+      sink = before.restarted();
+      var _ = sink.ask(archiving(START_MS + 30));
+      while (sink.archived.isEmpty()) {
+        sink.step();
+      }
+      sink = sink.restarted();
+
+      assertThat(archive(beforeMs).getNext()).isEqualTo(Next.MORE);
+      long archived = archive(beforeMs).getArchived();
+
+      assertThat(archived).isEqualTo(Math.max(30, beforeMs - START_MS) * JOBS);
+      assertThat(
+              sink.archived.keySet().stream()
+                  .mapToLong(it -> it.getLast() - it.getFirst() + 1)
+                  .sum())
+          .isEqualTo(archived);
+    }
+  }
+
+  @Test
   void theRowsOfRelease020AreFreedToo() {
     var rows = new MemoryStore();
     var old = new ArrayList<Payment>();

@@ -3,8 +3,10 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.Caller;
+import custody.api.Mark;
 import custody.api.Order;
 import custody.api.Replies;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
@@ -117,6 +119,12 @@ final class SimulatedWorker {
   void cutFromSink() {
     world.trace.note("%s is cut off from the sink", id);
     cutFromSink = true;
+  }
+
+  /** As if it had once talked to another sink. */
+  void hear(Mark mark) {
+    var replies = Replies.newBuilder().addReplies(Reply.newBuilder().setMark(mark)).build();
+    loop.run(() -> core.onReplies(0, replies, clockMs()));
   }
 
   boolean isLeaving() {

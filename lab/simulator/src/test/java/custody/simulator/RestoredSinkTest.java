@@ -42,6 +42,46 @@ final class RestoredSinkTest extends Script {
   }
 
   @Test
+  void aNewWorkerShowsTheMarkOfAZoneThatCannotReachTheSink() {
+    network.cut("z2", SINK);
+    network.cut("z3", SINK);
+    SimulatedSite.Backup old = sink.backUp();
+    awaitPayment(JOB);
+    z1.workers().getFirst().pause();
+    seconds(2);
+    SimulatedSite.Backup whole = sink.backUp();
+    network.cut("z1", SINK);
+    z1.workers().getFirst().kill();
+
+    sink.restore(old);
+    z1.addWorker();
+
+    assertPaysNothingFor(20);
+    sink.restore(whole);
+  }
+
+  @Test
+  void aRestoredSinkThatDecidedNothingGivesNoMarkThatHaltsTheTrueData() {
+    z1.workers().getFirst().pause();
+    seconds(1);
+    SimulatedSite.Backup old = sink.backUp();
+    sink.replaceLeader();
+    seconds(1);
+    SimulatedSite.Backup whole = sink.backUp();
+    sink.restore(old);
+    while (sink.backUp().log().size() <= whole.log().size()) {
+      sink.replaceLeader();
+      seconds(1);
+    }
+    assertThat(info().getHalted()).isEmpty();
+
+    sink.restore(whole);
+
+    z1.workers().getFirst().resume();
+    assertPaysIn(z1);
+  }
+
+  @Test
   void aZoneSaysHowLongAHaltedSinkHasNotTakenItsRecords() {
     SimulatedSite.Backup old = sink.backUp();
     seconds(3);
@@ -127,6 +167,18 @@ final class RestoredSinkTest extends Script {
     assertThat(info().getStrangersList()).containsExactly("z3/peer/liar");
     assertThat(info().getHalted()).isEmpty();
     assertPaysIn(z1);
+  }
+
+  @Test
+  void aWorkerWithAMarkThatTheSinkNeverGaveLosesItsJobsToAnother() {
+    SimulatedWorker stranger = z1.workers().getFirst();
+    z1.addWorker();
+
+    stranger.hear(Mark.newBuilder().setPosition(1L << 40).build());
+
+    within(15_000, () -> stranger.epochOf(JOB) == 0);
+    assertPaysIn(z1);
+    stranger.kill();
   }
 
   private Reply probe(Mark mark) {

@@ -68,6 +68,12 @@ record ArchiveDirectory(Path root, String shard) {
     } finally {
       Files.deleteIfExists(draft);
     }
+    // A crash leaves its draft. One that a deposed leader is still writing is of no use either.
+    try (var drafts = Files.newDirectoryStream(folder, "*.draft")) {
+      for (Path left : drafts) {
+        Files.deleteIfExists(left);
+      }
+    }
   }
 
   /** Reads every block. */

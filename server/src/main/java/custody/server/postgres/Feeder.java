@@ -71,6 +71,7 @@ final class Feeder implements AutoCloseable {
       if (payments.size() < FEW_PAYMENTS) {
         Thread.sleep(IDLE_MS);
       }
+      configure(sql);
     }
   }
 
@@ -84,14 +85,17 @@ final class Feeder implements AutoCloseable {
     });
   }
 
-  /** What a standby misses is fed again, so waiting for one would only hold readers up. */
+  /**
+   * What a standby misses is fed again, so waiting for one would only hold readers up. The settings
+   * end with the transaction, since a pooler may give the session to another program.
+   */
   private static void configure(Sql sql) {
     sql.execute(
         """
-        SELECT set_config('synchronous_commit', 'local', false),
-          set_config('application_name', ?, false),
-          set_config('idle_in_transaction_session_timeout', '10s', false),
-          set_config('client_min_messages', 'warning', false)
+        SELECT set_config('synchronous_commit', 'local', true),
+          set_config('application_name', ?, true),
+          set_config('idle_in_transaction_session_timeout', '10s', true),
+          set_config('client_min_messages', 'warning', true)
         """,
         CONNECTION_NAME);
   }

@@ -50,6 +50,15 @@ final class SharedArchiveTest {
   }
 
   @Test
+  void theDraftThatACrashLeftIsRemoved() throws IOException {
+    Path folder = Files.createDirectories(shared.resolve("sink", "0".repeat(16)));
+    Path draft = Files.createFile(folder.resolve("1.draft"));
+    write(start(shared, shared), PAYMENTS);
+    assertThat(draft).doesNotExist();
+    assertThat(folder).isDirectoryContaining("glob:**.zip");
+  }
+
+  @Test
   void aMissingMountIsNotCreated() {
     Path missing = shared.resolve("missing");
     assertThatThrownBy(() -> write(start(missing, missing), PAYMENTS))
