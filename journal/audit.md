@@ -58,6 +58,10 @@ The zone's answer is only a hint. The auditor proves every leaf from a record be
 time. What a lying zone can still hide from a short period is a Seal that it dated out of order when it wrote it. It could as well
 have dated that Seal outside the period. Verdicts are now fetched by epoch, where each page of Seals fetched its jobs' whole lineages.
 
+The first index went by each entry's time, and its test fed it times directly. But a Seal is dated when its job was told to stop, which can be seconds before its
+entry, so an honest zone's Seal was missed if a thousand later leaves lay between. The index now takes each record's own time. It starts afresh under a new key, and older
+leaves count as undated.
+
 ## The start of `verify`
 
 Under that load an empty command takes 0.8 s, loading the native Ed25519 library 0.3 s, and 2,001 records 0.2 s. The

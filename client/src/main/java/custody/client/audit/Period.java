@@ -1,5 +1,6 @@
 package custody.client.audit;
 
+import custody.api.Limits;
 import static com.google.common.collect.Comparators.max;
 import static com.google.common.collect.Comparators.min;
 
@@ -44,7 +45,12 @@ record Period(Inquiry inquiry, String zone, Instant from, Instant until) {
     Span said =
         first.hasPeriodLeaves() ? first.getPeriodLeaves() : Span.newBuilder().setEnd(size).build();
     for (long index = leafBefore(Math.clamp(said.getFirst(), 0, size)); index < size; ) {
-      Page page = page(ListRecordsRequest.newBuilder().setFromIndex(index));
+      long limit = index < said.getEnd() ? said.getEnd() - index + LEAVES_PER_LOOK : 0;
+      Page page =
+          page(
+              ListRecordsRequest.newBuilder()
+                  .setFromIndex(index)
+                  .setLimit(Math.clamp(limit, 0, Limits.PAGE_ITEMS)));
       each.accept(page.records().stream().filter(it -> !isEarly(it) && !isLate(it)).toList());
       index = page.reply().getNextIndex();
       if (index >= said.getEnd() && !page.records().isEmpty() && isLate(page.records().getLast())) {

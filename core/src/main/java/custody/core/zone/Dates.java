@@ -29,8 +29,8 @@ public final class Dates {
     this.row = store.get(Keys.DATES, DatesRow.parser());
   }
 
-  /** An entry has dated the leaves from this one on. No leaf at all is later than the latest. */
-  void onAppended(long firstLeaf, long timeMs, long latestMs) {
+  /** The next leaf has this time, which need not be its entry's. No earlier leaf is past the latest. */
+  void onAppended(long leaf, long timeMs, long latestMs) {
     DatesRow old = row;
     if (old != null && isSameSlot(SLOT_LENGTHS_MS.getFirst(), old.getLastTimeMs(), timeMs)) {
       return;
@@ -42,15 +42,15 @@ public final class Dates {
       if (old != null) {
         ByteString left = slot(lengthMs, old.getLastTimeMs());
         Span open = requireNonNull(store.get(left, Span.parser()));
-        store.put(left, open.toBuilder().setEnd(firstLeaf).build());
+        store.put(left, open.toBuilder().setEnd(leaf).build());
       }
       Span earlier = store.get(slot(lengthMs, timeMs), Span.parser());
       store.put(
-          slot(lengthMs, timeMs), span(earlier == null ? firstLeaf : earlier.getFirst(), OPEN));
+          slot(lengthMs, timeMs), span(earlier == null ? leaf : earlier.getFirst(), OPEN));
     }
     DatesRow.Builder next =
         old == null
-            ? DatesRow.newBuilder().setUndatedLeaves(firstLeaf).setUndatedUntilMs(latestMs)
+            ? DatesRow.newBuilder().setUndatedLeaves(leaf).setUndatedUntilMs(latestMs)
             : old.toBuilder();
     row = next.setLastTimeMs(timeMs).build();
     store.put(Keys.DATES, row);

@@ -53,8 +53,8 @@ final class Keys {
   /** By request: the MoveReply that refused it. */
   static final char REFUSED_MOVES = 'n';
 
-  /** DatesRow. By a slot's length and number: the Span of its leaves. */
-  static final ByteString DATES = Key.of('T');
+  /** DatesRow. By a slot's length and number: the Span of its leaves. 'T' alone is taken. */
+  static final ByteString DATES = Key.of('T', 2);
 
   static final char DATE_SLOTS = 'S';
 

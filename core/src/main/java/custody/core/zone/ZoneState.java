@@ -83,7 +83,6 @@ public final class ZoneState {
   /** Returns each command's result. */
   public List<Applied> apply(Committed entry, Changes changes) {
     var scribe = new Scribe(this, entry.timeMs(), changes);
-    long firstLeaf = archive.tree().size();
     var results = new ArrayList<Applied>(entry.commands().size());
     for (Command command : entry.commands()) {
       try {
@@ -92,9 +91,6 @@ public final class ZoneState {
       } catch (Refused refused) {
         results.add(new Applied(refused, List.of()));
       }
-    }
-    if (archive.tree().size() > firstLeaf) {
-      dates.onAppended(firstLeaf, entry.timeMs(), latestTimeMs());
     }
     drains.flush();
     changed = true;
@@ -130,7 +126,9 @@ public final class ZoneState {
     return row.getLatestTimeMs();
   }
 
+  /** Call this before each leaf is appended. */
   void onDated(long timeMs) {
+    dates.onAppended(archive.tree().size(), timeMs, latestTimeMs());
     row.setLatestTimeMs(Math.max(row.getLatestTimeMs(), timeMs));
   }
 

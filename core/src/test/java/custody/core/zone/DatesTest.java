@@ -1,5 +1,10 @@
 package custody.core.zone;
 
+import custody.core.log.Command;
+import custody.core.log.Checkpoint;
+import custody.core.log.SealJobs;
+import custody.core.log.CreateJob;
+import custody.core.Committed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Span;
@@ -16,6 +21,26 @@ class DatesTest {
 
   private final MemoryStore store = new MemoryStore();
   private final List<Long> timesOfLeaves = new ArrayList<>();
+
+  @Test
+  void aSealIsFoundByItsOwnTimeHoweverLongItsEntryTook() {
+    var zone = new ZoneState("z1", store);
+    for (int i = 0; i < 10; i++) {
+      var create = CreateJob.newBuilder().setJob("job-" + i).setKind("k");
+      apply(zone, START_MS + 1000L * i, Command.newBuilder().setCreate(create));
+    }
+    var seal =
+        SealJobs.newBuilder()
+            .setTo("z2")
+            .setStoppedMs(START_MS + 2500)
+            .addJobs("job-0")
+            .addEpochs(1)
+            .addCheckpoints(Checkpoint.getDefaultInstance());
+    apply(zone, START_MS + 10_000, Command.newBuilder().setSeal(seal));
+
+    assertThat(zone.dates().leavesOf(span(START_MS + 2000, START_MS + 3000), 11))
+        .isEqualTo(span(2, 11));
+  }
 
   @Test
   void aShortPeriodIsFoundToTheSecond() {
@@ -54,6 +79,10 @@ class DatesTest {
       Span found = leavesOf(ownMs - dice.nextLong(slackMs), ownMs + 1 + dice.nextLong(slackMs));
       assertThat((long) leaf).isBetween(found.getFirst(), found.getEnd() - 1);
     }
+  }
+
+  private static void apply(ZoneState zone, long timeMs, Command.Builder command) {
+    zone.apply(new Committed(Committed.entry(timeMs, List.of(command.build()))), Changes.IGNORED);
   }
 
   /** As a replica that has just started, so that all depends on the rows. */
