@@ -89,6 +89,19 @@ The windows bound memory and gain no CPU. In `WorkerBenchmark` with 150,000 jobs
 before and 18.7 and 21.3 after, and a stop 6.9 and 8.2 µs before and 6.1 and 6.4 after. The RSS at the end fell from 826 and 862 MiB to 740 and 760. The guess that
 the copying of waiting steps was most of a start's cost was wrong, at least with G1.
 
+### States that grow
+
+Room was checked only when a job arrived, so 2,048 steps that each left 4 MiB could end the worker before its table heard of one.
+
+| Option | Verdict |
+| --- | --- |
+| Check when a result reaches the table's thread | Too late: results pile up while it is busy |
+| Charge every step for the largest state | A window would hold eight steps |
+| Fail the job | It did nothing wrong, and would wait for an operator |
+| **The step's thread claims the growth, or drops its result** | Chosen. Steps that do not grow take no lock |
+
+Such a job is tried again each second. What it lacks is reported as used, so the zone sends no more and evens out. A step for which hanging ones have left no thread now waits in the same way.
+
 ### One way to change hands
 
 Leaving, being cut off and having too many are one pass over a worker's jobs: stop a run as a move does, store its states, and reassign it. Only the test for an heir differs.

@@ -17,6 +17,9 @@ public sealed interface Computed {
   /** The step is taking long. Another answer follows. */
   record Slow(Task task) implements Computed {}
 
+  /** The worker has no thread for the step or, if it says how much is needed, no room. */
+  record Stalled(Task task, long neededBytes) implements Computed {}
+
   /** The step is ending the worker's process, and would end any other's. */
   record Fatal(Task task, String problem) implements Computed {}
 

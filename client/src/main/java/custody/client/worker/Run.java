@@ -77,6 +77,14 @@ final class Run {
   long chargedBytes;
   boolean chargedAsComputing;
 
+  /** What it has of its worker's room, and whether it may claim no more. Guarded by {@link Room}. */
+  long roomBytes;
+
+  boolean hasLeftRoom;
+
+  /** The room that its next step was found to need, if that did not fit. */
+  long neededBytes;
+
   /** Whether it has caught up with the ledger since its Start. */
   boolean ready;
 

@@ -85,7 +85,7 @@ final class StepRunner implements AutoCloseable {
       vacancies = 0;
       threads.forEach(this::check);
       vacancies = Math.max(vacancies, countMoving() < CORES ? 1 : 0);
-      slowLines.forEach(this::failIfNoThreadIsLeft);
+      slowLines.forEach(this::stallIfNoThreadIsLeft);
     }
     if (!tasks.hasWork()) {
       vacancies = 0;
@@ -166,7 +166,7 @@ final class StepRunner implements AutoCloseable {
   }
 
   /** A thread that was interrupted only just now may yet come back, so it is not lost. */
-  private void failIfNoThreadIsLeft(SlowLine line) {
+  private void stallIfNoThreadIsLeft(SlowLine line) {
     long lost = 0;
     long lostToNewcomers = 0;
     for (StepThread thread : threads) {
@@ -177,9 +177,8 @@ final class StepRunner implements AutoCloseable {
     }
     if (lost == MAX_THREADS || (line.newcomers && lostToNewcomers == Backlog.MAX_NEWCOMERS)) {
       tasks.moveTo(line.newcomers, line.waiting);
-      String problem = "the threads for this kind are held by steps that hang: restart the worker";
       while (!line.waiting.isEmpty()) {
-        answer(new Computed.Failed(line.waiting.remove(), problem));
+        answer(new Computed.Stalled(line.waiting.remove(), 0));
       }
     }
   }

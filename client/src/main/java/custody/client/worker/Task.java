@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import custody.api.Footprint;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -30,6 +31,7 @@ public final class Task {
   /** Whether its job has yet to pay on this worker. */
   final boolean newcomer;
 
+  private final Room room;
   private final ByteString fromState;
   private final long fromStep;
   private final long toStep;
@@ -38,13 +40,14 @@ public final class Task {
   private final boolean triesNextStep;
   private final OptionalLong previousDelayMs;
 
-  Task(Run run) {
-    this(run, run.state, run.step);
+  Task(Run run, Room room) {
+    this(run, room, run.state, run.step);
   }
 
   /** The run does not change while it has a task, but for being dropped. */
-  private Task(Run run, ByteString fromState, long fromStep) {
+  private Task(Run run, Room room, ByteString fromState, long fromStep) {
     this.run = run;
+    this.room = room;
     this.newcomer = !run.hasPaid;
     this.fromState = fromState;
     this.fromStep = fromStep;
@@ -85,8 +88,11 @@ public final class Task {
           tryOut(job, state, number + 1);
         }
         if (last || number - fromStep == REPLAY_STEPS || bytes >= REPLAY_BYTES) {
+          if (state.size() > fromState.size() && !room.claim(run, Footprint.of(state.size()))) {
+            return new Computed.Stalled(this, Footprint.of(state.size()));
+          }
           return writes.isEmpty()
-              ? new Computed.Interrupted(this, new Task(run, state, number))
+              ? new Computed.Interrupted(this, new Task(run, room, state, number))
               : new Computed.Stepped(this, List.copyOf(writes), state);
         }
       }

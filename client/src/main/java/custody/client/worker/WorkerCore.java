@@ -77,10 +77,11 @@ public final class WorkerCore {
   private record WindowKey(String kind, int shard, boolean arrivals) {}
 
   private final String worker;
-  private final long roomBytes;
+  private final Room room;
   private final List<String> kinds;
   private final Map<String, Run> runs = new HashMap<>();
   private final Alarms alarms = new Alarms();
+  private final Stalls stalls = new Stalls();
   private final ZoneReports zone = new ZoneReports();
   private final Checkpoints checkpoints = new Checkpoints();
   private final Map<WindowKey, StepWindow> windows = new LinkedHashMap<>();
@@ -90,7 +91,6 @@ public final class WorkerCore {
   private List<Ready> ready = new ArrayList<>();
   private long term;
   private long sequence;
-  private long usedBytes;
   private long paidSteps;
   private int failedJobs;
   private boolean leaving;
@@ -101,7 +101,7 @@ public final class WorkerCore {
    * {@code roomBytes}, by their {@link Footprint}, and their steps take an eighth of that again.
    */
   public WorkerCore(String worker, Collection<String> kinds, Shards shards, long roomBytes) {
-    this.roomBytes = roomBytes;
+    this.room = new Room(roomBytes);
     this.worker = worker;
     this.kinds = List.copyOf(kinds);
     this.shards = shards;
@@ -158,7 +158,7 @@ public final class WorkerCore {
     return dismissed;
   }
 
-  public void onComputed(Computed computed) {
+  public void onComputed(Computed computed, long nowMs) {
     Run run = computed.task().run;
     if (run.phase != Phase.COMPUTING) {
       return;
@@ -166,10 +166,12 @@ public final class WorkerCore {
     switch (computed) {
       case Computed.Stepped stepped -> {
         endTrial(run);
+        stalls.remove(run);
         requireNonNull(run.window).onStepped(run, stepped);
         pay(run, stepped);
       }
       case Computed.Interrupted(_, Task rest) -> tasks.add(rest);
+      case Computed.Stalled(_, long neededBytes) -> stall(run, neededBytes, nowMs);
       case Computed.Slow _ -> run.leaveWindow();
       case Computed.Failed(_, String problem, String publicProblem) ->
           fail(run, problem, publicProblem, false);
@@ -186,7 +188,7 @@ public final class WorkerCore {
   /** Lets time pass, and takes all that has become due since the last call. */
   public Output poll(long nowMs) {
     alarms.ring(nowMs, run -> wake(run, nowMs));
-    windows.values().forEach(window -> window.admit(run -> tasks.add(new Task(run))));
+    windows.values().forEach(window -> window.admit(run -> tasks.add(new Task(run, room))));
     checkpoints.offer(zone, nowMs);
     var toSink = new ArrayList<ToShard>();
     for (int shard = 0; shard < sinks.size(); shard++) {
@@ -214,7 +216,7 @@ public final class WorkerCore {
   }
 
   public WorkerStatus status(long nowMs) {
-    long dueMs = nowMs;
+    long dueMs = Math.min(nowMs, stalls.oldestDueMs());
     int unreachable = 0;
     for (SinkWrites sink : sinks) {
       dueMs = Math.min(dueMs, sink.oldestDueMs());
@@ -226,8 +228,8 @@ public final class WorkerCore {
     return new WorkerStatus(
         runs.size(),
         failedJobs,
-        usedBytes,
-        roomBytes,
+        room.usedBytes() + stalls.lackedBytes(),
+        room.limitBytes,
         paidSteps,
         nowMs - dueMs,
         zone.isConnected(),
@@ -253,8 +255,10 @@ public final class WorkerCore {
     var run =
         new Run(
             start, known < 0 ? start.getKind() : kinds.get(known), shards.indexOf(start.getJob()));
+    if (!room.claim(run, Footprint.of(run.state.size()))) {
+      return; // States have grown since the zone last heard. The next inventory tells it.
+    }
     runs.put(run.job, run);
-    usedBytes += Footprint.of(run.state.size());
     if (known < 0) {
       fail(
           run, "this worker has no job of kind \"" + run.kind + "\": start it with that job's jar");
@@ -365,7 +369,7 @@ public final class WorkerCore {
       run.arriving = false;
     }
     if (!write.getFinishes()) {
-      usedBytes += Footprint.of(state.size()) - Footprint.of(run.state.size());
+      room.resize(run, Footprint.of(state.size()));
       run.state = state;
       run.step = write.getStep();
       run.receipt = written.getReceipt();
@@ -417,9 +421,21 @@ public final class WorkerCore {
       finish(run, nowMs);
     } else if (run.unsent != null) {
       pay(run, run.unsent);
+    } else if (run.neededBytes > 0 && !room.claim(run, run.neededBytes)) {
+      sleep(run, Stalls.RETRY_MS, nowMs);
     } else {
+      run.neededBytes = 0;
       compute(run, nowMs);
     }
+  }
+
+  /** The step is neither paid nor kept. The zone hears of it as overdue, and as room that is used. */
+  private void stall(Run run, long neededBytes, long nowMs) {
+    endTrial(run);
+    run.leaveWindow();
+    run.neededBytes = neededBytes;
+    stalls.add(run, Math.max(0, neededBytes - Footprint.of(run.state.size())));
+    sleep(run, Stalls.RETRY_MS, nowMs);
   }
 
   private void compute(Run run, long nowMs) {
@@ -431,7 +447,7 @@ public final class WorkerCore {
   }
 
   private StepWindow newWindow() {
-    long shareBytes = roomBytes / 8 / (2L * kinds.size() * shards.count());
+    long shareBytes = room.limitBytes / 8 / (2L * kinds.size() * shards.count());
     return new StepWindow(Math.clamp(shareBytes, LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES));
   }
 
@@ -456,6 +472,8 @@ public final class WorkerCore {
   private void fail(Run run, String problem, String publicProblem, boolean fatal) {
     endTrial(run);
     run.leaveWindow();
+    stalls.remove(run);
+    room.resize(run, Footprint.of(run.state.size()));
     failedJobs++;
     run.phase = Phase.FAILED;
     run.problem = Ascii.truncate(problem, Limits.REASON_CHARS, "");
@@ -474,7 +492,8 @@ public final class WorkerCore {
     sinkOf(run).cancel(run);
     checkpoints.cancel(run);
     run.leaveWindow();
-    usedBytes -= Footprint.of(run.state.size());
+    stalls.remove(run);
+    room.leave(run);
     failedJobs -= run.phase == Phase.FAILED ? 1 : 0;
     run.phase = Phase.DROPPED;
     // A window or a batch may refer to it for a while yet.
@@ -488,8 +507,8 @@ public final class WorkerCore {
   private Inventory.Builder inventory(long nowMs) {
     WorkerStatus status = status(nowMs);
     return Inventory.newBuilder()
-        .setRoomBytes(roomBytes)
-        .setUsedBytes(usedBytes)
+        .setRoomBytes(status.roomBytes())
+        .setUsedBytes(status.usedBytes())
         .setOverdueMs(status.overdueMs())
         .setUnreachableShards(status.unreachableShards())
         .setLeaving(leaving)

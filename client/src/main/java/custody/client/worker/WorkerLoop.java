@@ -34,6 +34,7 @@ final class WorkerLoop {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final long RETRY_FULL_STREAM_MS = 2;
   private static final long STATUS_EVERY_MS = 250;
+  private static final long WARN_EVERY_MS = 10_000;
 
   /** A worker that is leaving waits this long for the zone to take another job. */
   private static final long LEAVING_PATIENCE_MS = 1500;
@@ -52,6 +53,7 @@ final class WorkerLoop {
 
   private volatile WorkerStatus status;
   private long statusAtMs;
+  private long warnAtMs;
 
   /** Once it is leaving: when it stops waiting for the zone. */
   private long endAtMs = Long.MAX_VALUE;
@@ -129,7 +131,21 @@ final class WorkerLoop {
       inbox.drainTo(inputs);
       inputs.forEach(Runnable::run);
     }
-    runners.values().forEach(runner -> runner.collect(core::onComputed));
+    long nowMs = nowMs();
+    runners.values().forEach(runner -> runner.collect(computed -> onComputed(computed, nowMs)));
+  }
+
+  private void onComputed(Computed computed, long nowMs) {
+    if (computed instanceof Computed.Stalled(Task task, long neededBytes) && nowMs >= warnAtMs) {
+      warnAtMs = nowMs + WARN_EVERY_MS;
+      LOG.warn(
+          "Job {}, and perhaps others, cannot step: {}",
+          task.job(),
+          neededBytes > 0
+              ? "there is no room for its next state. Add a worker, or raise -Xmx"
+              : "steps that hang hold the threads for its kind. Restart this worker");
+    }
+    core.onComputed(computed, nowMs);
   }
 
   /** Does what the core asks, and returns when to ask it again. */

@@ -4,7 +4,7 @@ package custody.client.worker;
  * How a worker fares.
  *
  * @param jobs all that it has, failed ones included
- * @param usedBytes what they take of {@code roomBytes}
+ * @param usedBytes what they take of {@code roomBytes}, and what steps that wait for room lack
  * @param paidSteps since it started
  * @param overdueMs how long its oldest due step has waited to be paid
  * @param unreachableShards the sink's shards that do not answer it

@@ -13,7 +13,7 @@ import java.util.List;
 final class Bench {
   static final long ROOM_BYTES = 1 << 30;
 
-  final WorkerCore core = new WorkerCore("w", List.of(Counter.KIND), Shards.ONE, ROOM_BYTES);
+  final WorkerCore core;
   final ModelSink sink = new ModelSink(() -> this.nowMs);
   final List<WorkerReport> toZone = new ArrayList<>();
   final List<Requests> toSink = new ArrayList<>();
@@ -26,6 +26,11 @@ final class Bench {
   private long sequence;
 
   Bench(Job job) {
+    this(job, ROOM_BYTES);
+  }
+
+  Bench(Job job, long roomBytes) {
+    this.core = new WorkerCore("w", List.of(Counter.KIND), Shards.ONE, roomBytes);
     this.job = job;
     core.onZoneConnected();
     core.onSinkConnected(0);
@@ -65,7 +70,7 @@ final class Bench {
   }
 
   void compute() {
-    take(tasks).forEach(task -> core.onComputed(task.compute(job)));
+    take(tasks).forEach(task -> core.onComputed(task.compute(job), nowMs));
     poll();
   }
 

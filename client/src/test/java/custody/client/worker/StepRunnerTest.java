@@ -73,13 +73,13 @@ class StepRunnerTest {
   }
 
   @Test
-  void whenEveryThreadIsLostTheRestAreToldWhy() throws Exception {
+  void whenEveryThreadIsLostTheRestWait() throws Exception {
     runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
     for (int i = 0; i <= StepRunner.MAX_THREADS; i++) {
       add("hung-" + i, HANG);
     }
     superviseUntil(StepRunner.MAX_THREADS + 1);
-    assertThat(((Computed.Failed) results.getLast()).problem()).contains("restart the worker");
+    assertThat(results.getLast()).isInstanceOf(Computed.Stalled.class);
   }
 
   @Test
@@ -117,7 +117,7 @@ class StepRunnerTest {
   private void add(String name, ByteString state, boolean hasPaid) {
     var run = new Run(Start.newBuilder().setJob(name).setState(state).build(), Counter.KIND, 0);
     run.hasPaid = hasPaid;
-    runner.add(new Task(run));
+    runner.add(new Task(run, new Room(Long.MAX_VALUE)));
   }
 
   private void collect() {

@@ -70,7 +70,7 @@ class WorkerCorePropertyTest {
         default -> {
           if (!bench.tasks.isEmpty()) {
             Task task = bench.tasks.remove(random.nextInt(bench.tasks.size()));
-            bench.core.onComputed(task.compute(job));
+            bench.core.onComputed(task.compute(job), bench.nowMs);
           }
         }
       }

@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import custody.api.Footprint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +30,41 @@ class WorkerLimitsTest {
                 ByteString next = ByteString.copyFrom(state.asReadOnlyByteBuffer());
                 return new Step.Continue(Counter.pay(1), next, Duration.ofMillis(10));
               }));
+
+  @Test
+  void statesGrowOnlyAsFarAsThereIsRoomAndTheRestWaitUnpaid() {
+    var small = new Bench(new ScriptedJob(Counter.KIND, (_, _) -> asleep(BIG)), 10 << 20);
+    List<String> jobs = IntStream.range(0, 15).mapToObj(i -> "job-" + i).toList();
+    jobs.forEach(small::create);
+
+    // All are computed before the core hears of any, as on a thread that runs ahead of it.
+    List<Computed> results = Bench.take(small.tasks).stream().map(it -> it.compute(small.job)).toList();
+    assertThat(results).filteredOn(Computed.Stepped.class::isInstance).hasSize(9);
+    results.forEach(result -> small.core.onComputed(result, 0));
+    small.runFor(30_000);
+
+    WorkerStatus status = small.core.status(small.nowMs);
+    assertThat(status.paidSteps()).isEqualTo(9);
+    assertThat(status.failedJobs()).isZero();
+    assertThat(status.overdueMs()).isEqualTo(30_000);
+    assertThat(status.usedBytes()).isEqualTo(15 * Footprint.of(BIG.size()));
+
+    jobs.subList(0, 6).forEach(job -> small.order(Orders.stop(job, 1)));
+    small.runFor(Stalls.RETRY_MS);
+    assertThat(jobs).allMatch(job -> small.sink.lastStep(job) == 1);
+    assertThat(small.core.status(small.nowMs).overdueMs()).isZero();
+    assertThat(small.core.status(small.nowMs).usedBytes()).isEqualTo(9 * Footprint.of(BIG.size()));
+  }
+
+  @Test
+  void aStartThatDoesNotFitIsLeftForTheZoneToPlaceAgain() {
+    var small = new Bench(Counter.every(1000), Footprint.of(100));
+    small.create("first");
+    small.create("second");
+
+    assertThat(small.core.jobCount()).isOne();
+    assertThat(small.core.epochOf("second")).isZero();
+  }
 
   @Test
   void whileTheSinkIsDownOnlyAWindowOfStepsIsComputed() {

@@ -191,6 +191,7 @@ public final class Workers {
       worker.attach(stream);
       placements.jobsOf(worker).forEach(placements::remove);
       inventory.getJobsList().forEach(held -> adopt(worker, held));
+      worker.load.setUsed(inventory);
       state.jobs().activeIds().filter(job -> placements.get(job) == null).forEach(this::review);
     } else {
       worker.onCount(stream, inventory, term);

@@ -216,7 +216,7 @@ final class SimulatedWorker {
     if (task.job().equals(fatalJob)) {
       world.time.after(0, this::kill);
     } else {
-      core.onComputed(task.compute(job));
+      core.onComputed(task.compute(job), clockMs());
     }
   }
 
