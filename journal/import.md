@@ -45,3 +45,9 @@ its very last cell still reads as whole, since clean files often lack the final 
 Reading each page twice only narrows the window. Having zones list departed jobs too makes every list as long as history. The sink's
 list of heads is in the same order and never loses a job, so the command merges it in, keeps each job's highest epoch, and looks up
 the few that no zone listed. The price is that a list of all zones is incomplete, and says so, while a shard is silent.
+
+## Files as other tools save them
+
+Four samples were saved again in 182 ways and given to the real commands, on a cluster that already had their jobs, so that any misreading
+showed as a new job or a taken id. One was a fault: with its accents decomposed, as macOS tools can leave them, `loan-é5` became a second job that looked the same.
+A label could pass a rule in the same way. Normalizing would double a job that 0.2.0 made under the decomposed id, so such ids and labels are refused.

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class Mover {
   private static final int REMEMBERED_JOBS = 250_000;
   private static final int MAX_PINS = 16;
-  private static final Duration SETTLE_POLL = Duration.ofMillis(100);
 
   /**
    * An epoch that is known to have been opened in this zone, never a guess. EPOCH_NOT_HELD can then
@@ -90,19 +89,23 @@ final class Mover {
     lastSeen.invalidate(job);
     var retire = RetireJobRequest.newBuilder().setJob(job).setReason(reason);
     var request = Request.newBuilder().setRetireJob(retire).build();
-    long deadline = System.nanoTime() + client.timeout().toNanos();
-    while (System.nanoTime() - deadline < 0) {
-      var reply = await(client.call(locator.locate(job).getZone(), request)).getRetireJob();
-      var status = reply.getJob().getStatus();
-      if (reply.getRetired()
-          || (status != JobInfo.Status.SEALED && status != JobInfo.Status.DEPARTED)) {
-        return reply;
-      }
-      Uninterruptibles.sleepUninterruptibly(SETTLE_POLL);
+    RetireJobReply reply =
+        Polling.until(
+            () -> await(client.call(locator.locate(job).getZone(), request)).getRetireJob(),
+            Mover::isSettled,
+            client.timeout());
+    if (isSettled(reply)) {
+      return reply;
     }
     throw CustodyException.refused(
         Status.Code.FAILED_PRECONDITION,
         "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
+  }
+
+  private static boolean isSettled(RetireJobReply reply) {
+    var status = reply.getJob().getStatus();
+    return reply.getRetired()
+        || (status != JobInfo.Status.SEALED && status != JobInfo.Status.DEPARTED);
   }
 
   private @Nullable CustodyRecord sealOf(MoveRequest request, Pin now) {

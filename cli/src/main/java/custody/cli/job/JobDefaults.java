@@ -1,5 +1,10 @@
 package custody.cli.job;
 
+import com.google.common.base.CharMatcher;
+import java.text.Normalizer;
+import java.util.function.Supplier;
+import custody.api.ZoneInfo;
+import custody.client.Polling;
 import static custody.client.CustodyClient.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -24,8 +29,10 @@ import picocli.CommandLine.Option;
 /** What a new job is, unless its row in a file says otherwise. */
 final class JobDefaults {
   private static final int SETTLEMENT_STATE_BYTES = 256;
-  private static final int LOOKS_FOR_A_WORKER = 40;
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+  private static final CharMatcher INVISIBLE = CharMatcher.anyOf("\u00ad\u200b\u2060\ufeff");
+
+  /** A zone has no worker for a moment after it, its leader or its only worker starts. */
+  private static final Duration WAIT_FOR_A_WORKER = Duration.ofSeconds(10);
 
   @Option(names = "--zone", paramLabel = "ZONE", description = "Where it starts.")
   String zone = "";
@@ -49,10 +56,14 @@ final class JobDefaults {
 
   /** The kind that was asked for, or else the stand-in, if the zone's workers have it. */
   String kindIn(CustodyClient client, String zone, String asked) {
+    return kindIn(zone, () -> await(client.zone(zone).info()), asked);
+  }
+
+  String kindIn(String zone, Supplier<ZoneInfo> info, String asked) {
     if (!asked.isEmpty()) {
       return asked;
     }
-    if (!hasStandIn.computeIfAbsent(zone, _ -> hasStandIn(workersOf(client, zone)))) {
+    if (!hasStandIn.computeIfAbsent(zone, _ -> hasStandIn(info))) {
       throw new IllegalArgumentException(
           "say what kind of job it is, with --kind KIND: no worker of %s has the stand-in"
               .formatted(zone));
@@ -60,19 +71,11 @@ final class JobDefaults {
     return SettlementJob.KIND;
   }
 
-  /** A zone has none for a moment after it, its leader or its only worker starts. */
-  private static List<WorkerInfo> workersOf(CustodyClient client, String zone) {
-    for (int looks = 1; ; looks++) {
-      List<WorkerInfo> workers = await(client.zone(zone).info()).getWorkersList();
-      if (!workers.isEmpty() || looks == LOOKS_FOR_A_WORKER) {
-        return workers;
-      }
-      Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
-    }
-  }
-
-  private static boolean hasStandIn(List<WorkerInfo> workers) {
-    return workers.stream().anyMatch(worker -> worker.getKindsList().contains(SettlementJob.KIND));
+  private static boolean hasStandIn(Supplier<ZoneInfo> zone) {
+    return Polling.until(zone, it -> it.getWorkersCount() > 0, WAIT_FOR_A_WORKER)
+        .getWorkersList()
+        .stream()
+        .anyMatch(worker -> worker.getKindsList().contains(SettlementJob.KIND));
   }
 
   /** Checks the request as its zone will, so that a file with a bad row can be refused whole. */
@@ -82,6 +85,8 @@ final class JobDefaults {
     var _ = Inputs.name("a job's id", job);
     var _ = Inputs.name("a job's kind", kind);
     var _ = Inputs.labels(labels);
+    requireOneSpelling(job);
+    labels.forEach((key, value) -> requireOneSpelling(key + "=" + value));
     Inputs.atMost("the state", state.size(), Limits.STATE_BYTES, "bytes");
     return CreateJobRequest.newBuilder()
         .setJob(job)
@@ -89,6 +94,18 @@ final class JobDefaults {
         .putAllLabels(new TreeMap<>(labels))
         .setState(state)
         .build();
+  }
+
+  /**
+   * A tool that saves a file again may spell it otherwise, with no change to be seen. That would
+   * make a second job, or slip one past a rule. Mending it here could double a job that exists.
+   */
+  private static void requireOneSpelling(String text) {
+    if (!Normalizer.isNormalized(text, Normalizer.Form.NFC) || INVISIBLE.matchesAnyOf(text)) {
+      throw new IllegalArgumentException(
+          "\"%s\" has a detached accent or an invisible character, so it is not what it looks like. Type it again, or save the file as Unicode NFC"
+              .formatted(text));
+    }
   }
 
   private ByteString defaultState(String job, String kind) {

@@ -1,5 +1,7 @@
 package custody.cli.zone;
 
+import java.time.temporal.ChronoUnit;
+import custody.client.Polling;
 import static custody.client.CustodyClient.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -18,7 +20,6 @@ import java.util.List;
 /** Tells how a zone's drain is going. */
 public record DrainWatch(String zone, ZoneClient source, Output output) {
   private static final int LEFT_JOBS_SHOWN = 20;
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 
   private record Ending(DrainInfo drain, List<LeftJob> leftJobs) {}
 
@@ -41,16 +42,17 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
   }
 
   private DrainInfo awaitEnd(DrainInfo start) {
-    DrainInfo drain = start;
-    try (var progress = new Progress("Draining " + zone, drain.getTotal())) {
-      while (!Drains.hasEnded(drain)) {
-        Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
-        drain = await(source.drain(drain.getPlan().getId()));
-        boolean paused = drain.getState() == DrainInfo.State.PAUSED;
-        progress.update(drain.getMoved(), drain.getTotal(), paused ? "paused" : "");
-      }
+    try (var progress = new Progress("Draining " + zone, start.getTotal())) {
+      return Polling.until(
+          () -> {
+            DrainInfo drain = await(source.drain(start.getPlan().getId()));
+            boolean paused = drain.getState() == DrainInfo.State.PAUSED;
+            progress.update(drain.getMoved(), drain.getTotal(), paused ? "paused" : "");
+            return drain;
+          },
+          Drains::hasEnded,
+          ChronoUnit.FOREVER.getDuration());
     }
-    return drain;
   }
 
   private void print(DrainInfo drain, List<LeftJob> left) {
