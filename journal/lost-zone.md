@@ -31,6 +31,12 @@ records of their own hops, so its Create is gone with the zone. The runbook had 
 
 Tests: `WriteOffIT`, with the zone's worker still running, and `LedgerConformance.nothingMoreHappens…` on both stores.
 
+## Saying that a job is stranded
+
+No record shows a write-off, and readers went by their own federation file. So `lineage show` and `verify --ask-sink` said "held by" the lost zone, `job show` called a job
+that had *retired* there stranded, which invites making it again, and with an older file it only timed out. Having the sink sign a record into the chain would give it a key
+and the chain a writer that is no zone. The sink now names the written-off zone beside each head that it gives out, by the same rule that freezes the job.
+
 ## A lost machine needs no vouching
 
 The runbook sent an operator whose replica had lost its keys to `vouch`, since the manual says to keep no copy of

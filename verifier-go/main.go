@@ -20,7 +20,7 @@ func main() {
 		exit(2, err)
 	}
 	err = verifyExport(file, zones, func(job string, records uint64) {
-		fmt.Printf("verified %q: %d records\n", job, records)
+		fmt.Printf("verified %q: %d records, which may not be all\n", job, records)
 	})
 	if err != nil {
 		exit(1, err)

@@ -110,6 +110,7 @@ interface Lineage {
   job: string;
   status: "VERIFIED" | "INCOMPLETE" | "BROKEN" | "UNKNOWN_JOB";
   problem: string;
+  stranded_by: string;
   kind: string;
   labels: string;
   records: Entry[];

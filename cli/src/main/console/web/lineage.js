@@ -49,7 +49,7 @@ export function lineagePage(lineage, until) {
 }
 
 /** @type {(lineage: Lineage) => Element} */
-function verdict({ status, problem, records }) {
+function verdict({ status, problem, stranded_by, records }) {
   const hops = records.filter((record) => record.type === "ADMIT").length;
   const whole = `One certified chain leads from the Create to the sink's head. Records: ${count(records.length)}. Hops: ${count(hops)}.`;
   const [tone, word] = {
@@ -63,6 +63,7 @@ function verdict({ status, problem, records }) {
     { class: ["verdict", tone].join(" ") },
     html("strong", {}, word),
     status === "VERIFIED" ? whole : problem,
+    stranded_by ? ` The write-off of ${stranded_by} has stranded it: it never pays again.` : "",
   );
 }
 

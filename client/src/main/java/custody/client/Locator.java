@@ -1,5 +1,8 @@
 package custody.client;
 
+import custody.lineage.Labels;
+import custody.api.RecordType;
+import custody.api.Head;
 import static custody.client.CustodyClient.await;
 
 import com.google.common.collect.Comparators;
@@ -34,6 +37,14 @@ final class Locator {
     if (atSink == null) {
       return askEveryZone(job);
     }
+    // Only the sink knows of every write-off, and a job's last zone may since have been lost.
+    Head head = atSink.getHead();
+    if (!atSink.getStrandedBy().isEmpty()) {
+      JobInfo kept = keptOutside(job, atSink.getStrandedBy());
+      return stranded(kept == null ? describe(head) : kept.toBuilder(), atSink.getStrandedBy());
+    } else if (head.getType() == RecordType.RETIRE) {
+      return describe(head).setStatus(JobInfo.Status.RETIRED).build();
+    }
     return follow(job, atSink.hasHead() ? atSink.getHead().getZone() : atSink.getReservedBy());
   }
 
@@ -60,7 +71,8 @@ final class Locator {
   JobInfo follow(String job, String zone) {
     for (int hop = 0; hop < MAX_HOPS && !zone.isEmpty(); hop++) {
       if (client.isWrittenOff(zone)) {
-        return lastSeenOf(job, zone);
+        JobInfo kept = keptOutside(job, zone);
+        return kept != null ? kept : stranded(JobInfo.newBuilder().setJob(job).setZone(zone), zone);
       }
       var info = await(ask(zone, job));
       if (info.getStatus() != JobInfo.Status.DEPARTED) {
@@ -72,23 +84,33 @@ final class Locator {
   }
 
   /** The job as the zone that kept it last sees it, if one did. */
-  private JobInfo lastSeenOf(String job, String lostZone) {
-    return askAll(job).stream()
+  private @Nullable JobInfo keptOutside(String job, String lostZone) {
+    return askAll(job, lostZone).stream()
         .map(CustodyClient::await)
         .filter(info -> info.getStatus() != JobInfo.Status.DEPARTED)
         .max(Comparator.comparingLong(JobInfo::getEpoch))
-        .orElse(
-            JobInfo.newBuilder()
-                .setJob(job)
-                .setZone(lostZone)
-                .setStatus(JobInfo.Status.STRANDED)
-                .setProblem(lostZone + " is written off")
-                .build());
+        .orElse(null);
   }
 
-  private List<CompletableFuture<JobInfo>> askAll(String job) {
+  private static JobInfo.Builder describe(Head head) {
+    return JobInfo.newBuilder()
+        .setJob(head.getJob())
+        .setZone(head.getZone())
+        .setEpoch(head.getEpoch())
+        .setKind(head.getKind())
+        .putAllLabels(Labels.decode(head.getLabels()));
+  }
+
+  private static JobInfo stranded(JobInfo.Builder job, String lostZone) {
+    return job.setStatus(JobInfo.Status.STRANDED)
+        .clearWorker()
+        .setProblem(lostZone + " is written off, so the job never pays again")
+        .build();
+  }
+
+  private List<CompletableFuture<JobInfo>> askAll(String job, String except) {
     return client.directory().zones().stream()
-        .filter(zone -> !zone.getWrittenOff())
+        .filter(zone -> !zone.getWrittenOff() && !zone.getName().equals(except))
         .map(zone -> ask(zone.getName(), job))
         .toList();
   }
@@ -96,7 +118,7 @@ final class Locator {
   private JobInfo askEveryZone(String job) {
     // Zones answer at different moments, so a job on the move can slip between them.
     for (int search = 0; search < MAX_SEARCHES; search++) {
-      var answers = askAll(job);
+      var answers = askAll(job, "");
       var holder = firstHolder(answers);
       if (holder != null) {
         return holder;

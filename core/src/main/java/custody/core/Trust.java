@@ -172,6 +172,11 @@ public final class Trust {
     return !writtenOff.isEmpty() && Succession.involves(head, writtenOff);
   }
 
+  /** That zone, for a job that is stranded. */
+  public String strandedBy(Head head) {
+    return writtenOff.contains(head.getZone()) ? head.getZone() : Succession.nextWriter(head);
+  }
+
   /** Takes a roster that the zone's root key signed, if it is newer, and says whether it was. */
   public boolean learn(String zone, String note) {
     Site site = sites.get(zone);

@@ -11,6 +11,7 @@ record LineageView(
     String job,
     Lineage.Status status,
     String problem,
+    String strandedBy,
     String kind,
     String labels,
     List<Entry> records) {
@@ -34,6 +35,7 @@ record LineageView(
         lineage.job(),
         lineage.status(),
         lineage.problem(),
+        lineage.strandedBy(),
         head == null ? "" : head.getKind(),
         head == null ? "" : head.getLabels(),
         lineage.records().stream().map(LineageView::entry).toList());

@@ -61,6 +61,11 @@ public final class AuditCommand implements Callable<Integer> {
         Text.count(report.jobs(), "job"),
         Text.count(report.records(), "record"),
         Text.count(report.checkpoints(), "checkpoint"));
+    if (report.strandedJobs() > 0) {
+      System.out.printf(
+          "A write-off has stranded %s, which will never pay again.%n",
+          Text.count(report.strandedJobs(), "job"));
+    }
     System.out.println(
         switch (report.verdict()) {
           case PASSED ->

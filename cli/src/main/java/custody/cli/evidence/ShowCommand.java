@@ -20,7 +20,7 @@ final class ShowCommand implements Runnable {
   @Mixin Connection connection = new Connection();
   @Mixin Output output = new Output();
 
-  record Shown(String job, Lineage.Status status, String problem, List<CustodyRecord> records) {}
+  record Shown(String job, Lineage.Status status, String problem, String strandedBy, List<CustodyRecord> records) {}
 
   @Override
   public void run() {
@@ -30,7 +30,7 @@ final class ShowCommand implements Runnable {
     }
     var records = lineage.records().stream().map(CertifiedRecord::record).toList();
     output.show(
-        new Shown(job, lineage.status(), lineage.problem(), records),
+        new Shown(job, lineage.status(), lineage.problem(), lineage.strandedBy(), records),
         () -> Timeline.print(lineage));
     Evidence.requireVerified(lineage);
   }

@@ -14,9 +14,18 @@ public final class Timeline {
 
   /** Prints the records that were found and, if they make a verified chain, where it ends. */
   public static void print(Lineage lineage) {
-    if (lineage.records().isEmpty()) {
-      return;
+    if (!lineage.records().isEmpty()) {
+      printRecords(lineage);
     }
+    if (lineage.isVerified()) {
+      CustodyRecord head = lineage.records().getLast().record();
+      System.out.println(verified(head, lineage.strandedBy()));
+    } else if (!lineage.strandedBy().isEmpty()) {
+      System.out.println(Text.printable("It is " + stranded(lineage.strandedBy())));
+    }
+  }
+
+  private static void printRecords(Lineage lineage) {
     var table = new Table("#", "TIME", "RECORD", "ZONE", "EPOCH", "ASKED BY", "REASON");
     for (CertifiedRecord certified : lineage.records()) {
       CustodyRecord record = certified.record();
@@ -30,30 +39,30 @@ public final class Timeline {
           record.getReason());
     }
     table.print();
-    if (lineage.isVerified()) {
-      System.out.println(
-          verified(lineage.job(), lineage.records().size(), lineage.records().getLast().record()));
-    }
   }
 
-  static String verified(String job, int records, CustodyRecord head) {
-    return Style.GREEN.on("Verified")
-        + Text.printable(
-            " %s: %s in one certified chain, %s"
-                .formatted(job, Text.count(records, "record"), describe(Whereabouts.after(head))));
+  static String verified(CustodyRecord head, String strandedBy) {
+    return chain(
+        head, strandedBy.isEmpty() ? describe(Whereabouts.after(head)) : stranded(strandedBy));
   }
 
   /** For a chain whose end may have been cut off. */
-  static String verifiedUpTo(String job, int records, CustodyRecord last) {
+  static String verifiedUpTo(CustodyRecord last) {
+    return chain(
+        last,
+        "up to %s's %s at %s. There may be later ones, so this does not show who holds it: add --ask-sink"
+            .formatted(last.getZone(), event(last), Text.time(last.getTimeMs())));
+  }
+
+  private static String chain(CustodyRecord last, String end) {
     return Style.GREEN.on("Verified")
         + Text.printable(
-            " %s: %s in one certified chain, up to %s's %s at %s. There may be later ones: --ask-sink checks"
-                .formatted(
-                    job,
-                    Text.count(records, "record"),
-                    last.getZone(),
-                    event(last),
-                    Text.time(last.getTimeMs())));
+            " %s: %s in one certified chain, %s"
+                .formatted(last.getJob(), Text.count(last.getPosition() + 1, "record"), end));
+  }
+
+  private static String stranded(String lostZone) {
+    return "stranded by the write-off of " + lostZone + ", and never pays again";
   }
 
   static String describe(Whereabouts at) {

@@ -2,7 +2,7 @@ package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
 import custody.api.Federation;
-import custody.api.Head;
+import custody.api.SinkJob;
 import custody.cli.Connection;
 import custody.cli.Errors;
 import custody.cli.Exit;
@@ -44,8 +44,10 @@ public final class VerifyCommand implements Callable<Integer> {
   @Mixin Connection connection = new Connection();
   @Mixin Output output = new Output();
 
-  /** Offline, nothing shows that the chain ends at its last record. */
-  record Verified(String job, int records, CustodyRecord head, boolean headConfirmed) {}
+  /** Offline, nothing shows that the chain ends at its last record, so that is not called its head. */
+  record VerifiedUpTo(String job, int records, CustodyRecord lastRecord) {}
+
+  record Verified(String job, int records, CustodyRecord head, String strandedBy) {}
 
   @Override
   public Integer call() throws IOException {
@@ -70,26 +72,27 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private void report(Chain chain, @Nullable CustodyClient client) {
-    if (client != null) {
-      requireHead(chain, client);
-    }
     int records = chain.records().size();
     CustodyRecord last = chain.records().getLast().record();
-    output.show(
-        new Verified(chain.job(), records, last, askSink),
-        () ->
-            System.out.println(
-                askSink
-                    ? Timeline.verified(chain.job(), records, last)
-                    : Timeline.verifiedUpTo(chain.job(), records, last)));
+    if (client == null) {
+      output.show(
+          new VerifiedUpTo(chain.job(), records, last),
+          () -> System.out.println(Timeline.verifiedUpTo(last)));
+    } else {
+      String strandedBy = requireHead(chain, client).getStrandedBy();
+      output.show(
+          new Verified(chain.job(), records, last, strandedBy),
+          () -> System.out.println(Timeline.verified(last, strandedBy)));
+    }
   }
 
-  private static void requireHead(Chain chain, CustodyClient client) {
-    Head head = CustodyClient.await(client.sink().heads(List.of(chain.job()))).getFirst().getHead();
-    if (!head.getHash().equals(chain.head().getHash())) {
+  private static SinkJob requireHead(Chain chain, CustodyClient client) {
+    SinkJob atSink = CustodyClient.await(client.sink().heads(List.of(chain.job()))).getFirst();
+    if (!atSink.getHead().getHash().equals(chain.head().getHash())) {
       throw Failure.failed(
           "the export of %s ends at record %d, which is not the sink's head. See `custody lineage show`",
           chain.job(), chain.head().getPosition());
     }
+    return atSink;
   }
 }

@@ -44,7 +44,7 @@ final class WhereCommand implements Runnable {
     }
     try (CustodyClient client = connection.open()) {
       listing.print(
-          "job state zone destination epoch since requested_by reason",
+          "job state zone destination epoch since requested_by reason since_stranded_by",
           "No jobs.",
           rows -> new Auditor(client).lineages(jobs, lineage -> add(lineage, rows)));
     }
@@ -62,6 +62,7 @@ final class WhereCommand implements Runnable {
         since.getEpoch(),
         at.since() == null ? "" : Text.time(since.getTimeMs()),
         since.getRequestedBy(),
-        since.getReason());
+        since.getReason(),
+        lineage.strandedBy());
   }
 }

@@ -1,5 +1,6 @@
 package custody.cli.e2e;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static custody.api.RecordType.ABORT;
 import static custody.api.RecordType.ADMIT;
 import static custody.api.RecordType.REASSIGN;
@@ -125,7 +126,9 @@ class ExportIT {
     heading.getFirst().addProperty("head_position", SEAL);
     heading.getFirst().addProperty("head_hash", Base64Text.encode(hashOf(seal())));
 
-    verify(text()).getFirst().exits(0).says("up to z02's seal to z03", "may be later ones");
+    verify(text()).getFirst().exits(0).says("up to z02's seal to z03", "does not show who holds it");
+    assertThat(cluster.ok("verify", directory.resolve("export.jsonl"), "--json").json().keySet())
+        .containsExactly("job", "records", "last_record");
     cluster
         .run("verify", directory.resolve("export.jsonl"), "--ask-sink")
         .exits(1)

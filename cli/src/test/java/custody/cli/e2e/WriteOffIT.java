@@ -1,5 +1,7 @@
 package custody.cli.e2e;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,10 +17,14 @@ class WriteOffIT {
     try (var cluster = Cluster.up("--zones=3");
         var processes = cluster.processes();
         var client = cluster.client()) {
-      for (String job : List.of("held", "gone")) {
+      for (String job : List.of("held", "gone", "ended")) {
         cluster.ok("job", "create", job, "--zone=z02", "--every=100ms", "--label=desk=fx");
       }
       cluster.ok("move", "gone", "--to=z01");
+      cluster.ok("job", "retire", "ended");
+      cluster.ok("lineage", "export", "held", "--out=held.jsonl");
+      Path old = cluster.home().resolve("old.json");
+      Files.copy(cluster.home().resolve("federation.json"), old);
       cluster.run("federation", "write-off", "z02", "--accept-risk").exits(1).says("is running");
       eventually(() -> assertThat(client.sink().payments("held")).isNotEmpty());
 
@@ -55,6 +61,14 @@ class WriteOffIT {
                   .jsonLines())
           .isEqualTo(stranded);
       cluster.run("lineage", "show", "gone").exits(3).says("record 0", "z02 is written off");
+      cluster.ok("job", "show", "held", "--federation", old).says("stranded", "desk=fx");
+      cluster.ok("job", "show", "ended").says("retired");
+      cluster.ok("verify", "held.jsonl", "--ask-sink").says("stranded by the write-off of z02");
+      cluster.run("lineage", "show", "held").exits(3).says("stranded by the write-off of z02");
+      cluster
+          .run("audit", "--federation", old)
+          .exits(3)
+          .says("z02 is written off", "has stranded 1 job,");
       assertThat(cluster.ok("job", "list").out()).contains("gone").doesNotContain("held");
     }
   }

@@ -32,6 +32,7 @@ final class Audit {
   private long passed;
   private long jobs;
   private long incompleteJobs;
+  private long strandedJobs;
   private long records;
 
   private record Checked(int passed, List<Lineage> lineages, List<Finding> holderFindings) {}
@@ -64,6 +65,7 @@ final class Audit {
             : unreachable.isEmpty() ? Verdict.PASSED : Verdict.INCOMPLETE,
         jobs,
         incompleteJobs,
+        strandedJobs,
         records,
         trees.checkpoints(),
         findingCount,
@@ -74,7 +76,11 @@ final class Audit {
   private long jobsAt(String shard) {
     Reply reply =
         inquiry.ask(shard, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
-    return reply == null ? 0 : reply.getGetSink().getJobs();
+    if (reply == null) {
+      return 0;
+    }
+    inquiry.learnWriteOffs(reply.getGetSink().getFederation());
+    return reply.getGetSink().getJobs();
   }
 
   private Checked check(Page whole) {
@@ -113,6 +119,7 @@ final class Audit {
     passed += checked.passed();
     for (Lineage lineage : checked.lineages()) {
       jobs++;
+      strandedJobs += lineage.strandedBy().isEmpty() ? 0 : 1;
       records += lineage.records().size();
       switch (lineage.status()) {
         case VERIFIED -> {}

@@ -8,6 +8,7 @@ import java.util.SortedMap;
  *
  * @param jobs how many chains it examined, which leaves out those of an unreachable shard
  * @param incompleteJobs how many of those lack an unreachable zone's records
+ * @param strandedJobs how many of them a write-off has stopped for good
  * @param records how many certified records those chains hold
  * @param checkpoints how many checkpoints kept by peers it compared with their zone's tree
  * @param findingCount how many faults it found
@@ -18,6 +19,7 @@ public record AuditReport(
     Verdict verdict,
     long jobs,
     long incompleteJobs,
+    long strandedJobs,
     long records,
     long checkpoints,
     long findingCount,

@@ -1,5 +1,6 @@
 package custody.client.audit;
 
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 
 import custody.api.Federation;
@@ -49,9 +50,18 @@ final class Inquiry {
     this.shards = Shards.of(federation);
     this.rosters = rosters;
     this.patience = patience;
-    federation.getZonesList().stream()
+    learnWriteOffs(federation);
+  }
+
+  /** The sink may know of write-offs that the federation file does not. */
+  void learnWriteOffs(Federation known) {
+    known.getZonesList().stream()
         .filter(Site::getWrittenOff)
-        .forEach(zone -> unreachable.put(zone.getName(), zone.getName() + " is written off"));
+        .forEach(zone -> writeOff(zone.getName()));
+  }
+
+  private void writeOff(String zone) {
+    unreachable.put(zone, zone + " is written off");
   }
 
   List<String> zones() {
@@ -116,7 +126,9 @@ final class Inquiry {
   private List<SinkJob> headsAt(String shard, List<String> jobs) {
     var request = GetHeadsRequest.newBuilder().addAllJobs(jobs);
     Reply reply = ask(shard, Request.newBuilder().setGetHeads(request));
-    return reply == null ? List.of() : reply.getGetHeads().getJobsList();
+    List<SinkJob> heads = reply == null ? List.of() : reply.getGetHeads().getJobsList();
+    heads.stream().map(SinkJob::getStrandedBy).filter(not(String::isEmpty)).forEach(this::writeOff);
+    return heads;
   }
 
   /** Repeats an attempt until it succeeds or the patience runs out, and says which. */

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param head the sink's head, if the sink gave one
  * @param records the certified records up to that head, in order; if it is not verified, whichever
  *     were found
+ * @param strandedBy the written-off zone that has a part in the job, or "". No record shows that
  */
 public record Lineage(
-    String job, Status status, String problem, @Nullable Head head, List<CertifiedRecord> records) {
+    String job, Status status, String problem, @Nullable Head head, List<CertifiedRecord> records, String strandedBy) {
 
   /** The verdict on a lineage. */
   public enum Status {

@@ -124,11 +124,11 @@ final class LineageFetcher {
     return why == null
         ? unknown(job)
         : new Lineage(
-            job, Status.INCOMPLETE, "the head is missing because " + why, null, List.of());
+            job, Status.INCOMPLETE, "the head is missing because " + why, null, List.of(), "");
   }
 
   private static Lineage unknown(String job) {
     String problem = "the sink has no record of the job " + job + "; check its id";
-    return new Lineage(job, Status.UNKNOWN_JOB, problem, null, List.of());
+    return new Lineage(job, Status.UNKNOWN_JOB, problem, null, List.of(), "");
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** What has been found of one job's chain, traced back from the sink's head by its hashes. */
 final class Trail {
   private final Head head;
+  private final String strandedBy;
   private final Map<ByteString, CertifiedRecord> found = new HashMap<>();
   private final Set<String> namedZones = new HashSet<>();
   private final List<String> leads = new ArrayList<>();
@@ -32,6 +33,7 @@ final class Trail {
 
   Trail(SinkJob job) {
     head = job.getHead();
+    strandedBy = job.getStrandedBy();
     wanted = new Wanted(head.getHash(), head.getPosition(), head.getZone());
     name(head.getZone());
     name(job.getReservedBy());
@@ -79,7 +81,7 @@ final class Trail {
       String unreachable = inquiry.whyUnreachable(wanted.writer());
       if (unreachable != null) {
         String problem = "record " + wanted.position() + " is missing because " + unreachable;
-        return new Lineage(job(), Status.INCOMPLETE, problem, head, records);
+        return new Lineage(job(), Status.INCOMPLETE, problem, head, records, strandedBy);
       }
       fault =
           "record "
@@ -92,8 +94,8 @@ final class Trail {
       fault = faultInLinks(records);
     }
     return fault == null
-        ? new Lineage(job(), Status.VERIFIED, "", head, records)
-        : new Lineage(job(), Status.BROKEN, fault, head, records);
+        ? new Lineage(job(), Status.VERIFIED, "", head, records, strandedBy)
+        : new Lineage(job(), Status.BROKEN, fault, head, records, strandedBy);
   }
 
   private static @Nullable String forkIn(List<CertifiedRecord> sorted) {

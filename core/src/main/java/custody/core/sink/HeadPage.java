@@ -11,14 +11,14 @@ import custody.core.queries.Work;
 final class HeadPage implements Work {
   private static final int HEADS_PER_STEP = 250;
 
-  private final Ledger ledger;
+  private final SinkState state;
   private final Answer answer;
   private final int limit;
   private final HeadsReply.Builder page = HeadsReply.newBuilder();
   private int bytes;
 
-  HeadPage(Ledger ledger, ListHeadsRequest request, Answer answer) {
-    this.ledger = ledger;
+  HeadPage(SinkState state, ListHeadsRequest request, Answer answer) {
+    this.state = state;
     this.answer = answer;
     this.limit =
         request.getLimit() <= 0
@@ -33,7 +33,7 @@ final class HeadPage implements Work {
         ListHeadsRequest.newBuilder()
             .setAfter(page.getNext())
             .setLimit(Math.min(HEADS_PER_STEP, limit - page.getJobsCount()));
-    HeadsReply part = Listings.heads(ledger, request.build()).build();
+    HeadsReply part = Listings.heads(state.ledger(), state.trust(), request.build()).build();
     page.addAllJobs(part.getJobsList()).setNext(part.getNext());
     bytes += part.getSerializedSize();
     if (!part.getNext().isEmpty() && page.getJobsCount() < limit && bytes < PAGE_BYTES) {

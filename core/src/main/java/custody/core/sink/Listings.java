@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import com.google.common.collect.Lists;
+import custody.core.Trust;
 import custody.api.GetHeadsRequest;
 import custody.api.HeadsReply;
 import custody.api.ListHeadsRequest;
@@ -18,23 +20,29 @@ final class Listings {
 
   private Listings() {}
 
-  static HeadsReply.Builder heads(Ledger ledger, GetHeadsRequest request) {
+  static HeadsReply.Builder heads(Ledger ledger, Trust trust, GetHeadsRequest request) {
     var reply = HeadsReply.newBuilder();
     for (String id : request.getJobsList()) {
       SinkJob job = ledger.job(id);
-      reply.addJobs(job == null ? SinkJob.newBuilder().setJob(id).build() : job);
+      reply.addJobs(job == null ? SinkJob.newBuilder().setJob(id).build() : shown(job, trust));
     }
     return reply;
   }
 
-  static HeadsReply.Builder heads(Ledger ledger, ListHeadsRequest request) {
+  static HeadsReply.Builder heads(Ledger ledger, Trust trust, ListHeadsRequest request) {
     int limit = Inputs.pageSize(request.getLimit());
-    List<SinkJob> jobs = ledger.jobsAfter(idOrEmpty("after", request.getAfter()), limit + 1);
+    List<SinkJob> jobs = Lists.transform(ledger.jobsAfter(idOrEmpty("after", request.getAfter()), limit + 1), job -> shown(job, trust));
     return jobs.size() <= limit
         ? HeadsReply.newBuilder().addAllJobs(jobs)
         : HeadsReply.newBuilder()
             .addAllJobs(jobs.subList(0, limit))
             .setNext(jobs.get(limit - 1).getJob());
+  }
+
+  private static SinkJob shown(SinkJob job, Trust trust) {
+    return job.hasHead() && trust.isStranded(job.getHead())
+        ? job.toBuilder().setStrandedBy(trust.strandedBy(job.getHead())).build()
+        : job;
   }
 
   static ListPaymentsReply.Builder payments(Ledger ledger, ListPaymentsRequest request) {

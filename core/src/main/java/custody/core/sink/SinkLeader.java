@@ -80,7 +80,7 @@ public final class SinkLeader implements Leader {
             caller,
             request,
             answer,
-            to -> new HeadPage(state.ledger(), request.getListHeads(), to));
+            to -> new HeadPage(state, request.getListHeads(), to));
       } else if (request.hasArchivePayments()) {
         archiver.start(request.getArchivePayments().getBeforeMs(), answer);
       } else if (request.hasListPayments()) {
