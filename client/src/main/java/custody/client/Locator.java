@@ -1,15 +1,15 @@
 package custody.client;
 
-import custody.lineage.Labels;
-import custody.api.RecordType;
-import custody.api.Head;
 import static custody.client.CustodyClient.await;
 
 import com.google.common.collect.Comparators;
 import custody.api.GetHeadsRequest;
+import custody.api.Head;
 import custody.api.JobInfo;
+import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.lineage.Labels;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Comparator;

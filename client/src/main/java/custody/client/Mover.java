@@ -4,7 +4,6 @@ import static custody.client.CustodyClient.await;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.CustodyRecord;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
@@ -14,7 +13,6 @@ import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
 import custody.lineage.Succession;
 import io.grpc.Status;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Moves and retires jobs wherever they are. Its methods block. */

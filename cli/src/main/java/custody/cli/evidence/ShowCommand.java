@@ -20,7 +20,12 @@ final class ShowCommand implements Runnable {
   @Mixin Connection connection = new Connection();
   @Mixin Output output = new Output();
 
-  record Shown(String job, Lineage.Status status, String problem, String strandedBy, List<CustodyRecord> records) {}
+  record Shown(
+      String job,
+      Lineage.Status status,
+      String problem,
+      String strandedBy,
+      List<CustodyRecord> records) {}
 
   @Override
   public void run() {

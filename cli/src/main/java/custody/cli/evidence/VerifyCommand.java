@@ -44,7 +44,9 @@ public final class VerifyCommand implements Callable<Integer> {
   @Mixin Connection connection = new Connection();
   @Mixin Output output = new Output();
 
-  /** Offline, nothing shows that the chain ends at its last record, so that is not called its head. */
+  /**
+   * Offline, nothing shows that the chain ends at its last record, so that is not called its head.
+   */
   record VerifiedUpTo(String job, int records, CustodyRecord lastRecord) {}
 
   record Verified(String job, int records, CustodyRecord head, String strandedBy) {}

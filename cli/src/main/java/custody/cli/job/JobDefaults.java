@@ -1,27 +1,24 @@
 package custody.cli.job;
 
-import com.google.common.base.CharMatcher;
-import java.text.Normalizer;
-import java.util.function.Supplier;
-import custody.api.ZoneInfo;
-import custody.client.Polling;
 import static custody.client.CustodyClient.await;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import custody.api.CreateJobRequest;
 import custody.api.Limits;
-import custody.api.WorkerInfo;
+import custody.api.ZoneInfo;
 import custody.cli.input.LabelOptions;
 import custody.cli.input.Times;
 import custody.client.CustodyClient;
+import custody.client.Polling;
 import custody.core.Inputs;
 import custody.drill.job.SettlementJob;
+import java.text.Normalizer;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,10 +1,7 @@
 package custody.cli.zone;
 
-import java.time.temporal.ChronoUnit;
-import custody.client.Polling;
 import static custody.client.CustodyClient.await;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.DrainInfo;
 import custody.api.LeftJob;
 import custody.cli.Exit;
@@ -12,9 +9,10 @@ import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.cli.output.Progress;
 import custody.cli.output.Table;
+import custody.client.Polling;
 import custody.client.ZoneClient;
 import custody.core.zone.Drains;
-import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /** Tells how a zone's drain is going. */

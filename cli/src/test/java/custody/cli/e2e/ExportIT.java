@@ -1,12 +1,12 @@
 package custody.cli.e2e;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static custody.api.RecordType.ABORT;
 import static custody.api.RecordType.ADMIT;
 import static custody.api.RecordType.REASSIGN;
 import static custody.api.RecordType.RETIRE;
 import static custody.api.RecordType.RETURN;
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
@@ -126,7 +126,10 @@ class ExportIT {
     heading.getFirst().addProperty("head_position", SEAL);
     heading.getFirst().addProperty("head_hash", Base64Text.encode(hashOf(seal())));
 
-    verify(text()).getFirst().exits(0).says("up to z02's seal to z03", "does not show who holds it");
+    verify(text())
+        .getFirst()
+        .exits(0)
+        .says("up to z02's seal to z03", "does not show who holds it");
     assertThat(cluster.ok("verify", directory.resolve("export.jsonl"), "--json").json().keySet())
         .containsExactly("job", "records", "last_record");
     cluster

@@ -1,11 +1,15 @@
 package custody.cli.e2e;
 
 import static custody.client.CustodyClient.await;
+import static java.util.Comparator.comparing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 
+import custody.api.Limits;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
+import custody.api.MoveTimes;
 import custody.api.Request;
 import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
@@ -25,18 +29,22 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * Measures what reads add to 500 small moves a second between z01 and z02, on real processes whose
- * jobs pay once a minute. The arguments are the numbers of zones and of jobs.
+ * Measures what reads and big states add to 500 small moves a second between z01 and z02, on real
+ * processes whose jobs pay once a minute. The arguments are the numbers of zones, jobs and runs.
  */
 final class QueriesBenchmark {
   private static final int ROVERS = 50;
   private static final int HOPS = 1000;
   private static final int SHUTTLES = 5000;
+  private static final int BIG_JOBS = 5;
   private static final int PHASE_SECONDS = 15;
 
   private final Cluster cluster;
   private final CustodyClient client;
   private int moves;
+  private int bigMoves;
+
+  private record Handoff(long ms, MoveTimes times) {}
 
   private QueriesBenchmark(Cluster cluster, CustodyClient client) {
     this.cluster = cluster;
@@ -51,8 +59,9 @@ final class QueriesBenchmark {
       var benchmark = new QueriesBenchmark(cluster, operator);
       benchmark.populate(zones, Integer.parseInt(args[1]));
       benchmark.beside("warm-up", QueriesBenchmark::idle);
-      for (int run = 0; run < 3; run++) {
+      for (int run = 0; run < Integer.parseInt(args[2]); run++) {
         benchmark.beside("nothing", QueriesBenchmark::idle);
+        benchmark.beside("a big state a second", benchmark::bigStates);
         benchmark.beside("ten lineages a second", () -> lineages(new Auditor(reader)));
         benchmark.beside(
             "an audit", () -> cluster.ok("audit").out().lines().findFirst().orElse(""));
@@ -65,37 +74,58 @@ final class QueriesBenchmark {
     String[] route =
         IntStream.rangeClosed(0, HOPS).mapToObj(hop -> zone(hop, 2)).toArray(String[]::new);
     each(ROVERS, rover -> Journeys.travel(client, "rover-" + rover, "", route));
-    each(SHUTTLES, shuttle -> create("z01", "shuttle-" + shuttle));
+    each(SHUTTLES, shuttle -> create("z01", "shuttle-" + shuttle, 256));
+    each(BIG_JOBS, big -> create("z01", "big-" + big, Limits.STATE_BYTES));
     // Scattered, as real ids are, so that a page of jobs is spread over every zone's whole tree.
-    each(jobs, job -> create(zone(job, zones), "job-" + Integer.toHexString(job * 0x9E3779B1)));
+    each(
+        jobs, job -> create(zone(job, zones), "job-" + Integer.toHexString(job * 0x9E3779B1), 256));
   }
 
-  private void create(String zone, String job) {
-    var state = SettlementJob.initialState(job, 256, 60_000);
+  private void create(String zone, String job, int stateBytes) {
+    var state = SettlementJob.initialState(job, stateBytes, 60_000);
     var _ = await(client.create(zone, job, SettlementJob.KIND, Map.of(), state));
   }
 
   /** Moves are timed from when they were due. */
   private void beside(String name, Supplier<String> reads) {
+    System.err.println("Beginning " + name);
     long beganNanos = System.nanoTime();
     var read = CompletableFuture.supplyAsync(reads, Thread::startVirtualThread);
-    var handoffs = new ArrayList<CompletableFuture<Long>>();
+    var handoffs = new ArrayList<CompletableFuture<Handoff>>();
     for (long due = beganNanos; !read.isDone(); due += MILLISECONDS.toNanos(2)) {
       LockSupport.parkNanos(due - System.nanoTime());
-      handoffs.add(move(due));
+      handoffs.add(move("shuttle-", moves++, SHUTTLES, due));
     }
     double seconds = (System.nanoTime() - beganNanos) / 1e9;
-    List<Long> ms = handoffs.stream().map(CompletableFuture::join).sorted().toList();
+    List<Handoff> sorted =
+        handoffs.stream().map(CompletableFuture::join).sorted(comparing(Handoff::ms)).toList();
+    List<Handoff> slowest = sorted.subList(sorted.size() * 99 / 100, sorted.size());
     System.out.printf(
-        "beside %s, for %.1f s: p50 %d ms, p99 %d ms. %s%n",
-        name, seconds, ms.get(ms.size() / 2), ms.get(ms.size() * 99 / 100), read.join());
+        "beside %s, for %.1f s: p50 %d ms, p99 %d ms. %s%n  The slowest hundredth: %s%n",
+        name,
+        seconds,
+        sorted.get(sorted.size() / 2).ms(),
+        slowest.getFirst().ms(),
+        read.join(),
+        meanTimes(slowest));
   }
 
-  private CompletableFuture<Long> move(long dueNanos) {
-    int lap = moves / SHUTTLES;
+  private static String meanTimes(List<Handoff> handoffs) {
+    return MoveTimes.getDescriptor().getFields().stream()
+        .map(field ->
+            field.getName()
+                + " "
+                + handoffs.stream().mapToInt(it -> (int) it.times().getField(field)).sum()
+                    / handoffs.size())
+        .collect(joining(", "));
+  }
+
+  /** Takes a number of jobs in turn, back and forth. */
+  private CompletableFuture<Handoff> move(String prefix, int turn, int jobs, long dueNanos) {
+    int lap = turn / jobs;
     var move =
         MoveRequest.newBuilder()
-            .setJob("shuttle-" + moves++ % SHUTTLES)
+            .setJob(prefix + turn % jobs)
             .setEpoch(lap + 1L)
             .setTo(zone(lap + 1, 2))
             .setRequestId("lap-" + lap);
@@ -105,8 +135,21 @@ final class QueriesBenchmark {
           if (reply.getMove().getOutcome() != MoveReply.Outcome.DONE) {
             throw new IllegalStateException(move.getJob() + " did not move: " + reply);
           }
-          return (System.nanoTime() - dueNanos) / 1_000_000;
+          return new Handoff(
+              (System.nanoTime() - dueNanos) / 1_000_000, reply.getMove().getTimes());
         });
+  }
+
+  private String bigStates() {
+    var handoffs = new ArrayList<Handoff>();
+    long beganNanos = System.nanoTime();
+    for (int second = 1; second <= PHASE_SECONDS; second++) {
+      handoffs.add(move("big-", bigMoves++, BIG_JOBS, System.nanoTime()).join());
+      LockSupport.parkNanos(beganNanos + SECONDS.toNanos(second) - System.nanoTime());
+    }
+    handoffs.sort(comparing(Handoff::ms));
+    return "They took %d ms at the median: %s"
+        .formatted(handoffs.get(handoffs.size() / 2).ms(), meanTimes(handoffs));
   }
 
   private static String idle() {

@@ -1,12 +1,12 @@
 package custody.cli.e2e;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import custody.drill.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package custody.cli.job;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class JobDefaultsTest {

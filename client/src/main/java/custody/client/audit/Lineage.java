@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  * @param strandedBy the written-off zone that has a part in the job, or "". No record shows that
  */
 public record Lineage(
-    String job, Status status, String problem, @Nullable Head head, List<CertifiedRecord> records, String strandedBy) {
+    String job,
+    Status status,
+    String problem,
+    @Nullable Head head,
+    List<CertifiedRecord> records,
+    String strandedBy) {
 
   /** The verdict on a lineage. */
   public enum Status {

@@ -1,10 +1,10 @@
 package custody.client.audit;
 
-import custody.api.Limits;
 import static com.google.common.collect.Comparators.max;
 import static com.google.common.collect.Comparators.min;
 
 import custody.api.Certificate;
+import custody.api.Limits;
 import custody.api.ListRecordsRequest;
 import custody.api.RecordsReply;
 import custody.api.Reply;

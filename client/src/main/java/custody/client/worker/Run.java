@@ -77,7 +77,9 @@ final class Run {
   long chargedBytes;
   boolean chargedAsComputing;
 
-  /** What it has of its worker's room, and whether it may claim no more. Guarded by {@link Room}. */
+  /**
+   * What it has of its worker's room, and whether it may claim no more. Guarded by {@link Room}.
+   */
   long roomBytes;
 
   boolean hasLeftRoom;

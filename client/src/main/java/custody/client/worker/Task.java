@@ -1,10 +1,10 @@
 package custody.client.worker;
 
-import custody.api.Footprint;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import custody.api.Effects;
+import custody.api.Footprint;
 import custody.api.Limits;
 import custody.api.Write;
 import custody.lineage.Hashes;

@@ -429,7 +429,9 @@ public final class WorkerCore {
     }
   }
 
-  /** The step is neither paid nor kept. The zone hears of it as overdue, and as room that is used. */
+  /**
+   * The step is neither paid nor kept. The zone hears of it as overdue, and as room that is used.
+   */
   private void stall(Run run, long neededBytes, long nowMs) {
     endTrial(run);
     run.leaveWindow();

@@ -1,9 +1,9 @@
 package custody.client.worker;
 
-import custody.api.Footprint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.api.Footprint;
 import custody.api.JobReport;
 import custody.api.Order;
 import custody.api.Replies;
@@ -38,7 +38,8 @@ class WorkerLimitsTest {
     jobs.forEach(small::create);
 
     // All are computed before the core hears of any, as on a thread that runs ahead of it.
-    List<Computed> results = Bench.take(small.tasks).stream().map(it -> it.compute(small.job)).toList();
+    List<Computed> results =
+        Bench.take(small.tasks).stream().map(it -> it.compute(small.job)).toList();
     assertThat(results).filteredOn(Computed.Stepped.class::isInstance).hasSize(9);
     results.forEach(result -> small.core.onComputed(result, 0));
     small.runFor(30_000);

@@ -1,7 +1,6 @@
 package custody.core.sink;
 
 import com.google.common.collect.Lists;
-import custody.core.Trust;
 import custody.api.GetHeadsRequest;
 import custody.api.HeadsReply;
 import custody.api.ListHeadsRequest;
@@ -11,6 +10,7 @@ import custody.api.Payment;
 import custody.api.SinkJob;
 import custody.core.Inputs;
 import custody.core.Refused;
+import custody.core.Trust;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -31,7 +31,10 @@ final class Listings {
 
   static HeadsReply.Builder heads(Ledger ledger, Trust trust, ListHeadsRequest request) {
     int limit = Inputs.pageSize(request.getLimit());
-    List<SinkJob> jobs = Lists.transform(ledger.jobsAfter(idOrEmpty("after", request.getAfter()), limit + 1), job -> shown(job, trust));
+    List<SinkJob> jobs =
+        Lists.transform(
+            ledger.jobsAfter(idOrEmpty("after", request.getAfter()), limit + 1),
+            job -> shown(job, trust));
     return jobs.size() <= limit
         ? HeadsReply.newBuilder().addAllJobs(jobs)
         : HeadsReply.newBuilder()

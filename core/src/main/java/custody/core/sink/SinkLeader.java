@@ -76,11 +76,7 @@ public final class SinkLeader implements Leader {
       SinkRequests.check(state.shard(), caller, marked);
       Request request = marks.admit(caller, marked);
       if (request.hasListHeads()) {
-        turns.work(
-            caller,
-            request,
-            answer,
-            to -> new HeadPage(state, request.getListHeads(), to));
+        turns.work(caller, request, answer, to -> new HeadPage(state, request.getListHeads(), to));
       } else if (request.hasArchivePayments()) {
         archiver.start(request.getArchivePayments().getBeforeMs(), answer);
       } else if (request.hasListPayments()) {

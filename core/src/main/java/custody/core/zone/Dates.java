@@ -29,7 +29,9 @@ public final class Dates {
     this.row = store.get(Keys.DATES, DatesRow.parser());
   }
 
-  /** The next leaf has this time, which need not be its entry's. No earlier leaf is past the latest. */
+  /**
+   * The next leaf has this time, which need not be its entry's. No earlier leaf is past the latest.
+   */
   void onAppended(long leaf, long timeMs, long latestMs) {
     DatesRow old = row;
     if (old != null && isSameSlot(SLOT_LENGTHS_MS.getFirst(), old.getLastTimeMs(), timeMs)) {
@@ -45,8 +47,7 @@ public final class Dates {
         store.put(left, open.toBuilder().setEnd(leaf).build());
       }
       Span earlier = store.get(slot(lengthMs, timeMs), Span.parser());
-      store.put(
-          slot(lengthMs, timeMs), span(earlier == null ? leaf : earlier.getFirst(), OPEN));
+      store.put(slot(lengthMs, timeMs), span(earlier == null ? leaf : earlier.getFirst(), OPEN));
     }
     DatesRow.Builder next =
         old == null

@@ -1,14 +1,14 @@
 package custody.core.zone;
 
-import custody.core.log.Command;
-import custody.core.log.Checkpoint;
-import custody.core.log.SealJobs;
-import custody.core.log.CreateJob;
-import custody.core.Committed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Span;
+import custody.core.Committed;
 import custody.core.MemoryStore;
+import custody.core.log.Checkpoint;
+import custody.core.log.Command;
+import custody.core.log.CreateJob;
+import custody.core.log.SealJobs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

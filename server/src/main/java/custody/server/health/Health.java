@@ -73,7 +73,8 @@ public final class Health {
         problems.add(
             WORKER_NOT_PAYING.saying(
                 "worker %s has had a step unpaid for %d s. %s",
-                worker.getId(), worker.getOverdueMs() / 1000,
+                worker.getId(),
+                worker.getOverdueMs() / 1000,
                 worker.getUsedBytes() > worker.getRoomBytes() && worker.getRoomBytes() > 0
                     ? "Its jobs have outgrown its room: add a worker, or raise its -Xmx"
                     : "Check its log, its load, and its link to the sink"));
