@@ -1,7 +1,7 @@
 package custody.cli.e2e;
 
 import static custody.client.CustodyClient.await;
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
@@ -98,7 +98,7 @@ final class QueriesBenchmark {
     }
     double seconds = (System.nanoTime() - beganNanos) / 1e9;
     List<Handoff> sorted =
-        handoffs.stream().map(CompletableFuture::join).sorted(comparing(Handoff::ms)).toList();
+        handoffs.stream().map(CompletableFuture::join).sorted(comparingLong(Handoff::ms)).toList();
     List<Handoff> slowest = sorted.subList(sorted.size() * 99 / 100, sorted.size());
     System.out.printf(
         "beside %s, for %.1f s: p50 %d ms, p99 %d ms. %s%n  The slowest hundredth: %s%n",
@@ -147,7 +147,7 @@ final class QueriesBenchmark {
       handoffs.add(move("big-", bigMoves++, BIG_JOBS, System.nanoTime()).join());
       LockSupport.parkNanos(beganNanos + SECONDS.toNanos(second) - System.nanoTime());
     }
-    handoffs.sort(comparing(Handoff::ms));
+    handoffs.sort(comparingLong(Handoff::ms));
     return "They took %d ms at the median: %s"
         .formatted(handoffs.get(handoffs.size() / 2).ms(), meanTimes(handoffs));
   }
