@@ -30,7 +30,16 @@ The client sent a pinned move to the job's present holder, which had never held 
 - **Chosen:** walk back with `GetRecords`, which is paged, through the zones that have had the job. A move with no id of its
   own pays nothing for this, nor does one that pins the present epoch or moves a job for the first time.
 
+## A refused move
+
+A refusal was not remembered, so a repeat, or an older copy still in the network, could seal after its caller had heard `GAVE_UP` or an operator had aborted it. Calling refusals
+retryable would have left that stray copy. Each refusal already waited for a barrier, which costs what an entry does, so **it is now an entry instead**, and a row of about 100 bytes that is kept like a verdict.
+The simulator requires every request to hear one outcome, and no Seal after a refusal.
+
 ## Drains
+
+The feed of moves was a list in the leader's memory. Replaying history after an election would repeat moves, and a feed in order of leaf would stop at one stalled Seal. So each entry that
+counts moves stores their leaves, and the cursor numbers those rows. A watcher hears of a move one entry later than before.
 
 A drain's id now answers only its own plan. The first pace is kept, since `drain pace` changes the plan and the
 first request must still match. A second drain with the same selector is refused by the first's name: in 0.2.0

@@ -36,6 +36,21 @@ hold there too.
 Only the oldest call is timed, from when it became the oldest, as TCP does. An allowance for everything in flight would have been 80 s
 for a full window. A fence cost the peer two log entries, and now costs none.
 
+### A wrong guess cost more than a copy
+
+`chaos --zones 3 --per-minute 120000 --seed 7109`, with every process on 8 cores, left transfers stalled for 30 to 35 s. Run again, its p99 was 170 s. The replies' own times
+showed where: the verdict took 2 s, and the sink 25 to 50. The drill's proxy had dropped 620,000 packets. The carrier sends what is a second late behind what is not, so a fence overtakes the
+advances that it speaks of. They were given up and sent again, **and their answers, when they came, were ignored**. Once the delay passed a round trip and 200 ms, few answers counted and the copies kept it there.
+Verdicts were always taken by what they say, which is why they did not suffer. We had suspected the order of resending, which was unfair too, but was not this.
+
+| Change | Why |
+| --- | --- |
+| A late answer counts | Progress no longer depends on the guess |
+| A late answer, or copies that fare no better, doubles the allowance, up to 8 s | Few copies. The cap also bounds big messages, which could wait 16 times their crossing |
+| Small calls go 50 ms apart while the channel is a second behind | They merge, and share a certificate and a proof |
+| New items and repeats take turns | New ones always went first |
+| Nothing is sealed while every shard is 3 s behind | The backlog then waits with its jobs running |
+
 ## One window
 
 `Admission` told floods from bursts, `Outlet` sized a drain's window by Little's law, and neither knew the link's rate. Now each

@@ -54,14 +54,9 @@ epoch paid its step" reverted, `SETTLES` fails in 7 of 1,000 seeds.
 
 ## Limits that it showed
 
-- A refusal is not logged. If one copy of a move is refused and an older copy then arrives, the
-  older can still seal. The job moves once, since the epoch is pinned.
 - A zone restored from a backup can tell its own client "done" for a branch that the sink then
   refuses: any reply that shows the old epoch ended satisfies R6. Nothing is paid on that branch.
 
 ## Still open
 
 About 140,000 seeds ran on the move path of 0.3.0, and five failed. One blamed a sound job for its workers' deaths, and three made a payment up to ten minutes late; those are fixed.
-
-- **`chaos --zones 3 --per-minute 120000 --seed 7109`,** with every process on 8 cores, left 24 transfers stalled for 30 to 35 s after their faults had healed. The median handoff was 1 s and p99 27 s, so the
-  machine was overloaded, but promise 4 has no such exception. We have not found where they waited. The other twelve runs passed.

@@ -1,5 +1,6 @@
 package custody.core.moves;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
@@ -71,6 +72,7 @@ public final class Advancer {
     this.sink = sink;
     this.listener = listener;
     this.outbox = new Outbox<>(term.host(), sink::forAdvances, this::pack);
+    sink.onLateReplies(said -> take(said, /* sawAll= */ false));
     long size = term.state().archive().tree().size();
     // Jobs that arrived together go together, so that each peer's bundle is opened about once.
     term.state().jobs().unconfirmed().entrySet().stream()
@@ -209,25 +211,33 @@ public final class Advancer {
     }
 
     boolean onReply(SinkLink.Said said) {
-      var believed = AdvanceReply.newBuilder();
-      for (Advanced heard : said.reply().getAdvance().getJobsList()) {
-        Advanced answer = said.relayed() ? asHearsay(heard) : heard;
-        if (answer.getResult() == Advanced.Result.TAKEN) {
-          awaited.remove(answer.getHash());
-          believed.addJobs(answer);
-          term.jobs().onTaken(answer);
-          listener.onTaken(answer);
-          closeIfMovedOn(answer);
-        } else if (isFinal(answer) && !said.relayed() && !lacksSeals) {
-          // Only the sink itself, having seen every record, may put a job in dispute or strand it.
-          believed.addJobs(answer);
-        }
-      }
-      if (believed.getJobsCount() > 0) {
-        log(believed.build());
-      }
+      take(said, !lacksSeals).forEach(answer -> awaited.remove(answer.getHash()));
       return awaited.isEmpty();
     }
+  }
+
+  /** Returns the answers that say TAKEN. */
+  @CanIgnoreReturnValue
+  private List<Advanced> take(SinkLink.Said said, boolean sawAll) {
+    var believed = AdvanceReply.newBuilder();
+    var taken = new ArrayList<Advanced>();
+    for (Advanced heard : said.reply().getAdvance().getJobsList()) {
+      Advanced answer = said.relayed() ? asHearsay(heard) : heard;
+      if (answer.getResult() == Advanced.Result.TAKEN) {
+        taken.add(answer);
+        believed.addJobs(answer);
+        term.jobs().onTaken(answer);
+        listener.onTaken(answer);
+        closeIfMovedOn(answer);
+      } else if (isFinal(answer) && !said.relayed() && sawAll) {
+        // Only the sink itself, having seen every record, may put a job in dispute or strand it.
+        believed.addJobs(answer);
+      }
+    }
+    if (believed.getJobsCount() > 0) {
+      log(believed.build());
+    }
+    return taken;
   }
 
   private static boolean areSealAndVerdict(List<Unconfirmed> records) {

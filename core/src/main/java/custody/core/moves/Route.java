@@ -7,7 +7,6 @@ import custody.core.Durations;
 import custody.core.Setting;
 import custody.core.peers.Neighbour;
 import custody.core.peers.Outbox;
-import custody.core.peers.Pulse;
 import custody.core.term.Lane;
 import custody.core.term.Term;
 import java.util.LinkedHashSet;
@@ -17,9 +16,6 @@ import java.util.SequencedSet;
 public final class Route {
   /** Of backlogs, to all destinations, between their Stop and their Seal. */
   private static final int STOPPED_BYTES = 3 << 20;
-
-  /** An answer this long after the round trip shows that the destination has more than enough. */
-  private static final int LATE_MS = 1000;
 
   private final Term term;
   private final Moves all;
@@ -75,7 +71,8 @@ public final class Route {
   /** Whether another run may start. A flood towards one zone leaves the rest a run's worth each. */
   boolean hasRoom(Traffic traffic) {
     boolean isModest = traffic == Traffic.SMALL && stoppedJobs < Run.MAX_JOBS;
-    return (isModest || all.stopped.isBelow(STOPPED_BYTES, traffic))
+    return !all.destinations().sink().isBehind()
+        && (isModest || all.stopped.isBelow(STOPPED_BYTES, traffic))
         && (load.isBelow(window.bytes(), traffic) || isTrusted(traffic));
   }
 
@@ -84,10 +81,7 @@ public final class Route {
    * open, or that a fault has shrunk.
    */
   private boolean isTrusted(Traffic traffic) {
-    Pulse pulse = neighbour.pulse();
-    boolean isLate =
-        neighbour.channel(traffic.lane()).oldestSentMs()
-            < pulse.heardMs() - pulse.leastRoundTripMs() - LATE_MS;
+    boolean isLate = neighbour.channel(traffic.lane()).isBehind(neighbour.pulse().heardMs());
     return switch (traffic) {
       case SMALL -> !isLate;
       case MEDIUM, HUGE -> !isLate && load.isBelow(Window.FIRST_BYTES, traffic);

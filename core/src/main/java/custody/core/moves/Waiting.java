@@ -98,6 +98,8 @@ final class Waiting {
     String sink = awaitedToPay(job, term.state().jobs().get(job));
     if (sink != null) {
       return sink;
+    } else if (all.destinations().sink().isBehind()) {
+      return "the sink, which is behind with earlier moves";
     } else if (route.neighbour().hasUnheardPolicy()) {
       return zone + "'s new policy";
     }

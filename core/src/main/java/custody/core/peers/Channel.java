@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
  * <p>Calls are lost when their stream is replaced. Lateness alone never makes one lost, since a
  * busy site would get copies that made it busier. For streams that lose single messages there is a
  * slow backstop: once a call has had time to arrive, a fence asks the site to reply when it has
- * answered all that it has. Nothing is ordered, so a wrong guess at that time costs a copy, and no
- * more.
+ * answered all that it has. Nothing is ordered, so a wrong guess at that time costs a copy. The
+ * first answer still counts, and makes the next guess more patient.
  *
  * @param <M> a call
  * @param <A> its answer
@@ -32,6 +32,12 @@ public final class Channel<M extends MessageLite, A> {
   static final int SLOW_BYTES_PER_MS = 200;
 
   private static final int MAX_PATIENCE = 16;
+
+  /** What patience may add to a call's time. A lost call must go again well within promise 4. */
+  static final int MOST_SLACK_MS = 8000;
+
+  /** An answer this long after the round trip shows that the link or the site is behind. */
+  public static final int BEHIND_MS = 1000;
 
   /** Both return false if the stream dropped the message at once. */
   interface Wire<M> {
@@ -64,6 +70,15 @@ public final class Channel<M extends MessageLite, A> {
   private long doubtedUntilMs = Long.MAX_VALUE;
   private int patience = 1;
 
+  /** The calls above the first id, up to the second, may have been given up too soon. */
+  private long replacedId;
+
+  private long givenUpId;
+  private long answeredId;
+  private long slackMs;
+  private long slackenedMs;
+  private int roundTripMs;
+
   /** Channels whose answers come mixed need different numbers, from 0 to 3. */
   Channel(int number, LongSupplier clockMs, Wire<M> wire) {
     this.lastId = 2L * number;
@@ -76,8 +91,21 @@ public final class Channel<M extends MessageLite, A> {
   }
 
   /** When the oldest unanswered call was sent, or the end of time if there is none. */
-  public long oldestSentMs() {
+  long oldestSentMs() {
     return calls.isEmpty() ? Long.MAX_VALUE : oldest().sentMs();
+  }
+
+  /** Whether a call had been unanswered for too long when the site was last heard. */
+  public boolean isBehind(long heardMs) {
+    return oldestSentMs() < heardMs - roundTripMs - BEHIND_MS;
+  }
+
+  /** Whether the id is that of a call on this stream which is no longer awaited. */
+  boolean wasGivenUp(long id) {
+    return id % ID_STEP == lastId % ID_STEP
+        && id > replacedId
+        && id <= givenUpId
+        && !calls.containsKey(id);
   }
 
   /** Returns false, and forgets the call, if it could not be sent. */
@@ -89,6 +117,10 @@ public final class Channel<M extends MessageLite, A> {
     }
     calls.put(lastId, new Call<>(lastId, clockMs.getAsLong(), call.getSerializedSize(), outcome));
     bytes += call.getSerializedSize();
+    if (call.getSerializedSize() <= SMALL_BYTES && isBehind(clockMs.getAsLong())) {
+      // A full call costs a fifth as much for each job.
+      pause();
+    }
     return true;
   }
 
@@ -96,12 +128,17 @@ public final class Channel<M extends MessageLite, A> {
   void onAnswer(long id, A answer, boolean isRefusal) {
     Call<A> call = calls.get(id);
     if (call != null) {
+      answeredId = Math.max(answeredId, id);
       learnFrom(call);
       end(call);
       if (isRefusal) {
         pause();
       }
       call.outcome().onAnswer(answer);
+    } else if (wasGivenUp(id)) {
+      if (clockMs.getAsLong() - slackenedMs >= slackMs) {
+        slacken();
+      }
     } else if (id % ID_STEP == lastId % ID_STEP + 1 && id - 1 <= lastId && !isRefusal) {
       // The fence's reply may have overtaken the answers that it stands for.
       doubtedId = Math.max(doubtedId, id - 1);
@@ -112,6 +149,8 @@ public final class Channel<M extends MessageLite, A> {
   void onReplaced() {
     pausedUntilMs = Long.MIN_VALUE;
     patience = 1;
+    slackMs = 0;
+    replacedId = lastId;
     abandon();
   }
 
@@ -119,19 +158,27 @@ public final class Channel<M extends MessageLite, A> {
     loseUpTo(lastId);
   }
 
-  void tick(int roundTripMs) {
+  void tick(int tripMs) {
+    roundTripMs = tripMs;
+    long nowMs = clockMs.getAsLong();
+    if (nowMs - slackenedMs > 2 * MOST_SLACK_MS) {
+      slackMs /= 2;
+      slackenedMs = nowMs;
+    }
     if (calls.isEmpty()) {
       return;
     }
-    long nowMs = clockMs.getAsLong();
     if (nowMs >= doubtedUntilMs) {
       doubtedUntilMs = Long.MAX_VALUE;
       if (oldest().id() <= doubtedId) {
         patience = Math.min(2 * patience, MAX_PATIENCE);
+        if (answeredId <= givenUpId && givenUpId > replacedId) {
+          // The copies have fared no better.
+          slacken();
+        }
         loseUpTo(doubtedId);
       }
-    } else if (nowMs - fencedMs >= 2 * GRACE_MS
-        && isLate(oldest(), nowMs - GRACE_MS, roundTripMs)) {
+    } else if (nowMs - fencedMs >= 2 * GRACE_MS && isLate(oldest(), nowMs - GRACE_MS)) {
       fencedMs = nowMs;
       long arrived = oldest().id();
       for (Call<A> call : calls.values()) {
@@ -144,14 +191,15 @@ public final class Channel<M extends MessageLite, A> {
     }
   }
 
-  private boolean isLate(Call<A> call, long timeMs, int roundTripMs) {
+  private boolean isLate(Call<A> call, long timeMs) {
     long crossingMs = crossingMs(call);
     return timeMs > call.sentMs() + roundTripMs + crossingMs
-        && (crossingMs == 0 || timeMs > oldestSinceMs + crossingMs);
+        && (call.bytes() <= SMALL_BYTES || timeMs > oldestSinceMs + crossingMs);
   }
 
   private long crossingMs(Call<A> call) {
-    return call.bytes() <= SMALL_BYTES ? 0 : (long) patience * call.bytes() / SLOW_BYTES_PER_MS;
+    long leastMs = call.bytes() <= SMALL_BYTES ? 0 : call.bytes() / SLOW_BYTES_PER_MS;
+    return leastMs + Math.min((patience - 1) * leastMs + slackMs, MOST_SLACK_MS);
   }
 
   /** Allows later calls twice as long as this one took, for its size. */
@@ -164,11 +212,17 @@ public final class Channel<M extends MessageLite, A> {
     }
   }
 
+  private void slacken() {
+    slackMs = Math.clamp(2 * slackMs, BEHIND_MS, MOST_SLACK_MS);
+    slackenedMs = clockMs.getAsLong();
+  }
+
   private void pause() {
     pausedUntilMs = clockMs.getAsLong() + GRACE_MS / 2;
   }
 
   private void loseUpTo(long id) {
+    givenUpId = Math.max(givenUpId, id);
     while (!calls.isEmpty() && oldest().id() <= id) {
       Call<A> call = oldest();
       end(call);

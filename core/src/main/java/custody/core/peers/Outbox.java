@@ -48,6 +48,7 @@ public final class Outbox<T, M extends MessageLite, A> {
 
   private final SequencedSet<T> later = new LinkedHashSet<>();
   private long retryAtMs;
+  private boolean isAgainsTurn;
 
   public Outbox(Host host, Supplier<Channel<M, A>> channel, Packer<T, M, A> packer) {
     this.host = host;
@@ -59,7 +60,7 @@ public final class Outbox<T, M extends MessageLite, A> {
     fresh.add(item);
   }
 
-  /** Adds an item that new ones may overtake. */
+  /** Adds an item to the line that new ones need not wait behind. */
   public void addAgain(T item) {
     again.add(item);
   }
@@ -80,12 +81,22 @@ public final class Outbox<T, M extends MessageLite, A> {
       again.addAll(later);
       later.clear();
     }
-    while (channel.get().isOpen() && (sendFrom(fresh) || sendFrom(again))) {
+    while (channel.get().isOpen() && sendNext()) {
       if (host.monotonicMs() >= nowMs + TURN_MS) {
         host.askForTurn();
         return;
       }
     }
+  }
+
+  /** New items and old ones take turns, so that neither can keep the other waiting. */
+  private boolean sendNext() {
+    if (isAgainsTurn && sendFrom(again)) {
+      isAgainsTurn = false;
+      return true;
+    }
+    isAgainsTurn = sendFrom(fresh);
+    return isAgainsTurn || sendFrom(again);
   }
 
   private boolean sendFrom(SequencedCollection<T> line) {

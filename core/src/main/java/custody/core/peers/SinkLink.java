@@ -40,6 +40,7 @@ public final class SinkLink {
   private ShardView view = ShardView.getDefaultInstance();
   private long viewedMs = Long.MIN_VALUE;
   private @Nullable Neighbour relay;
+  private Consumer<Said> late = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
   private long calendarMs;
   private long calendarHeardMs;
@@ -85,6 +86,15 @@ public final class SinkLink {
 
   public boolean isReachable() {
     return !pulse.isSilent();
+  }
+
+  boolean isBehind() {
+    return isReachable() && direct.isBehind(pulse.heardMs() - 2 * Channel.BEHIND_MS);
+  }
+
+  /** Has the listener hear the replies that come after their calls have been given up. */
+  public void onLateReplies(Consumer<Said> listener) {
+    late = listener;
   }
 
   /**
@@ -174,7 +184,7 @@ public final class SinkLink {
     hearCalendar(reply);
     Long probeMs = probesSentMs.get(reply.getId());
     if (probeMs == null) {
-      direct.onAnswer(reply.getId(), new Said(reply, false), reply.hasRefusal());
+      answer(direct, new Said(reply, false));
       return;
     }
     pulse.onEcho(probeMs);
@@ -189,8 +199,15 @@ public final class SinkLink {
   public void onRelayed(Reply reply) {
     if (!isReachable()) {
       hearCalendar(reply);
-      relayed.onAnswer(reply.getId(), new Said(reply, true), reply.hasRefusal());
+      answer(relayed, new Said(reply, true));
     }
+  }
+
+  private void answer(Channel<Request, Said> channel, Said said) {
+    if (channel.wasGivenUp(said.reply().getId())) {
+      late.accept(said);
+    }
+    channel.onAnswer(said.reply().getId(), said, said.reply().hasRefusal());
   }
 
   private void hearCalendar(Reply reply) {

@@ -37,6 +37,13 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     return all.stream().allMatch(SinkLink::isReachable);
   }
 
+  /**
+   * Whether every shard is heard, but has advances to work off. More Seals would only wait there.
+   */
+  public boolean isBehind() {
+    return all.stream().allMatch(SinkLink::isBehind);
+  }
+
   /** A bit for each shard that answers, and lets this zone's jobs pay. */
   public long reachable() {
     return all.stream().filter(SinkLink::serves).mapToLong(link -> 1L << link.shard()).sum();

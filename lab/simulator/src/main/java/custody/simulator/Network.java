@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,7 @@ final class Network {
   private final Map<Way, Integer> delaysMs = new HashMap<>();
   private final Set<Way> cuts = new HashSet<>();
   private final List<Tap> taps = new ArrayList<>();
+  private final Map<Predicate<Packet>, Integer> queuesMs = new LinkedHashMap<>();
   private Weather weather = Weather.CLEAR;
 
   Network(Timeline time, Dice dice, Trace trace) {
@@ -64,12 +66,18 @@ final class Network {
     trace.note("heal every link");
     cuts.clear();
     taps.clear();
+    queuesMs.clear();
     weather = Weather.CLEAR;
   }
 
   /** Keeps back the packets that match. */
   Tap hold(Predicate<Packet> which) {
     return tap(which, true);
+  }
+
+  /** Makes the packets that match take longer, so that others overtake them. */
+  void delay(Predicate<Packet> which, int ms) {
+    queuesMs.put(which, ms);
   }
 
   /** Copies the packets that match. */
@@ -94,6 +102,9 @@ final class Network {
       return;
     }
     int delayMs = delaysMs.getOrDefault(way, DEFAULT_DELAY_MS);
+    for (var queue : queuesMs.entrySet()) {
+      delayMs += queue.getKey().test(packet) ? queue.getValue() : 0;
+    }
     deliver(packet, delayMs + (dice.percent(weather.stragglerPercent()) ? straggle() : 0));
     if (dice.percent(weather.repeatPercent())) {
       deliver(packet, delayMs + straggle());

@@ -4,7 +4,9 @@ import static custody.api.MoveReply.Outcome.DONE;
 import static custody.api.MoveReply.Outcome.RETURNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Bundle;
 import custody.api.PeerCall;
+import custody.api.Request;
 import custody.core.Setting;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +92,44 @@ class BusyPeersTest extends Script {
 
     seconds(5);
     assertThat(parcels(envelopes)).isEqualTo(jobs.size());
+  }
+
+  /** The carrier lets a fence overtake what has waited long, so calls seem lost that are not. */
+  @Test
+  void advancesThatFencesOvertakeAreAnsweredInTheEnd() {
+    List<String> jobs = createJobs(z1, "eu", 200, 600_000);
+    Network.Tap sent = network.record(packet -> packet.goes("z1", SINK) && packet.isAdvance());
+    network.delay(Packet::isAdvance, 2500);
+
+    var moves = new ArrayList<Call>();
+    for (String job : jobs) {
+      moves.add(z1.operator.move(job, "z2"));
+      world.time.runFor(50);
+    }
+
+    within(10_000, () -> moves.stream().allMatch(Call::isAnswered));
+    assertThat(moves).extracting(Call::outcome).containsOnly(DONE);
+    assertThat(sent.packets().stream().mapToInt(BusyPeersTest::records).sum())
+        .isLessThan(2 * jobs.size());
+  }
+
+  @Test
+  void noJobIsStoppedWhileTheSinkIsBehindWithEarlierOnes() {
+    String other = createJobs(z1, "eu", 1, 600_000).getFirst();
+    world.sinks.getFirst().setQuorumDelay(COMMIT_MS);
+    z1.operator.move(other, "z2");
+    seconds(5);
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(1);
+
+    assertThat(holds(z1)).isTrue();
+    world.sinks.getFirst().setQuorumDelay(2);
+    assertThat(move.outcome()).isEqualTo(DONE);
+  }
+
+  private static int records(Packet advance) {
+    return ((Request) advance.body())
+        .getAdvance().getBundlesList().stream().mapToInt(Bundle::getRecordsCount).sum();
   }
 
   /** The moves are spread out, so that each has an envelope of its own. */
