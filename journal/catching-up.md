@@ -27,8 +27,8 @@ written or compacted since, and the rounds shrink as long as the link outruns th
 - **The directory is the only record.** A file gets its name once it is whole and synced. A crash costs at most one table, about 64 MiB.
 - **A copy sticks to its source,** for half a second for each file in hand and a minute at most. Turning to the next replica at each
   failure, as before, would throw everything away because a source was busy for a moment.
-- **The leader pins its log** for a member that is in touch, or was copying in the last minute, in up to three quarters of its free disk. A
-  pin that has not moved for an hour lapses in a zone, whose log holds erased states.
+- **The leader pins its log** for a member that is in touch, or was copying in the last minute, in up to three quarters of its free disk. In a
+  zone, [erasure comes first](#erasure-outranks-a-copy).
 
 ## One copy's worth of disk
 
@@ -86,3 +86,21 @@ replica that restarts often still reaches every table. Only that table is linked
 - Damage to one table still condemns the whole replica, since no other replica has that file.
 - Only the leader pins. After an election during a copy, the new leader has a quarter of its free disk, or 150 s in a zone.
 - Copies are not paced, and were not measured beside payments or at gigabytes.
+
+## Erasure outranks a copy
+
+The promise is that an erased state leaves every file in five minutes. Reading the code against it found five places that kept one longer.
+
+| Where | For how long | Now |
+| --- | --- | --- |
+| The log, pinned for a member that is copying | An hour with no progress, and for ever with a little | A pin raises the disk budget, and no longer the age |
+| The source's hard links | The whole copy | A zone's copy ends after 90 s, and goes on by difference from newer files. A purge is at most 180 s old |
+| The adopted rows | Until the next purge | Adopting them starts one |
+| `damaged/` | For ever | Erased once the replica has caught up and knows a leader. A report, the vote and RocksDB's log stay |
+| A removed replica | For ever | Erased as it exits |
+
+Damaged files were kept for two reasons: they may be the last copy, and they show what failed. The first ends when the site has rebuilt the replica.
+For the second, the report has the error, which names the file and offset, and every file's size and time. Encrypting them would only move the problem to the key.
+
+The price is a limit. Each purge replaces the tables that hold states, so a copy converges only if the link carries those between two purges: about 2 GB at
+100 Mbit/s. History is not rewritten, and may take any time. A replica that is down or copying still has its own outdated rows. Dropping those at once would cost a restart for every copy.

@@ -172,6 +172,29 @@ mending for UDP: standbys announce the winner, and the pause is little more than
 **A whole site's restart** gained nothing. On two cores, `everything-killed` stalled for 19 s: about 11 s to start its 11 JVMs, 1.3 s to elect, 1.9 s to
 replay and take office, and 5 s for workers and links to come back. On eight, a site elects 0.4 to 0.5 s after its last replica listens. The election is not where the time goes.
 
+## Judging a busy leader beside an idle follower
+
+**Problem.** A slow leader twice led on for 12 and 15 s while another site restarted on its cores. Reading found two causes.
+
+- Against runs of elections among 40 starved zones, a leader had been forbidden to hand over for 3 s after any connection was made. A restarting peer renews that again and again.
+- A wait for a core of over four times a thread's work was a stall. An idle follower does almost no work, so on a busy machine it seemed stalled, and so no fit heir.
+
+Both came from comparing lost *time*, which grows with work.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the veto, but only for a new leader's first seconds | A second special case, and a starved start outlasts any constant. Only reasoned. |
+| Hand over at once, and stop if the heir fares no better | Already the last guard. Alone it costs two elections a site, and among 40 each makes 78 connections. |
+| Read the machine's load | Wrong in containers, and with pinned cores. Only reasoned. |
+| **Compare how many seconds each takes to get one of CPU** | Chosen. That ratio does not fall with work, so the follower's says how the leader would fare there. |
+
+Waits for a core are no longer stalls. They count against a leader only beyond four times what its work would take on the heir's machine. And the time that it gets
+to hear a site is multiplied by the slowdown that both share. That one measure replaced the veto, its wiring through five classes, and three constants.
+
+Fourteen zones started and moved jobs on 8 cores, at a load average of 45. Their 15 sites elected 15 leaders. On three cores, a leader was stopped for 200 ms in
+every 250 while all of another zone restarted. It handed over after 1.4 and 1.3 s. But the old code took 1.6 and 1.5 there, so the 12 s was not reproduced: that its
+causes are gone rests on reading, and on `IllLeaderTest`.
+
 ## What is left
 
 - A silent leader leaves little margin on the longest link, where the timeout of 0.4 s and one and a half round

@@ -3,7 +3,6 @@ package custody.replication;
 import custody.replication.disk.SegmentLog;
 import custody.replication.rows.RowStore;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,9 +17,6 @@ final class Compactor {
   /** A start holds a stub of every entry after the rows, so their number is bounded too. */
   private static final long ROUND_ENTRIES = 32_768;
 
-  /** In a zone, far longer than a copy of its rows takes. */
-  private static final int PIN_PURGE_AGES = 24;
-
   private final SegmentLog log;
   private final RowStore rows;
   private final Applier<?> applier;
@@ -31,8 +27,7 @@ final class Compactor {
   private final AtomicBoolean purging = new AtomicBoolean();
   private long beganNanos;
   private long flushedIndex;
-  private long pin = -1;
-  private long pinMovedNanos;
+  private boolean hurried;
   private boolean busy;
 
   Compactor(
@@ -58,13 +53,20 @@ final class Compactor {
   /** On the Raft thread. */
   void tick() {
     if (!busy
-        && (log.newBytes() > retention.logBytes()
+        && (hurried
+            || log.newBytes() > retention.logBytes()
             || applier.appliedIndex() - flushedIndex > ROUND_ENTRIES
             || System.nanoTime() - beganNanos > retention.logAge().toNanos())) {
       beganNanos = System.nanoTime();
       busy = true;
+      hurried = false;
       threads.background().execute(this::flush);
     }
+  }
+
+  /** Begins a round at the next tick. On the Raft thread. */
+  void hurry() {
+    hurried = true;
   }
 
   private void flush() {
@@ -81,23 +83,14 @@ final class Compactor {
     log.onFlushed(flushedIndex);
     // The log holds erased values too, so it is kept no longer than the rows keep them.
     Instant oldest = Instant.now().minus(retention.purgeAge());
-    threads.background().execute(log.discard(spareThrough.getAsLong(), pin(), oldest));
+    threads
+        .background()
+        .execute(log.discard(spareThrough.getAsLong(), pinnedAfter.getAsLong(), oldest));
     flushedIndex = nowFlushed;
     busy = false;
     if (purging.compareAndSet(false, true)) {
       threads.background().execute(this::purgeIfDue);
     }
-  }
-
-  /** A member that makes no progress must not keep erased values on disk for ever. */
-  private long pin() {
-    long wanted = pinnedAfter.getAsLong();
-    if (wanted != pin) {
-      pin = wanted;
-      pinMovedNanos = System.nanoTime();
-    }
-    var still = Duration.ofNanos(System.nanoTime() - pinMovedNanos).dividedBy(PIN_PURGE_AGES);
-    return still.compareTo(retention.purgeAge()) < 0 ? pin : Long.MAX_VALUE;
   }
 
   private void purgeIfDue() {

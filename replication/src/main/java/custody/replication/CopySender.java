@@ -1,5 +1,6 @@
 package custody.replication;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.Durable;
@@ -28,9 +29,11 @@ final class CopySender {
 
   private final RowStore rows;
   private final Threads threads;
+  private final Duration longest;
   private final Semaphore copies = new Semaphore(MAX_COPIES);
 
-  CopySender(RowStore rows, Threads threads) {
+  CopySender(RowStore rows, Threads threads, Duration longest) {
+    this.longest = longest;
     this.rows = rows;
     this.threads = threads;
   }
@@ -63,10 +66,11 @@ final class CopySender {
     try {
       Listing listing = Listings.of(checkpoint);
       out.onNext(FilePart.newBuilder().setListing(listing).build());
+      var age = Stopwatch.createStarted();
       for (RowFile file : listing.getFilesList()) {
         Path path = checkpoint.resolve(file.getName());
         if (!held.contains(file.getId())) {
-          sendFile(path, out, ready);
+          sendFile(path, out, ready, age);
         }
         // The link would keep a table on this disk after compaction has replaced it.
         Files.delete(path);
@@ -79,10 +83,15 @@ final class CopySender {
     }
   }
 
-  private void sendFile(Path file, ServerCallStreamObserver<FilePart> out, Semaphore ready)
+  private void sendFile(
+      Path file, ServerCallStreamObserver<FilePart> out, Semaphore ready, Stopwatch age)
       throws IOException, TimeoutException {
     try (var in = Files.newInputStream(file)) {
       for (long left = Files.size(file); left > 0; left -= PART_BYTES) {
+        if (age.elapsed().compareTo(longest) > 0) {
+          throw new TimeoutException(
+              "these files may hold erased states by now, so the copy must go on from newer ones");
+        }
         byte[] data = in.readNBytes(PART_BYTES);
         while (!out.isReady()) {
           if (out.isCancelled()

@@ -36,7 +36,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +60,7 @@ final class RaftReplica<E> implements Replica {
       Membership newest) {}
 
   private final Member self;
+  private final boolean holdsSecrets;
   private final Duration electionTimeout;
   private final StateMachine<E> machine;
   private final Peers peers;
@@ -78,14 +78,16 @@ final class RaftReplica<E> implements Replica {
   private final CountDownLatch succeeded = new CountDownLatch(1);
   private final StallMeter stalls = new StallMeter(Mesh.TICK);
   private final Set<String> heard = ConcurrentHashMap.newKeySet();
-  private final AtomicBoolean connecting = new AtomicBoolean();
   private volatile View view;
   private volatile @Nullable Throwable failure;
   private boolean retiring;
+  private boolean mustEraseDamaged;
 
   RaftReplica(ReplicaConfig config, StateMachine<E> machine, Storage storage, Retention retention) {
     this.machine = machine;
     this.storage = storage;
+    holdsSecrets = config.purge();
+    mustEraseDamaged = holdsSecrets;
     peers = config.peers();
     log = storage.disk().log();
     electionTimeout = config.electionTimeout();
@@ -101,7 +103,7 @@ final class RaftReplica<E> implements Replica {
               config.onFailure().accept(cause);
             });
     applier = new Applier<>(machine, log, storage.rows(), threads);
-    sender = new CopySender(storage.rows(), threads);
+    sender = new CopySender(storage.rows(), threads, retention.copyAge());
     scrubber = new Scrubber(storage.rows(), threads, retention.logAge());
     copier = new RowCopier(storage, applier, threads, peers, this::onAdopted);
     mesh = new Mesh(self, peers, this::step, new Inputs());
@@ -214,11 +216,6 @@ final class RaftReplica<E> implements Replica {
   }
 
   @Override
-  public void onConnecting() {
-    connecting.set(true);
-  }
-
-  @Override
   public void askForTurn() {
     step(raft::askForTurn);
   }
@@ -290,20 +287,22 @@ final class RaftReplica<E> implements Replica {
     mesh.linkTo(raft.contacts());
     mesh.tick(2 * raft.timeoutTicks());
     StallMeter.Lateness late = stalls.read();
+    raft.onCpu(late.working(), late.waiting());
     raft.onDelay(late.delay());
     raft.onStall(Math.max(late.stall(), syncer.isOverdue() ? 1 : 0));
     for (String site : List.copyOf(heard)) {
       heard.remove(site);
       raft.onHeardFrom(site);
     }
-    if (connecting.getAndSet(false)) {
-      raft.onConnecting();
-    }
     raft.tick();
     compactor.tick();
     copier.tick();
     scrubber.tick();
     publish();
+    if (mustEraseDamaged && view.leader != null && view.waitingFor.isEmpty()) {
+      mustEraseDamaged = false;
+      threads.background().execute(storage::eraseDamaged);
+    }
   }
 
   private void publish() {
@@ -334,7 +333,10 @@ final class RaftReplica<E> implements Replica {
   }
 
   private void onAdopted(Snapshot snapshot) {
-    step(() -> raft.restore(snapshot));
+    step(() -> {
+      raft.restore(snapshot);
+      compactor.hurry();
+    });
   }
 
   /** The data is condemned even if the replica is already stopping. */
@@ -348,6 +350,13 @@ final class RaftReplica<E> implements Replica {
     failure = cause;
     var _ = threads.lastOnRaft(mesh::close);
     storage.onFailure(cause);
+    if (holdsSecrets && cause instanceof RemovedException) {
+      try {
+        storage.erase();
+      } catch (IOException e) {
+        LOG.error("cannot erase this removed replica's job states: {}", e.toString());
+      }
+    }
   }
 
   private static Set<Member> toMembers(Map<Integer, String> addresses) {

@@ -67,9 +67,6 @@ public interface Replica extends AutoCloseable {
    */
   void onHeardFrom(String site);
 
-  /** It is making connections to other sites. Meanwhile it gives way to nobody. */
-  void onConnecting();
-
   /** Has the leader hand over to this replica, once, when both have settled. */
   void askForTurn();
 

@@ -18,6 +18,11 @@ record Retention(long logBytes, Duration logAge, Duration purgeAge) {
   static final Retention WITHOUT_PURGE =
       new Retention(DEFAULT.logBytes, DEFAULT.logAge, ChronoUnit.MILLENNIA.getDuration());
 
+  /** How long a copy's links may keep files, which a purge would have replaced, on the disk. */
+  Duration copyAge() {
+    return purgeAge.dividedBy(5).multipliedBy(3);
+  }
+
   /** Even where nothing is secret, rows that are deleted to make room must give it back. */
   Duration purgeEvery() {
     return purgeAge.compareTo(DEFAULT.purgeAge) < 0 ? purgeAge : DEFAULT.purgeAge;

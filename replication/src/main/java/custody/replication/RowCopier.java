@@ -128,7 +128,7 @@ final class RowCopier {
    */
   private void giveUpOwnData() {
     try {
-      directory.condemn();
+      directory.condemn("outdated, and in the way of a copy");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -197,7 +197,7 @@ final class RowCopier {
 
   private void makeRoom(long bytes) throws IOException {
     if (directory.freeBytes() < bytes) {
-      Durable.delete(directory.damaged());
+      directory.eraseDamaged();
     }
     long lacking = bytes - directory.freeBytes();
     if (lacking > directory.replicaBytes()) {

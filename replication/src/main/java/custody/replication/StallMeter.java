@@ -12,9 +12,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says why a thread's tick is late. Its own work is no fault, since any leader would have it. Nor
- * is a wait for a core in proportion to that work: where replicas share a busy machine, the one
- * with most to do waits most. The rest is a stall: a pause, a slow disk, or real starvation.
+ * Says where a thread's time went between two ticks. A stall is lateness that neither its work, the
+ * collector nor a wait for a core explains: a pause, or a slow disk.
  */
 final class StallMeter {
   private static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
@@ -25,11 +24,13 @@ final class StallMeter {
   /** A stall that makes a tick this late began well before it was due, so the wait counts too. */
   private static final double LONG_STALL = 0.7;
 
-  /** A thread that waits for a core over this many times as long as it runs is starved. */
-  private static final int FAIR_WAIT = 4;
-
-  /** Both in ticks. The stall is part of the delay. */
-  record Lateness(double delay, double stall) {}
+  /**
+   * @param delay in ticks
+   * @param stall in ticks, and part of the delay
+   * @param working the share of the time for which it ran
+   * @param waiting the share for which it waited for a core
+   */
+  record Lateness(double delay, double stall, double working, double waiting) {}
 
   /** Running totals, in nanoseconds. */
   record Times(long elapsed, long computing, long collecting, long queueing) {}
@@ -60,12 +61,12 @@ final class StallMeter {
 
   Lateness between(Times before, Times now) {
     long computing = now.computing - before.computing;
-    long delay = now.elapsed - before.elapsed - tickNanos - computing;
-    long excused =
-        now.collecting
-            - before.collecting
-            + Math.min(now.queueing - before.queueing, FAIR_WAIT * computing);
-    return new Lateness(ticks(delay), ticks(delay - excused));
+    long queueing = now.queueing - before.queueing;
+    long elapsed = Math.max(tickNanos, now.elapsed - before.elapsed);
+    long delay = elapsed - tickNanos - computing;
+    long stall = delay - queueing - (now.collecting - before.collecting);
+    return new Lateness(
+        ticks(delay), ticks(stall), (double) computing / elapsed, (double) queueing / elapsed);
   }
 
   private double ticks(long lateNanos) {

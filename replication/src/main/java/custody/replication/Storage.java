@@ -11,8 +11,10 @@ import custody.replication.proto.HardState;
 import custody.replication.proto.LogRecord;
 import custody.replication.rows.RowStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +35,7 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
             "{}; moving the data to {} and rebuilding it from the other replicas",
             e.getMessage(),
             directory.damaged());
-        directory.setAside();
+        directory.setAside(e.toString());
         return read(directory, config, machine);
       }
     } catch (IOException | RuntimeException e) {
@@ -47,10 +49,19 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
     try {
       if (Throwables.getCausalChain(failure).stream()
           .anyMatch(CorruptionException.class::isInstance)) {
-        directory.condemn();
+        directory.condemn(failure.toString());
       }
     } catch (IOException e) {
       failure.addSuppressed(e);
+    }
+  }
+
+  /** Once the replica is rebuilt, damaged data saves nothing, and still holds erased values. */
+  void eraseDamaged() {
+    try {
+      directory.eraseDamaged();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot erase " + directory.damaged(), e);
     }
   }
 
@@ -62,11 +73,18 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
     }
   }
 
+  /** For a replica that has been removed, and so will never hear what is erased. */
+  void erase() throws IOException {
+    rows.close();
+    directory.eraseAll();
+  }
+
   private static Storage read(
       DataDirectory directory, ReplicaConfig config, StateMachine<?> machine) throws IOException {
-    if (directory.isCondemned()) {
+    Optional<String> reason = directory.condemnation();
+    if (reason.isPresent()) {
       throw new CorruptionException(
-          "the last run found " + directory.replica() + " damaged, or outdated and in the way");
+          "the last run gave up " + directory.replica() + " (" + reason.get() + ")");
     }
     HardState state = Disk.load(directory);
     checkOwner(state.getOwner().isEmpty() || state.getOwner().equals(config.owner()), config);

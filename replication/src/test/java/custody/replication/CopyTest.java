@@ -1,9 +1,13 @@
 package custody.replication;
 
 import static custody.replication.Group.await;
+import static custody.replication.StorageTest.contains;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.FilePart;
 import custody.replication.proto.RowFile;
@@ -126,8 +130,47 @@ class CopyTest {
     }
   }
 
+  @Test
+  void aSlowCopyKeepsNoErasedValueAtItsSourceNorOnceItIsAdopted() throws IOException {
+    try (Group group = filled(new Retention(1 << 10, ofMillis(200), ofSeconds(2)))) {
+      int number = stopAFollower(group);
+      group.wipe(number);
+      // More than flow control and the sockets hold, and over a minute's worth.
+      for (int i = 0; i < 3; i++) {
+        group.write(1, 15 << 20);
+      }
+      StorageTest.awaitCompacted(group);
+      tap.change =
+          part -> {
+            Uninterruptibles.sleepUninterruptibly(ofMillis(600));
+            return part;
+          };
+      group.start(number);
+      await("the copy is under way", () -> tap.bytesLeft.get() < Long.MAX_VALUE);
+
+      group.leader().propose("Zq8-xK3_vT7");
+      group.leader().propose("erase");
+      for (var node : group.nodes()) {
+        Path data = group.directory(node.number());
+        await(
+            "the others' files lack it",
+            () ->
+                node.number() == number
+                    || !(contains(data, "note-") || contains(data, "Zq8-xK3_vT7")));
+      }
+
+      tap.change = part -> part;
+      await("it is rebuilt", () -> group.node(number).waitingFor().isEmpty());
+      await("its own files lack it", () -> !contains(group.directory(number), "note-"));
+    }
+  }
+
   private Group filled() throws IOException {
-    var group = new Group(root, 3, Group.BRIEF);
+    return filled(Group.BRIEF);
+  }
+
+  private Group filled(Retention retention) throws IOException {
+    var group = new Group(root, 3, retention);
     group.interceptors.add(tap);
     group.startAll();
     for (int i = 0; i < TABLES; i++) {

@@ -61,6 +61,17 @@ class ReplicaTest {
   }
 
   @Test
+  void aLeaderWithNoHeirIsDeposedBeforeItsRowsClose(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 1).startAll()) {
+      Node only = group.leader();
+
+      group.stop(1);
+
+      assertThat(only.book().leadingTerm).isZero();
+    }
+  }
+
+  @Test
   void aRollingRestartLosesNothing(@TempDir Path root) throws IOException {
     try (var group = new Group(root, 3).startAll()) {
       for (int i = 0; i < 4; i++) {

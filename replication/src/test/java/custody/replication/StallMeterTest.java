@@ -19,7 +19,7 @@ class StallMeterTest {
     "a pause,          210,  10,   0,   0, 4,   4",
     "a collection,     210,  10, 150,   0, 4,   0",
     "a busy machine,   200,  50,   0, 150, 3,   0",
-    "a starved thread, 200,  10,   0, 190, 3.8, 3"
+    "a starved thread, 200,  10,   0, 190, 3.8, 0"
   })
   void aStallIsADelayThatWorkDoesNotExplain(
       String what,
@@ -36,5 +36,7 @@ class StallMeterTest {
                 new Times(elapsed * MS, computing * MS, collecting * MS, queueing * MS));
     assertThat(lateness.delay()).as(what).isCloseTo(delay, within(0.001));
     assertThat(lateness.stall()).as(what).isCloseTo(stall, within(0.001));
+    assertThat(lateness.working()).as(what).isCloseTo((double) computing / elapsed, within(0.001));
+    assertThat(lateness.waiting()).as(what).isCloseTo((double) queueing / elapsed, within(0.001));
   }
 }

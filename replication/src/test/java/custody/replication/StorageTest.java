@@ -44,6 +44,7 @@ class StorageTest {
           .allMatch(RemovedException.class::isInstance)
           .anyMatch(it -> String.valueOf(it.getMessage()).startsWith("replica 1 was removed"));
       group.failures.clear();
+      assertThat(contains(group.directory(1), "note-")).as("a removed replica erases").isFalse();
       await("it leads", () -> rebuilt.replica().status().leading());
       group.write(1);
       assertThat(rebuilt.book().notes).isEqualTo(group.committed);
@@ -191,7 +192,28 @@ class StorageTest {
       group.start(3);
       group.write(1);
       group.awaitAgreement();
-      assertThat(group.directory(3).resolve("damaged")).isNotEmptyDirectory();
+      Path damaged = group.directory(3).resolve("damaged");
+      await("no value is left in the damaged files", () -> !contains(damaged, "note-"));
+      assertThat(damaged.resolve("report.txt")).content().contains("Corruption", "damaged/log/");
+    }
+  }
+
+  @Test
+  void damagedDataIsKeptWhileItMayBeTheLastCopy(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 3).startAll()) {
+      group.write(3);
+      group.awaitAgreement();
+      group.nodes().forEach(node -> group.crash(node.number()));
+      flipABit(group.directory(3).resolve("replica/state"), "");
+      Path damaged = group.directory(3).resolve("damaged");
+
+      group.start(3);
+      Group.holds("it is kept", () -> contains(damaged, "note-2"));
+
+      group.start(1);
+      group.start(2);
+      await("it is erased", () -> !contains(damaged, "note-"));
+      group.awaitAgreement();
     }
   }
 
@@ -252,7 +274,7 @@ class StorageTest {
     }
   }
 
-  private static boolean contains(Path directory, String text) {
+  static boolean contains(Path directory, String text) {
     while (true) {
       try {
         for (Path file : files(directory)) {

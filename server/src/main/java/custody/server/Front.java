@@ -65,6 +65,7 @@ final class Front implements Backend {
         .setTerm(status.term())
         .setAppliedIndex(status.appliedIndex())
         .addAllSuspended(status.suspended())
+        .setTimeMs(System.currentTimeMillis())
         .setProtocol(Protocol.VERSION)
         .setSignatures(notary.signatures())
         .build();

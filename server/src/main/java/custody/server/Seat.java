@@ -223,11 +223,6 @@ final class Seat implements StateMachine<Committed>, Siblings {
   }
 
   @Override
-  public void onConnecting() {
-    replica.onConnecting();
-  }
-
-  @Override
   public Set<Integer> all() {
     return replica.members().keySet();
   }

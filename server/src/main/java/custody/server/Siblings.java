@@ -19,7 +19,4 @@ public interface Siblings {
 
   /** Lets the others know that this replica hears that site, which bears on who should lead. */
   default void onHeardFrom(String site) {}
-
-  /** It is making connections to other sites, which any leader would have to. */
-  default void onConnecting() {}
 }

@@ -42,14 +42,12 @@ final class SiteStreams implements AutoCloseable {
 
   private final Dialer dialer;
   private final Consumer<String> onHeard;
-  private final Runnable onConnecting;
   private final List<LeaderStream<Requests, Replies>> shards;
   private final Table<String, Lane, LeaderStream<PeerCall, PeerAnswer>> peers =
       HashBasedTable.create();
   private @Nullable Owner owner;
 
-  SiteStreams(Dialer dialer, Consumer<String> onHeard, Runnable onConnecting) {
-    this.onConnecting = onConnecting;
+  SiteStreams(Dialer dialer, Consumer<String> onHeard) {
     this.onHeard = onHeard;
     this.dialer = dialer;
     shards =
@@ -73,7 +71,6 @@ final class SiteStreams implements AutoCloseable {
   /** From now on the leader hears what arrives. */
   void handTo(ZoneLeader leader, Executor loop) {
     owner = new Owner(leader, loop);
-    onConnecting.run();
     for (String zone : List.copyOf(peers.column(Lane.EXPRESS).keySet())) {
       if (lane(zone, Lane.EXPRESS, null).address() != null) {
         followExpress(zone);
@@ -151,7 +148,6 @@ final class SiteStreams implements AutoCloseable {
         new LeaderStream.Handler<I>() {
           @Override
           public void onConnected() {
-            onConnecting.run();
             tell(onConnected);
           }
 

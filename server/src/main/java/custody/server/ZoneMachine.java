@@ -139,7 +139,7 @@ final class ZoneMachine implements Machine {
 
   private SiteStreams streams() {
     if (streams == null) {
-      streams = new SiteStreams(dialer, siblings::onHeardFrom, siblings::onConnecting);
+      streams = new SiteStreams(dialer, siblings::onHeardFrom);
     }
     return streams;
   }

@@ -23,7 +23,7 @@ class SiteStreamsTest {
     var directory = new Directory(FederationFile.of(List.of(site)));
     try (var dialer =
             new Dialer(Credentials.load(home.resolve("z01/replica-1")), directory, Route.DIRECT);
-        var streams = new SiteStreams(dialer, _ -> {}, () -> {})) {
+        var streams = new SiteStreams(dialer, _ -> {})) {
       streams.keepReady(Lane.EXPRESS, Set.of("z02", "z03"));
       var kept = streams.lane("z02", Lane.EXPRESS, null);
       var dropped = streams.lane("z03", Lane.EXPRESS, null);

@@ -1,5 +1,6 @@
 package custody.replication.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,9 +11,18 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** The layout of a replica's data directory, which one process holds at a time. */
 public final class DataDirectory implements AutoCloseable {
+  private static final String REPORT = "report.txt";
+
+  /** With the term and vote, and RocksDB's own account of what went wrong. */
+  private static final Set<String> EVIDENCE = Set.of(REPORT, "state", "LOG");
+
   private final Path root;
   private final FileChannel lock;
 
@@ -46,8 +56,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** About what deleting {@link #replica} would free. Files may come and go meanwhile. */
   public long replicaBytes() {
-    var files = com.google.common.io.Files.fileTraverser().breadthFirst(replica().toFile());
-    return Streams.stream(files).mapToLong(File::length).sum();
+    return filesIn(replica()).stream().mapToLong(File::length).sum();
   }
 
   Path state() {
@@ -60,19 +69,53 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /** Makes the next start set this data aside. */
-  public void condemn() throws IOException {
-    Durable.replace(condemned(), new byte[0]);
+  public void condemn(String reason) throws IOException {
+    Durable.replace(condemned(), reason.getBytes(UTF_8));
   }
 
-  public boolean isCondemned() {
-    return Files.exists(condemned());
+  /** Why the last run condemned the data, if it did. */
+  public Optional<String> condemnation() throws IOException {
+    return Files.exists(condemned())
+        ? Optional.of(new String(Files.readAllBytes(condemned()), UTF_8))
+        : Optional.empty();
   }
 
-  /** Leaves the replica blank, and keeps the latest damaged data for inspection. */
-  public void setAside() throws IOException {
+  /** Leaves the replica blank, and keeps the latest damaged data with a report on it. */
+  public void setAside(String reason) throws IOException {
     Durable.delete(founding());
     Durable.delete(damaged());
     Durable.rename(replica(), damaged());
+    var report = new StringBuilder("%s %s%n%n".formatted(Instant.now(), reason));
+    for (File file : filesIn(damaged())) {
+      var written = Instant.ofEpochMilli(file.lastModified());
+      report.append("%s %12d %s%n".formatted(written, file.length(), file));
+    }
+    Durable.replace(damaged().resolve(REPORT), report.toString().getBytes(UTF_8));
+  }
+
+  /** Deletes all of the damaged data that could hold a row's value. */
+  public void eraseDamaged() throws IOException {
+    erase(damaged());
+  }
+
+  /** The same for all of the data, which nothing may write any more. */
+  public void eraseAll() throws IOException {
+    for (Path part : List.of(replica(), incoming(), damaged())) {
+      erase(part);
+    }
+  }
+
+  private synchronized void erase(Path part) throws IOException {
+    for (File file : filesIn(part)) {
+      if (!EVIDENCE.contains(file.getName())) {
+        Durable.delete(file.toPath());
+      }
+    }
+  }
+
+  private static List<File> filesIn(Path directory) {
+    var files = com.google.common.io.Files.fileTraverser().breadthFirst(directory.toFile());
+    return Streams.stream(files).filter(File::isFile).sorted().toList();
   }
 
   @Override

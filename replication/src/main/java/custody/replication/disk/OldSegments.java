@@ -57,9 +57,10 @@ final class OldSegments {
     long last = 0;
     long bytes = bytes();
     for (Old old : byFirst.values()) {
-      boolean isKept =
-          old.last > spareThrough && old.written.isAfter(oldest) && bytes <= roomBytes / 4;
-      if (isKept || (old.last > pinnedAfter && bytes <= roomBytes / 4 * 3)) {
+      boolean isWanted =
+          (old.last > spareThrough && bytes <= roomBytes / 4)
+              || (old.last > pinnedAfter && bytes <= roomBytes / 4 * 3);
+      if (isWanted && old.written.isAfter(oldest)) {
         break;
       }
       last = old.last;

@@ -226,8 +226,8 @@ public final class SegmentLog implements Log, AutoCloseable {
 
   /**
    * Drops the flushed segments that are spare, were written before that time, or take more than a
-   * quarter of the room that the disk has for them. Pinned ones go only if they take three
-   * quarters. Returns the slow part: deleting their files.
+   * quarter of the room that the disk has for them. Pinned ones may take three quarters. Returns
+   * the slow part: deleting their files.
    */
   public synchronized Runnable discard(long spareThrough, long pinnedAfter, Instant oldest) {
     attempt(() -> {

@@ -301,7 +301,7 @@ final class Engine {
       node.host.reply(leader, message.setCopying(true).build());
       return;
     }
-    answer.setBehind(node.host.isBehind()).setCondition(node.health.report());
+    answer.setBehind(node.host.isBehind()).setCondition(node.fitness.report());
     if (answer.hasGap()) {
       answer.getGapBuilder().setNearest(node.log.positionAt(node.nearest(answering.getPrevious())));
       node.host.reply(leader, message.build());

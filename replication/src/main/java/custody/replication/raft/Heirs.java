@@ -13,8 +13,10 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Decides, for one leader, whether a follower would lead better. It only ever compares, so a fault
- * that all replicas share moves nothing.
+ * Decides, for one leader, whether a follower would lead better. An idle follower always looks
+ * well, so it is judged by how it would fare in the leader's place: where it takes n seconds to get
+ * one of CPU, the leader may wait n times as long for a core, and take n times as long to hear a
+ * site. So a fault that all replicas share moves nothing.
  */
 final class Heirs {
   /** An heir to a slow leader loses this many times less of its time. */
@@ -35,37 +37,44 @@ final class Heirs {
   /** A new leader that some sites have found gives the rest this long. */
   private static final int SETTLING_TICKS = 200;
 
-  /** A leader that waits this much may miss sites by being late, so it gets longer to hear them. */
-  private static final double OVERLOADED = 0.03;
-
-  private static final int OVERLOADED_TICKS = 400;
-
   /**
    * @param unheard the sites that the heir hears and the leader does not
    */
-  record Choice(Member heir, Set<String> unheard, String reason) {}
+  record Choice(Member heir, double lost, Set<String> unheard, String reason) {}
 
   /** A spell in which a follower has kept hearing a site, and the leader has not. */
-  private record Spell(long first, long last, long provenAt) {}
+  private record Spell(long first, long last, long waitTicks) {
+    boolean isProof(double slowdown) {
+      return QUIET_TICKS + last - first >= slowdown * (QUIET_TICKS + waitTicks);
+    }
+  }
 
   private static final class Follower {
     final Map<String, Spell> spells = new HashMap<>();
     Condition condition = Condition.getDefaultInstance();
     long reportedAt;
 
-    Set<String> provenSites(int extraTicks) {
+    double stalled() {
+      return condition.getStalledPercent() / 100.0;
+    }
+
+    double slowdown() {
+      return 1 + condition.getWaitPercent() / 100.0;
+    }
+
+    Set<String> provenSites(double slowdown) {
       return spells.entrySet().stream()
-          .filter(it -> it.getValue().last >= it.getValue().provenAt + extraTicks)
+          .filter(it -> it.getValue().isProof(slowdown))
           .map(Map.Entry::getKey)
           .collect(toCollection(TreeSet::new));
     }
   }
 
-  private final Health own;
+  private final Fitness own;
   private final Map<Member, Follower> followers = new HashMap<>();
   private long now;
 
-  Heirs(Health own) {
+  Heirs(Fitness own) {
     this.own = own;
   }
 
@@ -81,8 +90,8 @@ final class Heirs {
             Math.clamp(own.silentTicks(site) - GAP_TICKS, LEAST_WAIT_TICKS, MOST_WAIT_TICKS);
         follower.spells.merge(
             site,
-            new Spell(now, now, now + wait),
-            (begun, _) -> new Spell(begun.first, now, begun.provenAt));
+            new Spell(now, now, wait),
+            (begun, _) -> new Spell(begun.first, now, begun.waitTicks));
       }
     }
   }
@@ -100,42 +109,39 @@ final class Heirs {
         .filter(it -> followers.containsKey(it) && now - follower(it).reportedAt < FRESH_TICKS)
         .sorted(
             comparingInt((Member it) -> follower(it).condition.getMissed())
-                .thenComparingInt(this::stalledPercent))
+                .thenComparingDouble(it -> -speed(it)))
         .flatMap(member -> judge(member).stream())
         .findFirst();
   }
 
-  /** As last reported. */
-  int stalledPercent(Member member) {
-    return follower(member).condition.getStalledPercent();
+  /** The share of a core that it gets when it asks, as last reported. */
+  double speed(Member member) {
+    return (1 - follower(member).stalled()) / follower(member).slowdown();
   }
 
   private Optional<Choice> judge(Member member) {
-    Condition condition = follower(member).condition;
-    double stalled = condition.getStalledPercent() / 100.0;
-    boolean isDeaf = !own.hearsAnySiteWithin(QUIET_TICKS);
-    boolean mayBeLate = !isDeaf && own.delayed() >= OVERLOADED;
-    Set<String> unheard = follower(member).provenSites(mayBeLate ? OVERLOADED_TICKS : 0);
-    if (own.isConnecting()) {
-      // Its heir would have to connect too, and so would every peer, which makes them seem ill.
+    Follower heir = follower(member);
+    double shared = Math.min(own.slowdown(), heir.slowdown());
+    double lost = own.lost(MARGIN * heir.slowdown());
+    boolean isSettled = now >= shared * SETTLING_TICKS;
+    Set<String> unheard = heir.provenSites(shared);
+    int gain = unheard.size() - heir.condition.getMissed();
+    String reason;
+    if (gain > 0
+        && heir.stalled() < Fitness.SLOW
+        && (isSettled || !own.hearsAnySiteWithin(QUIET_TICKS))) {
+      reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";
+    } else if (gain >= 0 && lost >= Fitness.SLOW && MARGIN * heir.stalled() <= lost) {
+      reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost));
+    } else if (gain >= 0
+        && heir.condition.getWantsTurn()
+        && isSettled
+        && MARGIN * heir.stalled() < Fitness.SLOW) {
+      reason = "that spreads the leaders over the machines";
+    } else {
       return Optional.empty();
     }
-    if (unheard.size() > condition.getMissed()
-        && stalled < Health.SLOW
-        && (isDeaf || now >= SETTLING_TICKS)) {
-      String reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";
-      return Optional.of(new Choice(member, unheard, reason));
-    }
-    if (condition.getMissed() > unheard.size()) {
-      return Optional.empty();
-    }
-    if (own.isSlow() && MARGIN * stalled <= own.stalled()) {
-      String reason = "this replica is stalled %.0f%% of the time".formatted(100 * own.stalled());
-      return Optional.of(new Choice(member, unheard, reason));
-    }
-    return condition.getWantsTurn() && now >= SETTLING_TICKS && MARGIN * stalled < Health.SLOW
-        ? Optional.of(new Choice(member, unheard, "that spreads the leaders over the machines"))
-        : Optional.empty();
+    return Optional.of(new Choice(member, lost, unheard, reason));
   }
 
   private boolean hasEnded(String site, Spell spell) {

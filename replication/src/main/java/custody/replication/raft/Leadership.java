@@ -1,6 +1,6 @@
 package custody.replication.raft;
 
-import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingDouble;
 
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Condition;
@@ -67,8 +67,8 @@ final class Leadership {
     this.timers = timers;
     this.electionTicks = electionTicks;
     suspensions = new Suspensions(node, suspendTicks);
-    heirs = new Heirs(node.health);
-    node.health.onLeading();
+    heirs = new Heirs(node.fitness);
+    node.fitness.onLeading();
     term = node.term();
     termStart = node.log.last().getIndex() + 1;
   }
@@ -288,7 +288,7 @@ final class Leadership {
 
   private void handOver(Heirs.Choice choice) {
     node.host.onHandingOver(choice.heir(), choice.reason());
-    node.health.onLeaving(choice.unheard());
+    node.fitness.onLeaving(choice.lost(), choice.unheard());
     chosen = choice.heir();
     leave();
   }
@@ -299,7 +299,7 @@ final class Leadership {
       (chosen == null ? otherVoters() : Stream.of(chosen))
           .filter(voter -> stored(voter) == last)
           .filter(voter -> !isBehind(voter) || leavingTicks >= CHOOSY_TICKS)
-          .min(comparingInt(heirs::stalledPercent).thenComparingLong(this::silence))
+          .min(comparingDouble(heirs::speed).reversed().thenComparingLong(this::silence))
           .ifPresent(heir -> {
             invited = true;
             var _ = library.transferLeadership(new Peer(heir));

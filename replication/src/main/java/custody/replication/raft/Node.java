@@ -21,7 +21,7 @@ final class Node {
   final Member self;
   final Log log;
   final Host host;
-  final Health health = new Health();
+  final Fitness fitness = new Fitness();
   private final Store store;
   private final Membership configured;
   private long committed;

@@ -46,7 +46,7 @@ public final class Raft {
     node = new Node(self, configured, store, host);
     gate = new Gate(node, this::restartEngine);
     watch = new MemberWatch(node);
-    timeout = new ElectionTimeout(electionTicks, node.health, node.term());
+    timeout = new ElectionTimeout(electionTicks, node.fitness, node.term());
     this.suspendTicks = suspendTicks;
     this.random = random;
   }
@@ -115,7 +115,7 @@ public final class Raft {
   }
 
   public void tick() {
-    node.health.tick();
+    node.fitness.tick();
     timeout.tick(term());
     gate.tick(leader() == null);
     watch.tick(leader() == null);
@@ -124,27 +124,27 @@ public final class Raft {
 
   /** Since the last tick, this replica's thread has been kept from running for that many. */
   public void onDelay(double ticks) {
-    node.health.onDelay(ticks);
+    node.fitness.onDelay(ticks);
   }
 
   /** As {@link #onDelay}, but for a cause that another replica would be spared. */
   public void onStall(double ticks) {
-    node.health.onStall(ticks);
+    node.fitness.onStall(ticks);
   }
 
   /** A replica of another site has got through to this one. */
   public void onHeardFrom(String site) {
-    node.health.onHeard(site);
+    node.fitness.onHeard(site);
   }
 
-  /** It is making connections to other sites, and is slow or misses some for that reason. */
-  public void onConnecting() {
-    node.health.onConnecting();
+  /** Since the last tick, its thread has spent these shares running, and waiting for a core. */
+  public void onCpu(double working, double waiting) {
+    node.fitness.onCpu(working, waiting);
   }
 
   /** Has the leader hand over to this replica, once, when both are settled. */
   public void askForTurn() {
-    node.health.askForTurn();
+    node.fitness.askForTurn();
   }
 
   /** The log has been synced, as {@link Host#onUnsynced} asked. */

@@ -134,6 +134,8 @@ public final class RowStore implements AutoCloseable {
   /** Replaces the rows with a verified copy. A crash leaves one or the other. */
   public synchronized void adopt(Path copy) throws IOException {
     if (!closed) {
+      // The copy may hold values that were erased long ago, so a purge is due.
+      Files.setLastModifiedTime(purged, FileTime.from(Instant.EPOCH));
       Durable.rename(copy, next);
       rocks.close();
       rocks = open();

@@ -177,8 +177,9 @@ class SegmentLogTest {
     }
     assertThat(old.lastToGo(0, Long.MAX_VALUE, Instant.EPOCH, 4 * 400)).isZero();
     assertThat(old.lastToGo(0, Long.MAX_VALUE, Instant.EPOCH, 4 * 299)).isEqualTo(20);
-    assertThat(old.lastToGo(0, 15, Instant.MAX, 400)).as("pinned").isEqualTo(10);
-    assertThat(old.lastToGo(0, 15, Instant.MAX, 396)).as("pinned, on a full disk").isEqualTo(20);
+    assertThat(old.lastToGo(0, 15, Instant.EPOCH, 400)).as("pinned").isEqualTo(10);
+    assertThat(old.lastToGo(0, 15, Instant.EPOCH, 396)).as("pinned, on a full disk").isEqualTo(20);
+    assertThat(old.lastToGo(0, 15, Instant.MAX, 4 * 400)).as("pinned, but too old").isEqualTo(40);
   }
 
   @Test

@@ -31,15 +31,48 @@ class IllLeaderTest {
   }
 
   @Test
-  void aLeaderThatIsSlowWhileItConnectsStaysUntilItIsDone() {
-    first.stallsPerTick = () -> 1;
-    for (int i = 0; i < 10; i++) {
-      first.raft.onConnecting();
-      world.pass(2 * SECOND);
-    }
-    assertThat(elections()).isZero();
+  void aLeaderThatAloneIsStarvedIsReplacedWithinTwoSeconds() {
+    first.slowdown = 20;
     world.pass(2 * SECOND);
     assertThat(elections()).isEqualTo(1);
+
+    world.pass(600 * SECOND);
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaderThatAloneIsStalledOnABusyMachineIsReplacedAsQuickly() {
+    world.runs().forEach(run -> run.slowdown = 6);
+    world.pass(5 * SECOND);
+
+    first.stallsPerTick = () -> 4;
+    world.pass(6);
+
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
+  void replicasThatAreAllStarvedKeepTheirLeaderThoughOnlyItLosesMuchTime() {
+    for (int i = 0; i < 600; i++) {
+      world.runs().forEach(run -> run.slowdown = world.random.nextDouble(5, 20));
+      world.pass(SECOND);
+    }
+
+    assertThat(elections()).isZero();
+  }
+
+  @Test
+  void replicasThatAreAllStarvedKeepALeaderThatHearsOtherSitesSecondsLate() {
+    world.runs().forEach(run -> run.slowdown = 10);
+    world.followers().forEach(run -> run.hears = SITES);
+    for (int i = 0; i < 50; i++) {
+      first.hears = SITES;
+      world.pass(5 * SECOND);
+      first.hears = i % 2 == 0 ? Set.of() : Set.of("z01");
+      world.pass(6 * SECOND);
+    }
+
+    assertThat(elections()).isZero();
   }
 
   @Test
@@ -126,15 +159,29 @@ class IllLeaderTest {
   }
 
   @Test
-  void anOverloadedLeaderGetsLongerToHearASiteButNotForEver() {
-    first.stallsPerTick = () -> 0.1;
+  void onAStarvedMachineALeaderGetsLongerToHearASiteButNotForEver() {
+    world.runs().forEach(run -> run.slowdown = 100);
     first.hears = SITES;
-    world.pass(5 * SECOND);
+    world.pass(200 * SECOND);
     first.hears = Set.of("z01", "z02");
     world.followers().getLast().hears = SITES;
-    world.pass(15 * SECOND);
+    world.pass(14 * SECOND);
     assertThat(elections()).isZero();
-    world.pass(10 * SECOND);
+    world.pass(2 * SECOND);
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaderThatIsLateForReasonsOfItsOwnGetsNoLongerToHearASite() {
+    first.stallsPerTick = () -> 0.1;
+    first.slowdown = 3;
+    first.hears = SITES;
+    world.pass(5 * SECOND);
+
+    first.hears = Set.of("z01", "z02");
+    world.followers().getLast().hears = SITES;
+    world.pass(SECOND);
+
     assertThat(elections()).isEqualTo(1);
   }
 

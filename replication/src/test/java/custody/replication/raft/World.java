@@ -198,6 +198,8 @@ final class World {
       for (Run run : runs()) {
         runs().forEach(run::link);
         run.raft.onStall(run.stallsPerTick.getAsDouble());
+        double working = run.leads() ? 0.9 / Math.max(3, run.slowdown) : 0.01;
+        run.raft.onCpu(working, working * (run.slowdown - 1));
         run.hears.forEach(run.raft::onHeardFrom);
         run.raft.tick();
         run.finishCopy();
@@ -278,6 +280,10 @@ final class World {
     boolean swamped;
     DoubleSupplier stallsPerTick = () -> 0;
     Set<String> hears = Set.of();
+
+    /** How many seconds its machine takes to give it one of CPU. */
+    double slowdown = 1;
+
     private final long startId = ++starts;
     private final Map<Member, Run> callees = new HashMap<>();
     private final Map<Member, Run> callers = new HashMap<>();

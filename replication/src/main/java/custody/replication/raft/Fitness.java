@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** How fit this replica is to lead: how much time it loses, and which other sites it hears. */
-final class Health {
+final class Fitness {
   /** A replica that loses this share of its time is slow. */
   static final double SLOW = 1.0 / 3;
 
@@ -26,20 +26,26 @@ final class Health {
   /** A replica that has just started is cold, and may not stay up. */
   private static final int WARM_TICKS = 300;
 
-  /** Connections that are made this close together are one spell of connecting. */
-  private static final int CONNECTING_TICKS = 60;
+  /** A thread that has hardly run says little about how long it must wait to. */
+  private static final double LEAST_WORKING = 0.001;
+
+  /** So that every wait which contention lengthens still ends. */
+  private static final double MOST_SLOWDOWN = 20;
 
   private final Map<String, Long> heardAt = new HashMap<>();
   private final Set<String> unreported = new HashSet<>();
   private final Set<String> missed = new HashSet<>();
   private long now;
-  private long connectingUntil;
   private double stallTicks;
   private double stalled;
   private double delayTicks;
   private double delayed;
+  private double workingNow;
+  private double working;
+  private double waitingNow;
+  private double waiting;
   private long leftAt;
-  private double stalledOnLeaving;
+  private double lostOnLeaving;
   private double stalledByOffice;
   private boolean wantsTurn;
 
@@ -57,12 +63,9 @@ final class Health {
     missed.remove(site);
   }
 
-  void onConnecting() {
-    connectingUntil = now + CONNECTING_TICKS;
-  }
-
-  boolean isConnecting() {
-    return now < connectingUntil;
+  void onCpu(double workingShare, double waitingShare) {
+    workingNow = workingShare;
+    waitingNow = waitingShare;
   }
 
   void askForTurn() {
@@ -74,22 +77,26 @@ final class Health {
     wantsTurn = false;
   }
 
-  /** It hands over, while deaf to these sites. */
-  void onLeaving(Set<String> unheard) {
+  /** It hands over, while losing that share of its time, and deaf to these sites. */
+  void onLeaving(double lost, Set<String> unheard) {
     leftAt = now;
-    stalledOnLeaving = isSlow() ? stalled : 0;
+    lostOnLeaving = lost >= SLOW ? lost : 0;
     missed.addAll(unheard);
   }
 
   void tick() {
     stalled = average(stalled, stallTicks);
-    delayed = average(delayed, Math.max(delayTicks, stallTicks));
+    double late = Math.max(delayTicks, stallTicks);
+    delayed = average(delayed, late);
+    // Quicker, since work that was done before a shortage would excuse the waits in it.
+    working += (workingNow - working) * weight(late, MEMORY_TICKS / 2);
+    waiting += (waitingNow - waiting) * weight(late, MEMORY_TICKS / 2);
     delayTicks = 0;
     stallTicks = 0;
     now++;
-    if (now - leftAt == MEMORY_TICKS && stalled < RECOVERED * stalledOnLeaving) {
+    if (now - leftAt == MEMORY_TICKS && stalled + waiting < RECOVERED * lostOnLeaving) {
       // It recovered as soon as it was relieved, so the work made it slow, and would do so again.
-      stalledByOffice = stalledOnLeaving / 2;
+      stalledByOffice = lostOnLeaving / 2;
     } else if (now - leftAt == RECORD_TICKS) {
       stalledByOffice = 0;
       missed.clear();
@@ -98,7 +105,11 @@ final class Health {
 
   private static double average(double share, double lostTicks) {
     double lost = Math.min(lostTicks, LONGEST_STALL_TICKS);
-    return share + (lost / (1 + lost) - share) * -Math.expm1(-(1 + lost) / MEMORY_TICKS);
+    return share + (lost / (1 + lost) - share) * weight(lost, MEMORY_TICKS);
+  }
+
+  private static double weight(double lostTicks, int memoryTicks) {
+    return -Math.expm1(-(1 + Math.min(lostTicks, LONGEST_STALL_TICKS)) / memoryTicks);
   }
 
   /** The share of its recent time in which its thread had work, and did not run. */
@@ -106,18 +117,22 @@ final class Health {
     return delayed;
   }
 
-  /** The part of that which its work does not explain. */
-  double stalled() {
-    return stalled;
+  /**
+   * How many seconds it takes to get one of CPU. Unlike the time that it loses, this does not fall
+   * with its work, so an idle follower's can stand beside a busy leader's.
+   */
+  double slowdown() {
+    return Math.min(MOST_SLOWDOWN, 1 + waiting / Math.max(LEAST_WORKING, working));
   }
 
-  boolean isSlow() {
-    return stalled >= SLOW;
+  /** The share of its time that it loses, but for waits for a core of that many times its work. */
+  double lost(double fairWait) {
+    return stalled + Math.max(0, waiting - fairWait * working);
   }
 
   /** Whether another replica would probably lead better. */
   boolean isIll() {
-    return isSlow() || !missed.isEmpty();
+    return stalled >= SLOW || !missed.isEmpty();
   }
 
   long silentTicks(String site) {
@@ -133,6 +148,7 @@ final class Health {
     var report =
         Condition.newBuilder()
             .setStalledPercent((int) (100 * Math.max(stalled, stalledByOffice)))
+            .setWaitPercent((int) (100 * (slowdown() - 1)))
             .addAllHeard(unreported)
             .setMissed(missed.size())
             .setWantsTurn(wantsTurn && now >= WARM_TICKS)
