@@ -3,6 +3,7 @@ package custody.cli.site;
 import com.google.common.collect.Maps;
 import custody.api.SinkInfo;
 import custody.api.Site;
+import custody.api.ZoneInfo;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -10,10 +11,12 @@ import custody.cli.output.Listing;
 import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
 import custody.client.ShardClient;
+import custody.drill.Await;
 import custody.lineage.Descriptions;
 import custody.lineage.Succession;
 import custody.server.health.ReplicaReport;
 import custody.transport.Directory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,9 +46,19 @@ final class WriteOffCommand implements Runnable {
     try (CustodyClient client = connection.open()) {
       Site site = writeOffAtEveryShard(client);
       var _ = Federations.add(connection.home().federationPath(), List.of(site));
-      listStranded(client);
-      List<String> untold =
-          Announcement.to(connection.operatedSites(client.directory()), client, site).untold();
+      client.directory().learn(site);
+      List<String> untold;
+      try {
+        untold =
+            Announcement.to(connection.operatedSites(client.directory()), client, site).untold();
+        awaitLastSeals(client);
+      } catch (Failure e) {
+        throw e.advising(
+            "The jobs that are listed are stranded, but the list may lack some that were sealed to %s. Run this again",
+            zone);
+      } finally {
+        listStranded(client);
+      }
       System.err.println(zone + " is written off.");
       if (!untold.isEmpty()) {
         System.err.println(
@@ -63,6 +76,7 @@ final class WriteOffCommand implements Runnable {
         ask(client, client.directory().shards().sites(), ShardClient::info);
     Directory known = Sites.newestIn(List.copyOf(shards.values()));
     Site site = Sites.site(known, Sites.zone(known, zone));
+    known.zones().forEach(client.directory()::learn);
     List<String> lacking =
         List.copyOf(Maps.filterValues(shards, shard -> !hasWrittenItOff(shard)).keySet());
     if (lacking.isEmpty()) {
@@ -100,6 +114,33 @@ final class WriteOffCommand implements Runnable {
           "no job in %s, or on its way to or from it, will ever pay again, even if the zone comes back. To go ahead, add --accept-risk",
           zone);
     }
+  }
+
+  /** A Seal to the lost zone strands its job only once the sink has it. */
+  private void awaitLastSeals(CustodyClient client) {
+    List<String> others = Sites.zones(client.directory(), null);
+    Set<String> late =
+        Await.poll(
+            client.timeout(),
+            Duration.ofMillis(200),
+            () ->
+                Maps.filterValues(
+                        Sites.ask(others, name -> client.zone(name).info()), it -> !isDone(it))
+                    .keySet(),
+            Set::isEmpty);
+    if (!late.isEmpty()) {
+      throw Failure.failed(
+          "the sink has yet to get every Seal to %s from %s. See `custody status`",
+          zone, String.join(", ", late));
+    }
+  }
+
+  /** A transfer to a written-off zone settles only on the sink's word. */
+  private boolean isDone(ZoneInfo other) {
+    return other.getSinkReachable()
+        && other.getLinksList().stream()
+            .filter(link -> link.getZone().equals(zone))
+            .allMatch(it -> it.getWrittenOff() && it.getUnsettled() == 0);
   }
 
   private void listStranded(CustodyClient client) {

@@ -39,6 +39,18 @@ class WriteOffIT {
               "--credentials=.custody/z01/operator")
           .exits(1)
           .says("may not");
+      processes.nodes("z03").forEach(processes::pause);
+      cluster
+          .run(
+              "federation",
+              "write-off",
+              "z02",
+              "--accept-risk",
+              "--credentials=.custody/sink/operator",
+              "--timeout=10s")
+          .exits(3)
+          .says("held", "z03 is left out", "the list may lack some");
+      processes.nodes("z03").forEach(processes::resume);
       List<JsonObject> stranded =
           cluster.ok("federation", "write-off", "z02", "--accept-risk", "--json").jsonLines();
 
