@@ -1,4 +1,7 @@
 package custody.core;
+import custody.core.zone.Parcels;
+import java.util.Objects;
+import java.util.BitSet;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -18,13 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** A log entry, with the work on it that needs no state already done, so any thread can do that. */
 public final class Committed {
   /** The newest format of entry that this release can apply. */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   private final Entry entry;
   private @Nullable ByteString bytes;
   private @Nullable ByteString hash;
   private final IdentityHashMap<Bundle, OpenBundle> opened = new IdentityHashMap<>();
 
+  private final IdentityHashMap<Envelopes, BitSet> matching = new IdentityHashMap<>();
   private final List<OpenBundle> toCertify = new ArrayList<>();
 
   public Committed(Entry entry) {
@@ -107,6 +111,11 @@ public final class Committed {
     return opened.get(bundle);
   }
 
+  /** The offsets of the parcels, in these envelopes of the entry, that hold the sealed state. */
+  public BitSet matching(Envelopes envelopes) {
+    return Objects.requireNonNull(matching.get(envelopes));
+  }
+
   /** The bundles whose certificates applying the entry will check. */
   public List<OpenBundle> toCertify() {
     return toCertify;
@@ -115,6 +124,13 @@ public final class Committed {
   private void open(Envelopes envelopes) {
     openToCertify(envelopes.getSeals());
     envelopes.getUnconfirmedList().forEach(this::open);
+    OpenBundle seals = opened(envelopes.getSeals());
+    var offsets = new BitSet();
+    int count = seals == null ? 0 : Math.min(seals.records().size(), envelopes.getParcelsCount());
+    for (int i = 0; seals != null && i < count; i++) {
+      offsets.set(i, Parcels.matches(envelopes.getParcels(i), seals.records().get(i).record()));
+    }
+    matching.put(envelopes, offsets);
   }
 
   private void openToCertify(Bundle bundle) {

@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Sorted rows. Only applying an entry changes them, and applying an entry never scans them. */
+/** Sorted rows. Only applying an entry changes them. */
 public interface Store {
   /** Decodes a row that this program encoded. The result shares no bytes with it. */
   static <V extends MessageLite> V parse(ByteString row, Parser<V> parser) {

@@ -40,7 +40,7 @@ public interface Database {
 
   /**
    * Visits in order the rows whose key has the prefix and is not below {@code from}, until the
-   * visitor returns false. Never while applying an entry.
+   * visitor returns false.
    */
   <V extends MessageLite> void scan(
       ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor);

@@ -191,7 +191,7 @@ class OldDataTest {
         .hasSameSizeAs(leaves);
 
     var copied =
-        zone.archive().record(requireNonNull(zone.archive().ending("drained", 1)).getRecords(1));
+        zone.archive().record(requireNonNull(zone.ending("drained", 1)).getRecords(1));
     assertThat(copied).isEqualTo(chain("drained").records().getLast().record());
   }
 

@@ -140,7 +140,7 @@ final class JobDesk {
       return;
     }
     CreateJobReply.Builder reply =
-        applied.leaves().isEmpty()
+        applied.leaves().length == 0
             ? repeated(command, owner)
             : ownedBy(owner).setCreated(true).setSame(true);
     term.jobs()
@@ -167,7 +167,7 @@ final class JobDesk {
 
   /** Compares the request with the Create, since a request id alone says nothing of its content. */
   private CreateJobReply.Builder repeated(CreateJob command, Reservations.Owner owner) {
-    Episode creation = term.state().archive().ending(command.getJob(), 0);
+    Episode creation = term.state().ending(command.getJob(), 0);
     if (creation == null) {
       return ownedBy(owner);
     }

@@ -1,4 +1,5 @@
 package custody.core.leader;
+import custody.core.zone.Job;
 
 import custody.api.Advanced;
 import custody.api.Caller;
@@ -207,17 +208,17 @@ public final class ZoneLeader implements Leader {
                 entry,
                 new Changes() {
                   @Override
-                  public void onJobChanged(String job) {
-                    changed.add(job);
+                  public void onJobChanged(Job job) {
+                    changed.add(job.id());
                   }
 
                   @Override
-                  public void onSealed(Transfer transfer) {
+                  public void onSealed(Job job, Transfer transfer) {
                     moves.onSealed(transfer);
                   }
 
                   @Override
-                  public void onSettled(Transfer transfer) {
+                  public void onSettled(Job job, Transfer transfer) {
                     settled.add(transfer);
                   }
                 });

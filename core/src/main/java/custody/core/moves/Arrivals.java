@@ -1,4 +1,5 @@
 package custody.core.moves;
+import java.util.stream.LongStream;
 
 import custody.api.AdvanceReply;
 import custody.api.Bundle;
@@ -156,7 +157,7 @@ public final class Arrivals {
 
   private void onApplied(Call call, Applied applied) {
     long[] leaves =
-        applied.leaves().stream().mapToLong(Long::longValue).sorted().distinct().toArray();
+        LongStream.of(applied.leaves()).sorted().distinct().toArray();
     if (applied.isOutdated()) {
       take(call);
     } else if (leaves.length == 0) {

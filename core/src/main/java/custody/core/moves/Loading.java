@@ -41,7 +41,6 @@ public final class Loading {
     if (run == null) {
       return false;
     }
-    term.state().jobs().keepAtHand(move.job);
     route.admit(run, move);
     all.remember(move);
     return true;

@@ -31,7 +31,7 @@ public record Outcomes(Term term) {
     if (transfer != null) {
       return admitHeard ? done(to, epoch) : null;
     }
-    Episode ending = requireNonNull(term.state().archive().ending(job, epoch));
+    Episode ending = requireNonNull(term.state().ending(job, epoch));
     return switch (ending.getOutcome()) {
       case ADMIT -> done(to, epoch);
       case RETURN ->
@@ -52,7 +52,7 @@ public record Outcomes(Term term) {
     if (transfer != null) {
       return term.state().archive().record(transfer.getLeaf());
     }
-    Episode ending = term.state().archive().ending(job, epoch);
+    Episode ending = term.state().ending(job, epoch);
     return ending == null ? null : term.state().archive().record(ending.getRecords(0));
   }
 

@@ -166,7 +166,7 @@ public final class Run {
     unapplied++;
     Consumer<Applied> onApplied =
         applied -> {
-          onSealed(command, part, all.takeSealed(applied.leaves().size()));
+          onSealed(command, part, all.takeSealed(applied.leaves().length));
           if (--unapplied == 0) {
             release.run();
             send(all);

@@ -136,7 +136,6 @@ final class Waiting {
         append(forSink, run.cause, run.traffic, move);
       } else if (vacancies-- > 0) {
         count(move, -1);
-        term.state().jobs().keepAtHand(move.job);
         route.admit(run, move);
       } else {
         rest.add(move);

@@ -1,4 +1,5 @@
 package custody.core.queries;
+import custody.core.zone.History;
 
 import static com.google.common.collect.Comparators.max;
 
@@ -65,12 +66,12 @@ final class LineagePage implements Work {
       page.add(unproven.pollFirstEntry().getValue());
     } else if (job == jobs.size()) {
       return finish(ByteString.EMPTY);
-    } else if (!after.isEmpty() && !after.startsWith(Archive.episodesOf(jobs.get(job)))) {
+    } else if (!after.isEmpty() && !after.startsWith(History.episodesOf(jobs.get(job)))) {
       if (++job == jobs.size()) {
         throw Refused.invalid("`after` is not from a page of these jobs; start again without it");
       }
     } else if (found.size() >= Limits.PAGE_ITEMS || page.isFull()) {
-      return finish(after.isEmpty() ? Archive.episodesOf(jobs.get(job)) : after);
+      return finish(after.isEmpty() ? History.episodesOf(jobs.get(job)) : after);
     } else {
       gather();
     }
@@ -97,13 +98,13 @@ final class LineagePage implements Work {
     Span epochs = request.getEpochsOrDefault(id, EVERY_EPOCH);
     ByteString more =
         state
-            .archive()
+            .history()
             .episodes(
-                id,
-                max(after, Archive.beforeEpoch(id, epochs.getFirst()), KEY_ORDER),
+                id, state.jobs().get(id),
+                max(after, History.beforeEpoch(id, epochs.getFirst()), KEY_ORDER),
                 Math.clamp(epochs.getEnd() - epochs.getFirst(), 2, RECORDS_PER_STEP),
                 episode -> episode.getRecordsList().forEach(this::add));
-    return more == null || KEY_ORDER.compare(more, Archive.beforeEpoch(id, epochs.getEnd())) > 0
+    return more == null || KEY_ORDER.compare(more, History.beforeEpoch(id, epochs.getEnd())) > 0
         ? null
         : more;
   }

@@ -62,7 +62,7 @@ final class MovedPage implements Work {
     if (seal.getType() != RecordType.SEAL || !seal.getRequestId().equals(drain)) {
       return;
     }
-    Episode ending = state.archive().ending(seal.getJob(), seal.getEpoch());
+    Episode ending = state.ending(seal.getJob(), seal.getEpoch());
     if (ending != null
         && ending.getOutcome() == RecordType.ADMIT
         && state.jobs().get(seal.getJob()).getEndedEpoch() >= seal.getEpoch()) {

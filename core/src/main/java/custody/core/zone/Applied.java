@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param refusal why it changed nothing, if it was refused
  * @param leaves of the verdicts on envelopes, new or stored; or of new Creates or Seals
  */
-public record Applied(@Nullable Refused refusal, List<Long> leaves) {
-  static final Applied OK = new Applied(null, List.of());
+@SuppressWarnings("ArrayRecordComponent") // None is changed or compared.
+public record Applied(@Nullable Refused refusal, long[] leaves) {
+  static final Applied OK = new Applied(null, new long[0]);
 
   private static final String OUTDATED = "the zone's policy has changed; try again";
 

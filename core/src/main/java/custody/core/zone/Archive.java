@@ -79,12 +79,16 @@ public final class Archive {
       this.bundle = bundle;
     }
 
-    Place place(int offset) {
+    long number() {
       if (number == 0) {
         number = ++copies;
         store.put(Key.of(Keys.COPIES, number), bundle.bundle());
       }
-      return Place.newBuilder().setCopy(number).setIndex(offset).build();
+      return number;
+    }
+
+    Place place(int offset) {
+      return Place.newBuilder().setCopy(number()).setIndex(offset).build();
     }
   }
 
@@ -163,32 +167,6 @@ public final class Archive {
 
   private OpenBundle copy(long number) {
     return recentCopies.get(number, _ -> OpenBundle.open(storedCopy(number)));
-  }
-
-  void putEnding(String job, long epoch, Episode.Builder episode) {
-    store.put(Keys.ending(job, epoch), episode.build());
-  }
-
-  /** How an epoch that this zone held was ended. Null while its transfer is unsettled. */
-  public @Nullable Episode ending(String job, long epoch) {
-    return store.get(Keys.ending(job, epoch), Episode.parser());
-  }
-
-  /** What every key that {@link #episodes} returns for the job begins with. */
-  public static ByteString episodesOf(String job) {
-    return Key.of(Keys.EPISODES, job);
-  }
-
-  /** A key to go on after, which lies between the episodes of an epoch and of the one before. */
-  public static ByteString beforeEpoch(String job, long epoch) {
-    return epoch == 0 ? episodesOf(job) : Keys.afterVerdicts(job, epoch - 1);
-  }
-
-  /** Visits a page of the job's episodes. Returns the key to go on after, if there are more. */
-  public @Nullable ByteString episodes(
-      String job, ByteString after, int limit, Consumer<Episode> visitor) {
-    return store.page(
-        episodesOf(job), after, limit, Episode.parser(), (_, episode) -> visitor.accept(episode));
   }
 
   private record Tiles(Store store) implements TileStore {

@@ -7,9 +7,9 @@ public interface Changes {
   Changes IGNORED = new Changes() {};
 
   /** The job has new records for the sink, or a new worker. */
-  default void onJobChanged(String job) {}
+  default void onJobChanged(Job job) {}
 
-  default void onSealed(Transfer transfer) {}
+  default void onSealed(Job job, Transfer transfer) {}
 
-  default void onSettled(Transfer transfer) {}
+  default void onSettled(Job job, Transfer transfer) {}
 }

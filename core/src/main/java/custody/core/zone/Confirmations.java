@@ -22,62 +22,79 @@ public final class Confirmations {
 
   /** R5: whether the job's opening record is known to be the sink's head. */
   public static boolean mayRun(JobRow row) {
-    return row.getStanding() == Standing.HELD && row.getUnconfirmedCount() == 0;
+    return mayRun(row.getStanding(), row.getUnconfirmedCount());
+  }
+
+  static boolean mayRun(Standing standing, int unconfirmed) {
+    return standing == Standing.HELD && unconfirmed == 0;
   }
 
   /** Adds a record for the sink, in place of any that were at or after its position. */
-  static void expect(JobRow.Builder row, long position, ByteString hash, Place place) {
-    for (int last = row.getUnconfirmedCount() - 1;
-        last >= 0 && row.getUnconfirmed(last).getPosition() >= position;
-        last--) {
-      row.removeUnconfirmed(last);
+  static void expect(Job job, long position, ByteString hash, Place place) {
+    int kept = job.unconfirmed.size();
+    while (kept > 0 && job.unconfirmed.get(kept - 1).getPosition() >= position) {
+      kept--;
     }
-    row.addUnconfirmed(
-        Unconfirmed.newBuilder().setPosition(position).setHash(hash).setPlace(place));
+    job.unconfirmed =
+        Few.with(
+            Few.without(job.unconfirmed, kept, job.unconfirmed.size()),
+            Unconfirmed.newBuilder().setPosition(position).setHash(hash).setPlace(place).build());
   }
 
-  static void expect(JobRow.Builder row, HashedRecord record, Place place) {
-    expect(row, record.record().getPosition(), record.hash(), place);
+  static void expect(Job job, HashedRecord record, Place place) {
+    expect(job, record.record().getPosition(), record.hash(), place);
   }
 
   /** The row once the sink's answer is taken in. Answers may be late, repeated or out of order. */
   public static JobRow after(JobRow row, Advanced answer) {
-    return takeIn(row, answer).build();
+    var job = new Job(answer.getJob(), row);
+    takeIn(job, answer);
+    return job.row();
   }
 
-  static JobRow.Builder takeIn(JobRow row, Advanced answer) {
-    var next =
-        row.toBuilder()
-            .setEndedEpoch(Math.max(row.getEndedEpoch(), answer.getEndedEpoch()))
-            .setLastStep(Math.max(row.getLastStep(), answer.getLastStep()));
-    List<Unconfirmed> records = row.getUnconfirmedList();
+  /** The sink has the job's unconfirmed record at this leaf, and so all before it. */
+  static void takeIn(Job job, long leaf, long endedEpoch, long lastStep) {
+    learn(job, endedEpoch, lastStep);
+    int about = job.unconfirmed.size() - 1;
+    while (job.unconfirmed.get(about).getPlace().getCopy() != 0
+        || job.unconfirmed.get(about).getPlace().getIndex() != leaf) {
+      about--;
+    }
+    job.unconfirmed = Few.without(job.unconfirmed, 0, about + 1);
+  }
+
+  static void takeIn(Job job, Advanced answer) {
+    learn(job, answer.getEndedEpoch(), answer.getLastStep());
+    List<Unconfirmed> records = job.unconfirmed;
     int about = 0;
     while (about < records.size() && !records.get(about).getHash().equals(answer.getHash())) {
       about++;
     }
     if (about == records.size()) {
-      return next;
+      return;
     }
-    long headPosition = row.hasHead() ? row.getHead().getPosition() : -1;
+    long headPosition = job.hasHead() ? job.head.getPosition() : -1;
     switch (answer.getResult()) {
       case TAKEN -> {
-        next.clearUnconfirmed();
-        if (about + 1 < records.size()) {
-          next.addAllUnconfirmed(records.subList(about + 1, records.size()));
-        }
+        job.unconfirmed = Few.without(records, 0, about + 1);
         // Only its holder extends a chain, so this zone has lost records that it once wrote.
-        if (row.getStanding() == Standing.HELD && answer.getHeadPosition() > headPosition) {
-          next.setStanding(Standing.DISPUTED).clearUnconfirmed();
+        if (job.standing == Standing.HELD && answer.getHeadPosition() > headPosition) {
+          job.standing = Standing.DISPUTED;
+          job.unconfirmed = List.of();
         }
       }
       case FORKED -> {
-        next.clearUnconfirmed().addAllUnconfirmed(records.subList(0, about));
+        job.unconfirmed = Few.without(records, about, records.size());
         if (headPosition >= answer.getPosition()) {
-          next.setStanding(Standing.DISPUTED);
+          job.standing = Standing.DISPUTED;
         }
       }
       case BEHIND, STRANDED, RESULT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
-    return next;
+  }
+
+  private static void learn(Job job, long endedEpoch, long lastStep) {
+    job.endedEpoch = Math.max(job.endedEpoch, endedEpoch);
+    job.lastStep = Math.max(job.lastStep, lastStep);
   }
 }

@@ -1,4 +1,5 @@
 package custody.core.zone;
+import custody.core.rows.Transfer;
 
 import static java.util.Objects.requireNonNull;
 
@@ -195,18 +196,26 @@ public final class Drains {
         drain.toBuilder().setState(State.RUNNING).clearLeft().clearRuleFailed().clearEndedMs());
   }
 
-  /** R6: counts the job's admitted moves whose epochs the sink has ended. Returns its new row. */
-  JobRow countEnded(String job, JobRow.Builder row) {
-    for (int i = row.getUncountedCount() - 1; i >= 0; i--) {
-      UncountedMove move = row.getUncounted(i);
-      if (move.getEpoch() <= row.getEndedEpoch()) {
+  void onAdmitted(Job job, Transfer transfer) {
+    long epoch = transfer.getSeal().getEpoch();
+    if (!transfer.getDrain().isEmpty()) {
+      var move = UncountedMove.newBuilder().setDrain(transfer.getDrain()).setEpoch(epoch);
+      job.uncounted = Few.with(job.uncounted, move.setLeaf(transfer.getLeaf()).build());
+    }
+    countEnded(job);
+  }
+
+  /** R6: counts the job's admitted moves whose epochs the sink has ended. */
+  void countEnded(Job job) {
+    for (int i = job.uncounted.size() - 1; i >= 0; i--) {
+      UncountedMove move = job.uncounted.get(i);
+      if (move.getEpoch() <= job.endedEpoch) {
         moved
             .computeIfAbsent(move.getDrain(), _ -> new ArrayList<>())
-            .add(new Counted(job, move.getLeaf()));
-        row.removeUncounted(i);
+            .add(new Counted(job.id, move.getLeaf()));
+        job.uncounted = Few.without(job.uncounted, i, i + 1);
       }
     }
-    return row.build();
   }
 
   /** Stores the counts, once for each entry. */

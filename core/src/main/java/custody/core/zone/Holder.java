@@ -1,4 +1,5 @@
 package custody.core.zone;
+import custody.core.Refused;
 
 import com.google.protobuf.ByteString;
 import custody.api.Head;
@@ -20,47 +21,48 @@ import java.util.List;
 /** What a zone does with a job that stays: create, checkpoint, assign and retire. */
 record Holder(ZoneState zone, Scribe scribe) {
   /** The leader has reserved the id at the sink (R8). Returns the leaf, unless it exists. */
-  List<Long> create(CreateJob command) {
-    String job = command.getJob();
-    JobRow known = zone.jobs().get(job);
-    if (known.hasHead()) {
-      return List.of();
+  long[] create(CreateJob command) {
+    Job job = zone.jobs().find(command.getJob());
+    if (job.hasHead()) {
+      return new long[0];
     }
     zone.checkDecidedBy(command.getPolicyVersion(), !zone.isClosed());
     ByteString hash = Hashes.state(command.getSalt(), command.getState());
-    var row = JobRow.newBuilder().setJudgedEpoch(known.getJudgedEpoch());
+    job.endedEpoch = 0;
+    job.lastStep = 0;
     Inscribed create =
         scribe.write(
-            row,
+            job,
             null,
             scribe
-                .draft(RecordType.CREATE, job, null)
-                .setKind(command.getKind())
-                .setLabels(command.getLabels())
+                .draft(RecordType.CREATE, job.id, null)
+                .setKind(zone.jobs().shared(command.getKind()))
+                .setLabels(zone.jobs().shared(command.getLabels()))
                 .setStateHash(hash)
                 .setRequestedBy(command.getRequestedBy())
                 .setRequestId(command.getRequestId())
                 .setPolicyVersion(command.getPolicyVersion()));
-    zone.archive()
+    zone.history()
         .putEnding(
             job,
             0,
             Episode.newBuilder()
                 .addRecords(create.place())
-                .setFirstStateHash(Hashes.sha256(command.getState())));
+                .setFirstStateHash(Hashes.sha256(command.getState()))
+                .build());
     var stay =
         Stay.newBuilder()
             .setArrival(create.place().getIndex())
             .setStateHash(hash)
             .setSalt(command.getSalt());
     scribe.open(
-        row, create.head(), zone.states().put(stay, command.getState()), command.getWorker());
-    return List.of(create.place().getIndex());
+        job, create.head(), zone.states().put(stay, command.getState()), command.getWorker());
+    return new long[] {create.place().getIndex()};
   }
 
   void checkpoint(StoreCheckpoint command) {
-    JobRow row = zone.held(command.getJob(), command.getEpoch());
-    if (command.getStep() > row.getStay().getStep()) {
+    Job job = held(command.getJob(), command.getEpoch());
+    if (command.getStep() > job.stay.getStep()) {
       Checkpoint checkpoint =
           Checkpoint.newBuilder()
               .setState(command.getState())
@@ -68,62 +70,67 @@ record Holder(ZoneState zone, Scribe scribe) {
               .setStep(command.getStep())
               .setDueMs(command.getDueMs())
               .build();
-      Stay stay = zone.states().put(States.stayAt(row.getStay(), checkpoint), command.getState());
-      zone.jobs().put(command.getJob(), row.toBuilder().setStay(stay).build());
+      job.stay = zone.states().replace(job.stay, checkpoint);
+      zone.jobs().save(job);
     }
   }
 
   void salt(SaltJob command) {
-    JobRow row = zone.held(command.getJob(), command.getEpoch());
-    if (row.getStay().getSalt().isEmpty()) {
-      ByteString hash = Hashes.state(command.getSalt(), zone.jobs().state(row.getStay()));
-      var stay = row.getStay().toBuilder().setSalt(command.getSalt()).setStateHash(hash);
-      zone.jobs().put(command.getJob(), row.toBuilder().setStay(stay).build());
+    Job job = held(command.getJob(), command.getEpoch());
+    if (job.stay.getSalt().isEmpty()) {
+      ByteString hash = Hashes.state(command.getSalt(), zone.jobs().state(job.stay));
+      job.stay = job.stay.toBuilder().setSalt(command.getSalt()).setStateHash(hash).build();
+      zone.jobs().save(job);
     }
   }
 
   /** R7: only an epoch that no worker ever had can be given to one without a Reassign. */
   void assign(AssignJob command) {
-    JobRow row = zone.held(command.getJob(), command.getEpoch());
-    String chosen = command.getWorker();
-    if (!zone.workers().isLive(chosen)
-        || (zone.workers().isLive(row.getWorker()) && !command.getFenced())) {
+    Job job = held(command.getJob(), command.getEpoch());
+    String chosen = zone.workers().ifLive(command.getWorker());
+    if (chosen.isEmpty() || (zone.workers().isLive(job.worker) && !command.getFenced())) {
       return;
     }
-    var next = row.toBuilder();
-    if (row.getWorker().isEmpty()) {
-      scribe.save(command.getJob(), next.setWorker(chosen));
-    } else if (Confirmations.hasRoom(row)) {
-      Head reassign = end(next, RecordType.REASSIGN, zone.name(), command.getReason());
-      scribe.open(next, reassign, row.getStay(), chosen);
+    if (job.worker.isEmpty()) {
+      job.worker = chosen;
+      scribe.save(job);
+    } else if (job.hasRoom()) {
+      Head reassign = end(job, RecordType.REASSIGN, zone.name(), command.getReason());
+      scribe.open(job, reassign, job.stay, chosen);
     }
   }
 
   void retire(RetireJob command) {
-    JobRow row = zone.jobs().get(command.getJob());
-    if (row.getStanding() == Standing.HELD) {
-      var next = row.toBuilder();
-      Head retire = end(next, RecordType.RETIRE, command.getRequestedBy(), command.getReason());
-      zone.states().erase(row.getStay());
-      scribe.save(
-          command.getJob(),
-          next.setStanding(Standing.RETIRED).setHead(retire).clearStay().clearWorker());
-    } else if (row.getStanding() == Standing.STRANDED && row.hasStay()) {
-      zone.states().erase(row.getStay());
-      scribe.save(command.getJob(), row.toBuilder().clearStay());
+    Job job = zone.jobs().find(command.getJob());
+    if (job.standing == Standing.HELD) {
+      job.head = end(job, RecordType.RETIRE, command.getRequestedBy(), command.getReason());
+      job.standing = Standing.RETIRED;
+      job.worker = "";
+    } else if (job.standing != Standing.STRANDED || !job.hasStay()) {
+      return;
     }
+    zone.states().erase(job.stay);
+    job.stay = Stay.getDefaultInstance();
+    scribe.save(job);
   }
 
-  private Head end(JobRow.Builder row, RecordType type, String requestedBy, String reason) {
-    Head head = row.getHead();
+  private Head end(Job job, RecordType type, String requestedBy, String reason) {
     Inscribed written =
         scribe.write(
-            row,
-            head,
-            scribe.draft(type, head.getJob(), head).setRequestedBy(requestedBy).setReason(reason));
-    zone.archive()
+            job,
+            job.head,
+            scribe.draft(type, job.id, job.head).setRequestedBy(requestedBy).setReason(reason));
+    zone.history()
         .putEnding(
-            head.getJob(), head.getEpoch(), Episode.newBuilder().addRecords(written.place()));
+            job, job.head.getEpoch(), Episode.newBuilder().addRecords(written.place()).build());
     return written.head();
+  }
+
+  private Job held(String id, long epoch) {
+    Job job = zone.jobs().findActive(id);
+    if (job == null || !job.holds(epoch)) {
+      throw Refused.notNow("the zone does not hold that epoch");
+    }
+    return job;
   }
 }

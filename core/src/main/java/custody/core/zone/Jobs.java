@@ -1,149 +1,148 @@
 package custody.core.zone;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import custody.api.Head;
 import custody.core.Key;
+import custody.core.Lru;
 import custody.core.Store;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
+import custody.core.rows.Unconfirmed;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each job's row. Active jobs, which are held, sealed or disputed or have unconfirmed records, are
- * all in memory, and so are the last to have left.
+ * Every job that the zone has heard of. The active ones are in memory.
  *
- * <p>A job is at rest when it is simply running here, or is no longer active. Its row is then
- * encoded, once, for both memory and the store. The rows in between last a fraction of a second, so
- * they are stored only if a batch catches them.
+ * <p>A job's row is stored when the job comes to rest: when it is simply running here, or is no
+ * longer active. The rows in between last a fraction of a second, so they are stored only if a
+ * batch catches them.
  */
 public final class Jobs {
-  /** A slot, its id, its array's header and its place in a map. */
-  private static final int BYTES_BESIDE_ROW = 160;
+  /** A job, its head and stay, their hashes, its hops and its place in a map. */
+  private static final int BYTES_BESIDE_TEXT = 560;
 
-  private static final class Slot {
-    final String job;
-
-    /** Only at rest: a parsed row is twenty objects for the collector to copy. */
-    byte @Nullable [] encoded;
-
-    @Nullable JobRow parsed;
-    int bytes;
-    boolean isActive;
-    boolean isStoredAsActive;
-    boolean isHeldBack;
-
-    Slot(String job) {
-      this.job = job;
-    }
-
-    JobRow row() {
-      return parsed != null
-          ? parsed
-          : Store.parse(UnsafeByteOperations.unsafeWrap(requireNonNull(encoded)), JobRow.parser());
-    }
-  }
+  private static final int BYTES_BESIDE_PAST_ROW = 120;
+  private static final int SHARED_TEXTS = 1024;
 
   private final Store store;
   private final States states;
-  private final long maxPastBytes;
-  private final Map<String, Slot> active = new LinkedHashMap<>();
-  private final SequencedMap<String, Slot> past = new LinkedHashMap<>();
-  private final List<Slot> heldBack = new ArrayList<>();
+  private final Map<String, Job> active = new LinkedHashMap<>();
+
+  /** By the leaf of each of the zone's own records that the sink has yet to confirm. */
+  private final Map<Long, Job> awaiting = new HashMap<>();
+
+  private final Lru<String, byte[]> past;
+  private final Lru<String, String> texts = new Lru<>(SHARED_TEXTS);
+  private final List<Job> heldBack = new ArrayList<>();
   private final int[] counts = new int[Standing.values().length];
   private int unconfirmed;
   private long activeBytes;
-  private long pastBytes;
-
-  /** One step of a move reads a row several times over, and then writes it. */
-  private Slot last = new Slot("");
-
-  private JobRow lastRow = JobRow.getDefaultInstance();
 
   Jobs(Store store, States states, long maxPastBytes) {
     this.store = store;
     this.states = states;
-    this.maxPastBytes = maxPastBytes;
-    record Loaded(long arrival, Slot slot) {}
-    var loaded = new ArrayList<Loaded>();
-    store.forEach(
-        Key.of(Keys.ACTIVE_JOBS),
-        JobRow.parser(),
-        (key, row) -> {
-          var slot = new Slot(Key.name(key));
-          slot.isActive = true;
-          slot.isStoredAsActive = true;
-          fill(slot, row);
-          loaded.add(new Loaded(row.getStay().getArrival(), slot));
-        });
-    loaded.sort(Comparator.comparingLong(Loaded::arrival));
-    loaded.forEach(one -> active.put(one.slot().job, one.slot()));
+    this.past = new Lru<>(maxPastBytes, row -> BYTES_BESIDE_PAST_ROW + row.length);
+    var loaded = new ArrayList<Job>();
+    store.forEach(Key.of(Keys.ACTIVE_JOBS), JobRow.parser(), (key, row) -> loaded.add(load(key, row)));
+    loaded.sort(Comparator.comparingLong(job -> job.stay.getArrival()));
+    loaded.forEach(this::recount);
     store.holdBack(this::writeHeldBack);
   }
 
-  /** The job's row, which is an empty one, of a stranger, if the zone has never heard of it. */
-  public JobRow get(String job) {
-    if (!job.equals(last.job)) {
-      Slot slot = active.get(job);
-      if (slot == null) {
-        slot = past.get(job);
-      }
-      if (slot == null) {
-        slot = read(job);
-      }
-      last = slot;
-      lastRow = slot.bytes == 0 ? JobRow.getDefaultInstance() : slot.row();
+  private Job load(ByteString key, JobRow row) {
+    var job = new Job(Key.name(key), row);
+    job.isStoredAsActive = true;
+    job.worker = shared(job.worker);
+    Head head = job.head;
+    if (job.hasHead()) {
+      job.head =
+          head.toBuilder()
+              .setJob(job.id)
+              .setZone(shared(head.getZone()))
+              .setPeer(shared(head.getPeer()))
+              .setKind(shared(head.getKind()))
+              .setLabels(shared(head.getLabels()))
+              .build();
     }
-    return lastRow;
+    return job;
+  }
+
+  /** The job's row in a store that has been given all that was held back. */
+  public static JobRow storedRow(Store store, String id) {
+    JobRow row = store.get(Key.of(Keys.ACTIVE_JOBS, id), JobRow.parser());
+    return Objects.requireNonNullElse(
+        row != null ? row : store.get(Key.of(Keys.PAST_JOBS, id), JobRow.parser()),
+        JobRow.getDefaultInstance());
+  }
+
+  /** The job, which is a stranger if the zone has never heard of it. */
+  public Job find(String id) {
+    Job job = active.get(id);
+    return job != null ? job : findPast(id);
+  }
+
+  private Job findPast(String id) {
+    byte[] cached = past.get(id);
+    JobRow row =
+        cached != null
+            ? Store.parse(UnsafeByteOperations.unsafeWrap(cached), JobRow.parser())
+            : store.get(Key.of(Keys.PAST_JOBS, id), JobRow.parser());
+    return row == null ? new Job(id) : new Job(id, row);
+  }
+
+  /** Reads no disk. */
+  public @Nullable Job findActive(String id) {
+    return active.get(id);
+  }
+
+  /** The job whose record at this leaf the sink has yet to confirm, if there is one. */
+  public @Nullable Job atLeaf(long leaf) {
+    return awaiting.get(leaf);
+  }
+
+  public JobRow get(String id) {
+    return find(id).row();
   }
 
   /** As {@link #get}, but a job that is not active counts as a stranger, so no disk is read. */
-  public JobRow getActive(String job) {
-    if (!job.equals(last.job)) {
-      Slot slot = active.get(job);
-      if (slot == null) {
-        return JobRow.getDefaultInstance();
-      }
-      last = slot;
-      lastRow = slot.row();
-    }
-    return last.isActive ? lastRow : JobRow.getDefaultInstance();
-  }
-
-  /** Keeps an active job's row parsed until it is next written. Only speed depends on this. */
-  public void keepAtHand(String job) {
-    JobRow row = get(job);
-    if (last.isActive) {
-      last.parsed = row;
-      last.encoded = null;
-    }
+  public JobRow getActive(String id) {
+    Job job = active.get(id);
+    return job == null ? JobRow.getDefaultInstance() : job.row();
   }
 
   /** Roughly in order of arrival, which is that of their states on the disk. Replicas differ. */
+  public Collection<Job> activeJobs() {
+    return Collections.unmodifiableCollection(active.values());
+  }
+
   public Stream<String> activeIds() {
     return active.keySet().stream();
   }
 
   public Stream<JobRow> active() {
-    return active.values().stream().map(Slot::row);
+    return active.values().stream().map(Job::row);
   }
 
   /** The jobs that have records which the sink has not confirmed. Looks at every active job. */
   public Map<String, JobRow> unconfirmed() {
     var found = new LinkedHashMap<String, JobRow>();
-    for (Slot slot : active.values()) {
-      if (slot.parsed != null && slot.parsed.getUnconfirmedCount() > 0) {
-        found.put(slot.job, slot.parsed);
+    for (Job job : active.values()) {
+      if (!job.unconfirmed.isEmpty()) {
+        found.put(job.id, job.row());
       }
     }
     return found;
@@ -187,89 +186,89 @@ public final class Jobs {
     return activeBytes;
   }
 
-  void put(String job, JobRow row) {
-    JobRow old = get(job);
-    Slot slot = last;
-    lastRow = row;
-    boolean isActive = isActive(row);
-    if (slot.isActive) {
-      count(old, slot, -1);
+  /** An equal string, which is likely to be one that other jobs have. */
+  String shared(String text) {
+    return texts.get(text, Function.identity());
+  }
+
+  /** Call it after changing a job, before any job is next looked up. */
+  void save(Job job) {
+    recount(job);
+    if (job.countedStanding == null || (job.mayRun() && job.transfers.isEmpty())) {
+      write(job);
+    } else {
+      holdBack(job);
+    }
+  }
+
+  /** As {@link #save}, and may be called outside an entry, for a job that is active. */
+  void adopt(Job job) {
+    recount(job);
+    holdBack(job);
+  }
+
+  private void holdBack(Job job) {
+    if (!job.isHeldBack) {
+      job.isHeldBack = true;
+      heldBack.add(job);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A list that has not been replaced has not changed.
+  private void recount(Job job) {
+    boolean isActive = job.isActive();
+    if (job.countedStanding != null) {
+      counts[job.countedStanding.getNumber()]--;
       if (!isActive) {
-        active.remove(job);
+        active.remove(job.id);
       }
-    } else {
-      pastBytes -= slot.bytes > 0 && past.remove(job) != null ? slot.bytes : 0;
-      if (isActive) {
-        active.put(job, slot);
-      }
+    } else if (isActive) {
+      active.put(job.id, job);
+      past.remove(job.id);
     }
-    slot.isActive = isActive;
-    fill(slot, row);
-    if (slot.encoded != null) {
-      write(slot, slot.encoded);
-    } else if (!slot.isHeldBack) {
-      slot.isHeldBack = true;
-      heldBack.add(slot);
+    job.countedStanding = isActive ? job.standing : null;
+    counts[job.standing.getNumber()] += isActive ? 1 : 0;
+    int bytes = isActive ? BYTES_BESIDE_TEXT + job.id.length() + job.head.getLabels().length() : 0;
+    activeBytes += bytes - job.countedBytes;
+    job.countedBytes = bytes;
+    if (job.unconfirmed != job.countedUnconfirmed) {
+      index(job.countedUnconfirmed, null);
+      index(job.unconfirmed, job);
+      job.countedUnconfirmed = job.unconfirmed;
     }
   }
 
-  private static boolean isActive(JobRow row) {
-    return switch (row.getStanding()) {
-      case HELD, SEALED, DISPUTED -> true;
-      case STRANDED -> row.hasStay() || row.getUnconfirmedCount() > 0;
-      case STRANGER, DEPARTED, RETIRED, UNRECOGNIZED -> row.getUnconfirmedCount() > 0;
-    };
-  }
-
-  /** The slot is left empty if there is no such row. */
-  private Slot read(String job) {
-    var slot = new Slot(job);
-    JobRow row = store.get(Key.of(Keys.PAST_JOBS, job), JobRow.parser());
-    if (row != null) {
-      fill(slot, row);
-    }
-    return slot;
-  }
-
-  private void fill(Slot slot, JobRow row) {
-    boolean isAtRest = !slot.isActive || Confirmations.mayRun(row);
-    slot.parsed = isAtRest ? null : row;
-    slot.encoded = isAtRest ? row.toByteArray() : null;
-    slot.bytes =
-        BYTES_BESIDE_ROW
-            + (isAtRest ? row.getSerializedSize() : row.getHead().getLabels().length());
-    if (slot.isActive) {
-      count(row, slot, 1);
-    } else {
-      past.put(slot.job, slot);
-      pastBytes += slot.bytes;
-      while (pastBytes > maxPastBytes) {
-        pastBytes -= past.pollFirstEntry().getValue().bytes;
+  /** With no job, it undoes that. */
+  private void index(List<Unconfirmed> records, @Nullable Job job) {
+    unconfirmed += records.isEmpty() ? 0 : job == null ? -1 : 1;
+    for (int i = 0; i < records.size(); i++) {
+      if (records.get(i).getPlace().getCopy() == 0) {
+        Long leaf = records.get(i).getPlace().getIndex();
+        var _ = job == null ? awaiting.remove(leaf) : awaiting.put(leaf, job);
       }
     }
-  }
-
-  private void count(JobRow row, Slot slot, int change) {
-    counts[row.getStandingValue()] += change;
-    unconfirmed += row.getUnconfirmedCount() > 0 ? change : 0;
-    activeBytes += (long) change * slot.bytes;
   }
 
   private void writeHeldBack() {
-    for (Slot slot : heldBack) {
-      if (slot.isHeldBack) {
-        write(slot, slot.row().toByteArray());
+    for (Job job : heldBack) {
+      if (job.isHeldBack) {
+        write(job);
       }
     }
     heldBack.clear();
   }
 
-  private void write(Slot slot, byte[] encoded) {
-    if (slot.isStoredAsActive && !slot.isActive) {
-      store.delete(Key.of(Keys.ACTIVE_JOBS, slot.job));
+  private void write(Job job) {
+    boolean isActive = job.countedStanding != null;
+    byte[] row = job.row().toByteArray();
+    if (!isActive) {
+      past.put(job.id, row);
+      if (job.isStoredAsActive) {
+        store.delete(Key.of(Keys.ACTIVE_JOBS, job.id));
+      }
     }
-    store.put(Key.of(slot.isActive ? Keys.ACTIVE_JOBS : Keys.PAST_JOBS, slot.job), encoded);
-    slot.isStoredAsActive = slot.isActive;
-    slot.isHeldBack = false;
+    store.put(Key.of(isActive ? Keys.ACTIVE_JOBS : Keys.PAST_JOBS, job.id), row);
+    job.isStoredAsActive = isActive;
+    job.isHeldBack = false;
   }
 }

@@ -21,14 +21,13 @@ final class Keys {
 
   static final char PAST_JOBS = 'j';
 
-  /** By {@link Stay#getArrival}: the job's state. */
+  /** By {@link Stay#getArrival}: a state that is not in a page. By number: StatePage. */
   static final char STATES = 's';
+
+  static final char STATE_PAGES = 'g';
 
   /** By number: a piece of the command that is entering the log. */
   static final char PIECES = 'u';
-
-  /** By job and epoch: Transfer, while unsettled. */
-  static final char TRANSFERS = 't';
 
   /**
    * By number: a Page of records, where a roster is empty. By level and index: a tile. By number: a
@@ -39,8 +38,10 @@ final class Keys {
   static final char TILES = 'm';
   static final char COPIES = 'c';
 
-  /** By job: Episode. */
+  /** By job: Episode. By job and the epoch of the latest: a page of {@link Hop}s. */
   static final char EPISODES = 'h';
+
+  static final char HOPS = 'i';
 
   /** By drain: DrainRow. By drain and job: LeftJob. */
   static final char DRAINS = 'd';
@@ -62,7 +63,7 @@ final class Keys {
   static final char SINK_MARKS = 'M';
 
   /** The tables that hold states, or the salts with which a small state could be guessed. */
-  static final List<Character> WITH_SECRETS = List.of(ACTIVE_JOBS, STATES, TRANSFERS, PIECES);
+  static final List<Character> WITH_SECRETS = List.of(ACTIVE_JOBS, STATES, STATE_PAGES, PIECES);
 
   private Keys() {}
 

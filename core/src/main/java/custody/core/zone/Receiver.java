@@ -1,4 +1,6 @@
 package custody.core.zone;
+import java.util.BitSet;
+import java.util.Arrays;
 
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
@@ -45,123 +47,141 @@ final class Receiver {
     }
   }
 
-  /** Returns the leaves of the verdicts. */
-  List<Long> receive(OpenBundle seals, ReceiveJobs run) {
+  /** Returns the leaves of the verdicts. The set has the offsets of the parcels that match. */
+  long[] receive(OpenBundle seals, ReceiveJobs run, BitSet matching) {
     int count = seals.records().size();
     if (run.getEnvelopes().getParcelsCount() != count) {
       throw Refused.invalid("each seal needs one parcel");
     }
     zone.checkDecidedBy(
         run.getPolicyVersion(), !zone.isClosed() || !run.getRefusalsList().contains(""));
-    var verdicts = new ArrayList<Long>(count);
-    for (Foreign seal : foreign(seals)) {
+    Archive.Copy copy = zone.archive().new Copy(seals);
+    var verdicts = new long[count];
+    int judged = 0;
+    for (int offset = 0; offset < count; offset++) {
+      var seal = new Foreign(seals.records().get(offset), copy, offset);
       CustodyRecord record = seal.record().record();
       if (record.getType() == RecordType.SEAL
           && record.getPeer().equals(zone.name())
           && Inputs.isName(record.getJob())
           && isCountable(record.getPosition())
           && isCountable(record.getEpoch())) {
-        verdicts.add(verdictOn(seal, run).getIndex());
+        Job job = zone.jobs().find(record.getJob());
+        // A higher epoch is the usual case, which needs no read from the disk.
+        long leaf = record.getEpoch() > job.judgedEpoch ? -1 : verdictOn(job, seal.record());
+        verdicts[judged++] = leaf >= 0 ? leaf : judge(job, seal, run, matching.get(offset));
       }
     }
-    return verdicts;
+    return Arrays.copyOf(verdicts, judged);
   }
 
-  private Place verdictOn(Foreign seal, ReceiveJobs run) {
-    CustodyRecord sealed = seal.record().record();
-    JobRow row = zone.jobs().get(sealed.getJob());
-    // The usual case, which needs no read from the disk.
-    if (sealed.getEpoch() > row.getJudgedEpoch()) {
-      return judge(seal, run, row.toBuilder().setJudgedEpoch(sealed.getEpoch()).build());
+  /** The leaf of the stored verdict, or -1 if there is none. */
+  private long verdictOn(Job job, HashedRecord seal) {
+    Hop hop = zone.history().hop(job, Hop.rank(seal.record().getEpoch(), false));
+    if (hop != null && zone.archive().record(hop.leaf()).getPrevious().equals(seal.hash())) {
+      return hop.leaf();
     }
-    Episode stored = zone.store().get(Keys.verdict(seal.record()), Episode.parser());
-    return stored != null ? stored.getRecords(0) : judge(seal, run, row);
+    Episode stored = zone.store().get(Keys.verdict(seal), Episode.parser());
+    return stored == null ? -1 : stored.getRecords(0).getIndex();
   }
 
-  private Place judge(Foreign seal, ReceiveJobs run, JobRow row) {
-    Parcel parcel = run.getEnvelopes().getParcels(seal.offset());
+  private long judge(Job job, Foreign seal, ReceiveJobs run, boolean matches) {
     CustodyRecord sealed = seal.record().record();
-    Head head = Succession.headAfter(null, seal.record());
-    boolean follows = follows(row, sealed);
-    String objection = follows ? objection(seal, parcel, run) : run.getIfOtherBranch();
+    boolean follows = follows(job, sealed);
+    String refusal = follows ? run.getRefusals(seal.offset()) : run.getIfOtherBranch();
+    String reason = refusal.isEmpty() && !matches ? run.getIfWrongState() : refusal;
+    boolean admits = follows && matches && refusal.isEmpty();
     Place sealPlace = seal.copy().place(seal.offset());
-    // The sink is told of a refusal too, unless that would displace the branch that this zone has.
-    var next = follows ? row.toBuilder() : JobRow.newBuilder();
-    if (follows) {
-      expectCarried(next, sealed);
-      Confirmations.expect(next, seal.record(), sealPlace);
-    }
+    Head head = headOf(job, seal.record());
     Inscribed verdict =
         scribe.write(
-            next,
             head,
             scribe
-                .draft(
-                    objection == null ? RecordType.ADMIT : RecordType.ABORT, sealed.getJob(), head)
-                .setPeer(sealed.getZone())
-                .setReason(Objects.requireNonNullElse(objection, ""))
+                .draft(admits ? RecordType.ADMIT : RecordType.ABORT, job.id, head)
+                .setPeer(head.getZone())
+                .setReason(reason)
                 .setPolicyVersion(run.getPolicyVersion()));
-    zone.store()
-        .put(
-            Keys.verdict(seal.record()),
-            Episode.newBuilder().addRecords(verdict.place()).addRecords(sealPlace).build());
-    if (objection == null) {
-      var arrived =
-          Stay.newBuilder()
-              .setArrival(verdict.place().getIndex())
-              .setStep(sealed.getStep())
-              .setStateHash(sealed.getStateHash())
-              .setSalt(parcel.getSalt())
-              .setDueMs(parcel.getDueMs())
-              .setStoppedEpoch(parcel.getStoppedEpoch());
-      Stay stay = zone.states().put(arrived, parcel.getState());
-      scribe.open(next, verdict.head(), stay, run.getWorkers(seal.offset()));
-    } else if (follows) {
-      scribe.save(sealed.getJob(), next);
-    } else {
-      zone.jobs().put(sealed.getJob(), row);
+    long leaf = verdict.place().getIndex();
+    job.judgedEpoch = Math.max(job.judgedEpoch, sealed.getEpoch());
+    var hop = new Hop(Hop.rank(sealed.getEpoch(), false), leaf, sealPlace.getCopy(), seal.offset());
+    if (!admits || !zone.history().add(job, hop)) {
+      zone.store().put(Keys.verdict(seal.record()), hop.episode());
     }
-    return verdict.place();
+    // The sink is told of a refusal too, unless that would displace the branch that this zone has.
+    if (!follows) {
+      zone.jobs().save(job);
+      return leaf;
+    }
+    if (!carriedByHash.isEmpty()) {
+      expectCarried(job, sealed);
+    }
+    Confirmations.expect(job, seal.record(), sealPlace);
+    Confirmations.expect(job, verdict.head().getPosition(), verdict.head().getHash(), verdict.place());
+    if (admits) {
+      Stay stay = arrive(leaf, sealed, run.getEnvelopes().getParcels(seal.offset()));
+      scribe.open(job, verdict.head(), stay, run.getWorkers(seal.offset()));
+    } else {
+      scribe.save(job);
+    }
+    return leaf;
+  }
+
+  /** The head that a Seal makes, with text that the zone's jobs share. */
+  private Head headOf(Job job, HashedRecord seal) {
+    return Head.newBuilder()
+        .setJob(job.id)
+        .setType(RecordType.SEAL)
+        .setPosition(seal.record().getPosition())
+        .setEpoch(seal.record().getEpoch())
+        .setZone(zone.jobs().shared(seal.record().getZone()))
+        .setPeer(zone.name())
+        .setHash(seal.hash())
+        .setKind(zone.jobs().shared(seal.record().getKind()))
+        .setLabels(zone.jobs().shared(seal.record().getLabels()))
+        .build();
+  }
+
+  private Stay arrive(long leaf, CustodyRecord seal, Parcel parcel) {
+    var stay =
+        Stay.newBuilder()
+            .setArrival(leaf)
+            .setStep(seal.getStep())
+            .setStateHash(seal.getStateHash())
+            .setSalt(parcel.getSalt())
+            .setDueMs(parcel.getDueMs())
+            .setStoppedEpoch(parcel.getStoppedEpoch());
+    return zone.states().put(stay, parcel.getState());
   }
 
   /** Whether the seal can come after all that this zone knows of the job. */
-  private static boolean follows(JobRow row, CustodyRecord seal) {
-    return seal.getEpoch() >= row.getEndedEpoch()
-        && switch (row.getStanding()) {
+  private static boolean follows(Job job, CustodyRecord seal) {
+    return seal.getEpoch() >= job.endedEpoch
+        && switch (job.standing) {
           case STRANGER, DISPUTED -> true;
           case SEALED, DEPARTED ->
-              seal.getEpoch() > row.getHead().getEpoch()
-                  && seal.getPosition() > row.getHead().getPosition();
+              seal.getEpoch() > job.head.getEpoch() && seal.getPosition() > job.head.getPosition();
           case HELD, RETIRED, STRANDED, UNRECOGNIZED -> false;
         };
   }
 
-  private static @Nullable String objection(Foreign seal, Parcel parcel, ReceiveJobs run) {
-    String refusal = run.getRefusals(seal.offset());
-    if (!refusal.isEmpty()) {
-      return refusal;
-    }
-    return Parcels.matches(parcel, seal.record().record()) ? null : run.getIfWrongState();
-  }
-
   /**
-   * Stops at a record that the row already has. It may be this zone's own, which it can sign again
+   * Stops at a record that the job already has. It may be this zone's own, which it can sign again
    * once its keys have changed, as it cannot a peer's copy.
    */
-  private void expectCarried(JobRow.Builder row, CustodyRecord seal) {
+  private void expectCarried(Job job, CustodyRecord seal) {
     var earlier = new ArrayDeque<Foreign>(0);
     for (Foreign record = carriedByHash.get(seal.getPrevious());
-        record != null && earlier.size() < MAX_CARRIED && !expects(row, record.record());
+        record != null && earlier.size() < MAX_CARRIED && !expects(job, record.record());
         record = carriedByHash.get(record.record().record().getPrevious())) {
       earlier.push(record);
     }
     for (Foreign record : earlier) {
-      Confirmations.expect(row, record.record(), record.copy().place(record.offset()));
+      Confirmations.expect(job, record.record(), record.copy().place(record.offset()));
     }
   }
 
-  private static boolean expects(JobRow.Builder row, HashedRecord record) {
-    return row.getUnconfirmedList().stream().anyMatch(had -> had.getHash().equals(record.hash()));
+  private static boolean expects(Job job, HashedRecord record) {
+    return job.unconfirmed.stream().anyMatch(had -> had.getHash().equals(record.hash()));
   }
 
   private List<Foreign> foreign(OpenBundle bundle) {

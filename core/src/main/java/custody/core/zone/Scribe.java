@@ -35,42 +35,47 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
     return Succession.opensEpoch(type) ? record.setEpoch(record.getEpoch() + 1) : record;
   }
 
-  /** Appends the record to the tree, and to the row's records for the sink. */
-  Inscribed write(JobRow.Builder row, @Nullable Head head, CustodyRecord.Builder draft) {
+  /** Appends the record to the tree. */
+  Inscribed write(@Nullable Head head, CustodyRecord.Builder draft) {
     HashedRecord record = HashedRecord.of(draft.build());
     String objection = Succession.objection(head, record);
     if (objection != null) {
       throw new IllegalStateException("refusing to write a broken chain: " + objection);
     }
     zone.onDated(draft.getTimeMs());
-    Place place = zone.archive().append(record);
-    Confirmations.expect(row, record, place);
-    return new Inscribed(Succession.headAfter(head, record), place);
+    return new Inscribed(Succession.headAfter(head, record), zone.archive().append(record));
+  }
+
+  /** The same, and to the job's records for the sink. */
+  Inscribed write(Job job, @Nullable Head head, CustodyRecord.Builder draft) {
+    Inscribed written = write(head, draft);
+    Confirmations.expect(job, written.head().getPosition(), written.head().getHash(), written.place());
+    return written;
   }
 
   /** Makes the zone the job's holder, from a record that opens an epoch. */
-  void open(JobRow.Builder row, Head opening, Stay stay, String worker) {
-    if (row.getStanding() == JobRow.Standing.DISPUTED) {
-      eraseUnlessNeeded(opening.getJob(), row.getStay(), stay);
+  void open(Job job, Head opening, Stay stay, String worker) {
+    if (job.standing == JobRow.Standing.DISPUTED) {
+      eraseUnlessNeeded(job, stay);
     }
-    row.setStanding(JobRow.Standing.HELD)
-        .setHead(opening)
-        .setStay(stay)
-        .setWorker(zone.workers().isLive(worker) ? worker : "");
-    save(opening.getJob(), row);
+    job.standing = JobRow.Standing.HELD;
+    job.head = opening;
+    job.stay = stay;
+    job.worker = zone.workers().ifLive(worker);
+    save(job);
   }
 
   /** The state of a branch that the sink refused goes when another branch takes its place. */
-  private void eraseUnlessNeeded(String job, Stay refused, Stay next) {
+  private void eraseUnlessNeeded(Job job, Stay next) {
     Stream<Stay> needed =
-        Stream.concat(Stream.of(next), zone.transfers().of(job).stream().map(Transfer::getStay));
-    if (needed.noneMatch(stay -> stay.getArrival() == refused.getArrival())) {
-      zone.states().erase(refused);
+        Stream.concat(Stream.of(next), job.transfers.stream().map(Transfer::getStay));
+    if (needed.noneMatch(stay -> stay.getArrival() == job.stay.getArrival())) {
+      zone.states().erase(job.stay);
     }
   }
 
-  void save(String job, JobRow.Builder row) {
-    zone.jobs().put(job, row.build());
+  void save(Job job) {
+    zone.jobs().save(job);
     changes.onJobChanged(job);
   }
 }

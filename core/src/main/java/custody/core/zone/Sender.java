@@ -1,4 +1,5 @@
 package custody.core.zone;
+import java.util.stream.LongStream;
 
 import custody.api.Advanced;
 import custody.api.Advert;
@@ -25,7 +26,7 @@ import java.util.Map;
 /** The sending end of a move: seal, then settle by the receiver's verdict and nothing else (R2). */
 record Sender(ZoneState zone, Scribe scribe) {
   /** Returns the leaves of the Seals, which are neighbours. */
-  List<Long> seal(SealJobs run) {
+  long[] seal(SealJobs run) {
     Advert advert = zone.peers().get(run.getTo()).getAdvert();
     zone.checkDecidedBy(
         run.getPolicyVersion(),
@@ -34,36 +35,33 @@ record Sender(ZoneState zone, Scribe scribe) {
         || !(run.getDrain().isEmpty() || zone.drains().isRunning(run.getDrain()))) {
       throw Refused.notNow("the jobs may no longer go to " + run.getTo());
     }
-    var leaves = new ArrayList<Long>(run.getJobsCount());
+    long first = zone.archive().tree().size();
     for (int i = 0; i < run.getJobsCount(); i++) {
-      JobRow row = zone.jobs().get(run.getJobs(i));
-      if (ZoneState.holds(row, run.getEpochs(i))
-          && Confirmations.hasRoom(row)
-          && zone.transfers().get(run.getJobs(i), run.getEpochs(i)) == null) {
+      Job job = zone.jobs().findActive(run.getJobs(i));
+      long epoch = run.getEpochs(i);
+      if (job != null && job.holds(epoch) && job.hasRoom() && job.transfer(epoch) == null) {
         String requestId = run.getRequestIdsCount() > 0 ? run.getRequestIds(i) : run.getRequestId();
-        leaves.add(seal(run, row, run.getCheckpoints(i), requestId));
+        seal(run, job, run.getCheckpoints(i), requestId);
       }
     }
-    return leaves;
+    return LongStream.range(first, zone.archive().tree().size()).toArray();
   }
 
-  private long seal(SealJobs run, JobRow row, Checkpoint checkpoint, String requestId) {
-    Head head = row.getHead();
-    String job = head.getJob();
-    Stay stay = row.getStay();
+  private void seal(SealJobs run, Job job, Checkpoint checkpoint, String requestId) {
+    Head head = job.head;
+    Stay stay = job.stay;
     if (checkpoint.getStep() > stay.getStep()) {
-      stay = zone.states().putLeaving(States.stayAt(stay, checkpoint), checkpoint.getState());
+      stay = zone.states().replace(stay, checkpoint);
     }
     if (checkpoint.getStopped()) {
       stay = stay.toBuilder().setStoppedEpoch(head.getEpoch()).build();
     }
-    var next = row.toBuilder();
     Inscribed seal =
         scribe.write(
-            next,
+            job,
             head,
             scribe
-                .draft(RecordType.SEAL, job, head)
+                .draft(RecordType.SEAL, job.id, head)
                 .setTimeMs(run.getStoppedMs())
                 .setPeer(run.getTo())
                 .setKind(head.getKind())
@@ -82,132 +80,153 @@ record Sender(ZoneState zone, Scribe scribe) {
             .setSealedMs(scribe.timeMs())
             .setDrain(run.getDrain())
             .build();
-    zone.transfers().add(transfer);
-    scribe.save(
-        job, next.setStanding(Standing.SEALED).setHead(seal.head()).setStay(stay).clearWorker());
-    scribe.changes().onSealed(transfer);
-    return transfer.getLeaf();
+    zone.transfers().add(job, transfer);
+    job.standing = Standing.SEALED;
+    job.head = seal.head();
+    job.stay = stay;
+    job.worker = "";
+    scribe.save(job);
+    scribe.changes().onSealed(job, transfer);
   }
 
-  void reclaim(String job) {
-    for (Transfer transfer : zone.transfers().of(job)) {
-      zone.transfers().remove(transfer);
-      zone.transfers().add(transfer.toBuilder().setReclaim(true).build());
+  void reclaim(String id) {
+    Job job = zone.jobs().findActive(id);
+    if (job != null) {
+      job.transfers =
+          job.transfers.stream().map(it -> it.toBuilder().setReclaim(true).build()).toList();
+      zone.jobs().save(job);
     }
   }
 
   /** A verdict with no unsettled transfer is a repeat, and changes nothing. */
   void settle(OpenBundle verdicts, Map<Integer, String> workers) {
     Archive.Copy copy = zone.archive().new Copy(verdicts);
-    int settled = 0;
     int admitted = 0;
+    int aborted = 0;
     for (int offset = 0; offset < verdicts.records().size(); offset++) {
       HashedRecord verdict = verdicts.records().get(offset);
-      Transfer transfer = zone.transfers().decidedBy(verdict);
-      if (transfer == null) {
+      Job job = zone.jobs().findActive(verdict.record().getJob());
+      Transfer transfer = job == null ? null : Transfers.decidedBy(job.transfers, verdict);
+      if (job == null || transfer == null) {
         continue;
       }
-      JobRow row = zone.jobs().get(verdict.record().getJob());
-      boolean stillAway = row.getHead().getHash().equals(transfer.getSeal().getHash());
       if (verdict.record().getType() == RecordType.ADMIT) {
-        depart(transfer, row, stillAway, copy.place(offset));
+        long rank = Hop.rank(transfer.getSeal().getEpoch(), true);
+        if (!zone.history().add(job, new Hop(rank, transfer.getLeaf(), copy.number(), offset))) {
+          file(job, transfer, RecordType.ADMIT, copy.place(offset));
+        }
+        depart(job, transfer);
         admitted++;
-      } else if (row.getStanding() == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
-        bringBack(transfer, row, verdict, copy.place(offset), workers.getOrDefault(offset, ""));
-      } else if (stillAway || row.getUnconfirmedCount() == 0) {
-        // Somebody lied, and the sink has said which branch it took. Until then this waits.
-        zone.states().erase(transfer.getStay());
-        close(transfer, RecordType.ABORT, copy.place(offset));
-      } else {
-        continue;
+      } else if (takeAbort(job, transfer, verdicts, copy, offset, workers)) {
+        aborted++;
       }
-      settled++;
     }
-    zone.peers()
-        .countSettled(verdicts.bundle().getCertificate().getZone(), admitted, settled - admitted);
+    zone.peers().countSettled(verdicts.bundle().getCertificate().getZone(), admitted, aborted);
+  }
+
+  /** Returns whether that settles the transfer. */
+  private boolean takeAbort(
+      Job job,
+      Transfer transfer,
+      OpenBundle verdicts,
+      Archive.Copy copy,
+      int offset,
+      Map<Integer, String> workers) {
+    boolean stillAway = isStillAway(job, transfer);
+    if (job.standing == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
+      HashedRecord abort = verdicts.records().get(offset);
+      bringBack(job, transfer, abort, copy.place(offset), workers.getOrDefault(offset, ""));
+    } else if (stillAway || job.unconfirmed.isEmpty()) {
+      // Somebody lied, and the sink has said which branch it took. Until then this waits.
+      zone.states().erase(transfer.getStay());
+      file(job, transfer, RecordType.ABORT, copy.place(offset));
+      close(job, transfer);
+      zone.jobs().save(job);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   /**
    * Stands in for the verdict of a written-off zone, which the sink has and this zone never gets.
    */
   void closeAsAdmitted(Head seal) {
-    Transfer transfer = zone.transfers().get(seal.getJob(), seal.getEpoch());
+    Job job = zone.jobs().find(seal.getJob());
+    Transfer transfer = job.transfer(seal.getEpoch());
     if (transfer != null) {
-      JobRow row = zone.jobs().get(seal.getJob());
-      depart(transfer, row, row.getHead().getHash().equals(seal.getHash()));
+      file(job, transfer, RecordType.ADMIT);
+      depart(job, transfer);
     }
   }
 
   /** The job never pays again, so nothing about it is awaited any more. Its state is kept. */
   void strand(Advanced answer) {
-    String job = answer.getJob();
-    long epoch = zone.jobs().get(job).getHead().getEpoch();
-    for (Transfer transfer : zone.transfers().of(job)) {
+    Job job = zone.jobs().find(answer.getJob());
+    long epoch = job.head.getEpoch();
+    for (Transfer transfer : job.transfers) {
       if (transfer.getSeal().getEpoch() < epoch) {
-        closeAsAdmitted(transfer.getSeal());
+        file(job, transfer, RecordType.ADMIT);
+        depart(job, transfer);
       } else {
-        close(transfer, RecordType.SEAL);
+        file(job, transfer, RecordType.SEAL);
+        close(job, transfer);
       }
     }
-    JobRow row = zone.jobs().get(job);
-    var next = row.toBuilder().clearUnconfirmed().clearUncounted().clearWorker();
-    if (row.getStanding() == Standing.HELD || row.getStanding() == Standing.SEALED) {
-      next.setStanding(Standing.STRANDED);
-    } else if (row.getStanding() == Standing.DEPARTED && answer.getEndedEpoch() < epoch) {
-      next.setStanding(Standing.STRANDED).clearStay();
+    if (job.standing == Standing.HELD || job.standing == Standing.SEALED) {
+      job.standing = Standing.STRANDED;
+    } else if (job.standing == Standing.DEPARTED && answer.getEndedEpoch() < epoch) {
+      job.standing = Standing.STRANDED;
+      job.stay = Stay.getDefaultInstance();
     }
-    scribe.save(job, next.setEndedEpoch(Math.max(row.getEndedEpoch(), epoch)));
+    job.unconfirmed = List.of();
+    job.uncounted = List.of();
+    job.worker = "";
+    job.endedEpoch = Math.max(job.endedEpoch, epoch);
+    scribe.save(job);
   }
 
-  private void depart(Transfer transfer, JobRow row, boolean stillAway, Place... admit) {
+  private void depart(Job job, Transfer transfer) {
     zone.states().erase(transfer.getStay());
-    Head seal = transfer.getSeal();
-    var next = row.toBuilder();
-    if (stillAway && row.getStanding() == Standing.SEALED) {
-      next.setStanding(Standing.DEPARTED).getStayBuilder().clearSalt();
+    if (job.standing == Standing.SEALED && isStillAway(job, transfer)) {
+      job.standing = Standing.DEPARTED;
+      job.stay = job.stay.toBuilder().clearSalt().build();
     }
-    if (!transfer.getDrain().isEmpty()) {
-      next.addUncounted(
-          UncountedMove.newBuilder()
-              .setDrain(transfer.getDrain())
-              .setEpoch(seal.getEpoch())
-              .setLeaf(transfer.getLeaf()));
-    }
-    zone.jobs().put(seal.getJob(), zone.drains().countEnded(seal.getJob(), next));
-    close(transfer, RecordType.ADMIT, admit);
+    zone.drains().onAdmitted(job, transfer);
+    close(job, transfer);
+    zone.jobs().save(job);
   }
 
   private void bringBack(
-      Transfer transfer, JobRow row, HashedRecord abort, Place abortPlace, String worker) {
+      Job job, Transfer transfer, HashedRecord abort, Place abortPlace, String worker) {
     Head seal = transfer.getSeal();
-    var next = row.toBuilder();
-    if (row.getStanding() == Standing.DISPUTED) {
-      Confirmations.expect(next, seal.getPosition(), seal.getHash(), sealPlace(transfer));
+    if (job.standing == Standing.DISPUTED) {
+      Confirmations.expect(job, seal.getPosition(), seal.getHash(), sealPlace(transfer));
     }
-    Confirmations.expect(next, abort, abortPlace);
+    Confirmations.expect(job, abort, abortPlace);
     Head aborted = Succession.headAfter(seal, abort);
     Inscribed back =
         scribe.write(
-            next,
-            aborted,
-            scribe.draft(RecordType.RETURN, seal.getJob(), aborted).setPeer(seal.getPeer()));
-    scribe.open(next, back.head(), transfer.getStay(), worker);
-    close(transfer, RecordType.RETURN, abortPlace, back.place());
+            job, aborted, scribe.draft(RecordType.RETURN, job.id, aborted).setPeer(seal.getPeer()));
+    file(job, transfer, RecordType.RETURN, abortPlace, back.place());
+    close(job, transfer);
+    scribe.open(job, back.head(), transfer.getStay(), worker);
   }
 
-  private void close(Transfer transfer, RecordType outcome, Place... afterSeal) {
-    Head seal = transfer.getSeal();
-    zone.archive()
+  private void file(Job job, Transfer transfer, RecordType outcome, Place... afterSeal) {
+    var episode = Episode.newBuilder().setOutcome(outcome).addRecords(sealPlace(transfer));
+    zone.history()
         .putEnding(
-            seal.getJob(),
-            seal.getEpoch(),
-            Episode.newBuilder()
-                .setOutcome(outcome)
-                .addRecords(sealPlace(transfer))
-                .addAllRecords(List.of(afterSeal)));
-    zone.transfers().remove(transfer);
+            job, transfer.getSeal().getEpoch(), episode.addAllRecords(List.of(afterSeal)).build());
+  }
 
-    scribe.changes().onSettled(transfer);
+  private void close(Job job, Transfer transfer) {
+    zone.transfers().remove(job, transfer);
+    scribe.changes().onSettled(job, transfer);
+  }
+
+  private static boolean isStillAway(Job job, Transfer transfer) {
+    return job.head.getHash().equals(transfer.getSeal().getHash());
   }
 
   private static Place sealPlace(Transfer transfer) {

@@ -7,82 +7,173 @@ import com.google.protobuf.BytesValue;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.Checkpoint;
+import custody.core.rows.StatePage;
 import custody.core.rows.Stay;
 import custody.lineage.Hashes;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
-/** The stored state of each stay. */
+/**
+ * The stored state of each stay. A row costs about the same whatever its size, so small states that
+ * arrived together share one. Changes are held back: a leaving job's is usually erased unwritten.
+ */
 final class States {
-  private static final int MAX_HELD_BACK_BYTES = 8 << 20;
+  /** Both are part of the stored format. */
+  private static final int STATES_IN_PAGE = 16;
+
+  private static final int MAX_PAGED_BYTES = 2 << 10;
+
+  private static final int MAX_HELD_BACK_BYTES = 4 << 20;
+  private static final int BYTES_BESIDE_STATES = 512;
+
+  /** The states of one page's stays. */
+  private static final class Page {
+    final @Nullable ByteString[] states = new ByteString[STATES_IN_PAGE];
+
+    /** A bit for each that has been put or erased. */
+    int changed;
+
+    int bytes = BYTES_BESIDE_STATES;
+  }
 
   private final Store store;
-  private final Map<Long, ByteString> heldBack = new HashMap<>();
+  private final SequencedMap<Long, Page> heldBack = new LinkedHashMap<>();
   private int heldBackBytes;
+
+  /** Drains and starts read states in order of arrival. */
+  private long lastReadNumber = -1;
+
+  private Page lastRead = new Page();
 
   States(Store store) {
     this.store = store;
-    store.holdBack(this::writeHeldBack);
-  }
-
-  /** The stay with a later state, which has yet to be put. */
-  static Stay.Builder stayAt(Stay stay, Checkpoint next) {
-    return stay.toBuilder()
-        .setStep(next.getStep())
-        .setDueMs(next.getDueMs())
-        .setStateHash(
-            next.getStateHash().isEmpty()
-                ? Hashes.state(stay.getSalt(), next.getState())
-                : next.getStateHash());
+    store.holdBack(() -> writeDownTo(0));
   }
 
   ByteString get(Stay stay) {
-    ByteString state = heldBack.get(stay.getArrival());
-    return state != null
-        ? state
-        : requireNonNull(store.get(key(stay.getArrival()), BytesValue.parser())).getValue();
-  }
-
-  /** Returns the stay, which must already have the state's hash and step. */
-  Stay put(Stay.Builder stay, ByteString state) {
-    forget(stay.getArrival());
-    write(stay.getArrival(), state);
-    return stay.setStateBytes(state.size()).build();
-  }
-
-  /** As {@link #put}, for a job that is leaving: the state will probably be erased unwritten. */
-  Stay putLeaving(Stay.Builder stay, ByteString state) {
-    if (heldBackBytes + state.size() > MAX_HELD_BACK_BYTES) {
-      return put(stay, state);
+    long number = stay.getArrival() / STATES_IN_PAGE;
+    int offset = (int) (stay.getArrival() % STATES_IN_PAGE);
+    Page page = heldBack.get(number);
+    if (page != null && (page.changed & (1 << offset)) != 0) {
+      return requireNonNull(page.states[offset]);
     }
-    forget(stay.getArrival());
-    heldBack.put(stay.getArrival(), state);
-    heldBackBytes += state.size();
-    return stay.setStateBytes(state.size()).build();
+    return stay.getPaged()
+        ? requireNonNull(read(number).states[offset])
+        : requireNonNull(store.get(ownKey(stay.getArrival()), BytesValue.parser())).getValue();
+  }
+
+  /** Returns the new stay, which must already have the state's hash and step. */
+  Stay put(Stay.Builder stay, ByteString state) {
+    change(stay.getArrival(), state);
+    return stay.setStateBytes(state.size()).setPaged(isPaged(state)).build();
+  }
+
+  /** Returns the stay with a later state. */
+  Stay replace(Stay stay, Checkpoint next) {
+    if (!stay.getPaged() && isPaged(next.getState())) {
+      store.delete(ownKey(stay.getArrival()));
+    }
+    return put(
+        Stay.newBuilder()
+            .setArrival(stay.getArrival())
+            .setSalt(stay.getSalt())
+            .setStoppedEpoch(stay.getStoppedEpoch())
+            .setStep(next.getStep())
+            .setDueMs(next.getDueMs())
+            .setStateHash(
+                next.getStateHash().isEmpty()
+                    ? Hashes.state(stay.getSalt(), next.getState())
+                    : next.getStateHash()),
+        next.getState());
   }
 
   /** Residency rules apply to a job's state, so it goes when the job does. */
   void erase(Stay stay) {
-    forget(stay.getArrival());
-    store.delete(key(stay.getArrival()));
+    if (!stay.getPaged()) {
+      store.delete(ownKey(stay.getArrival()));
+    }
+    change(stay.getArrival(), null);
   }
 
-  private void forget(long arrival) {
-    ByteString state = heldBack.remove(arrival);
-    heldBackBytes -= state == null ? 0 : state.size();
+  private void change(long arrival, @Nullable ByteString state) {
+    Page page = heldBack.get(arrival / STATES_IN_PAGE);
+    if (page == null) {
+      page = new Page();
+      heldBack.put(arrival / STATES_IN_PAGE, page);
+      heldBackBytes += page.bytes;
+    }
+    int offset = (int) (arrival % STATES_IN_PAGE);
+    int grown = size(state) - size(page.states[offset]);
+    page.states[offset] = state;
+    page.changed |= 1 << offset;
+    page.bytes += grown;
+    heldBackBytes += grown;
   }
 
-  private void writeHeldBack() {
-    heldBack.forEach(this::write);
-    heldBack.clear();
-    heldBackBytes = 0;
+  /** Call it after each entry. */
+  void limitHeldBack() {
+    writeDownTo(MAX_HELD_BACK_BYTES);
   }
 
-  private void write(long arrival, ByteString state) {
-    store.put(key(arrival), BytesValue.of(state));
+  private void writeDownTo(int bytes) {
+    while (heldBackBytes > bytes) {
+      var oldest = heldBack.pollFirstEntry();
+      heldBackBytes -= oldest.getValue().bytes;
+      write(oldest.getKey(), oldest.getValue());
+    }
   }
 
-  private static ByteString key(long arrival) {
+  private void write(long number, Page page) {
+    Page stored = Integer.bitCount(page.changed) == STATES_IN_PAGE ? null : read(number);
+    var row = StatePage.newBuilder();
+    boolean erases = false;
+    for (int offset = 0; offset < STATES_IN_PAGE; offset++) {
+      boolean isKept = stored != null && (page.changed & (1 << offset)) == 0;
+      ByteString state = (stored != null && isKept ? stored : page).states[offset];
+      if (state != null && isPaged(state)) {
+        row.setOffsets(row.getOffsets() | (1 << offset)).addStates(state);
+        continue;
+      }
+      erases |= stored == null || stored.states[offset] != null;
+      if (state != null) {
+        store.put(ownKey(number * STATES_IN_PAGE + offset), BytesValue.of(state));
+      }
+    }
+    // Only what is deleted is purged from the files.
+    if (erases) {
+      store.delete(Key.of(Keys.STATE_PAGES, number));
+    }
+    if (row.getOffsets() != 0) {
+      store.put(Key.of(Keys.STATE_PAGES, number), row.build());
+    }
+    lastReadNumber = -1;
+    lastRead = new Page();
+  }
+
+  private Page read(long number) {
+    if (number != lastReadNumber) {
+      lastReadNumber = number;
+      lastRead = new Page();
+      StatePage row = store.get(Key.of(Keys.STATE_PAGES, number), StatePage.parser());
+      for (int offset = 0, next = 0; row != null && offset < STATES_IN_PAGE; offset++) {
+        if ((row.getOffsets() & (1 << offset)) != 0) {
+          lastRead.states[offset] = row.getStates(next++);
+        }
+      }
+    }
+    return lastRead;
+  }
+
+  private static boolean isPaged(ByteString state) {
+    return state.size() <= MAX_PAGED_BYTES;
+  }
+
+  private static int size(@Nullable ByteString state) {
+    return state == null ? 0 : state.size();
+  }
+
+  private static ByteString ownKey(long arrival) {
     return Key.of(Keys.STATES, arrival);
   }
 }

@@ -1,125 +1,91 @@
 package custody.core.zone;
 
-import com.google.protobuf.ByteString;
-import custody.core.Key;
-import custody.core.Store;
+import com.google.common.collect.Comparators;
 import custody.core.rows.Transfer;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Unsettled transfers. They are kept apart from their jobs, which may be back already (R3). One is
- * stored only if a batch of rows catches it.
- */
+/** Unsettled transfers. Each is in its job's row, with its own Seal and stay (R3). */
 public final class Transfers {
-  private final Store store;
-  private final Map<String, List<Transfer>> byJob = new HashMap<>();
-  private final Map<String, Integer> countByDestination = new HashMap<>();
-  private long newestLeaf = -1;
+  private final Jobs jobs;
+  private final Set<Job> unsettled = new LinkedHashSet<>();
+  private final Map<String, int[]> countByDestination = new HashMap<>();
 
-  /** Transfers are made in order of leaf. The store has those up to this one. */
-  private long newestStoredLeaf;
-
-  Transfers(Store store) {
-    this.store = store;
-    store.forEach(Key.of(Keys.TRANSFERS), Transfer.parser(), (_, transfer) -> remember(transfer));
-    newestStoredLeaf = newestLeaf;
-    store.holdBack(this::writeHeldBack);
-  }
-
-  public List<Transfer> of(String job) {
-    return byJob.getOrDefault(job, List.of());
-  }
-
-  public @Nullable Transfer get(String job, long epoch) {
-    for (Transfer transfer : of(job)) {
-      if (transfer.getSeal().getEpoch() == epoch) {
-        return transfer;
-      }
+  Transfers(Jobs jobs) {
+    this.jobs = jobs;
+    for (Job job : jobs.activeJobs()) {
+      job.transfers.forEach(transfer -> count(job, transfer, 1));
     }
-    return null;
+  }
+
+  public List<Transfer> of(String id) {
+    Job job = jobs.findActive(id);
+    return job == null ? List.of() : job.transfers;
+  }
+
+  public @Nullable Transfer get(String id, long epoch) {
+    Job job = jobs.findActive(id);
+    return job == null ? null : job.transfer(epoch);
   }
 
   /** The unsettled transfer that this record is a valid verdict on, if there is one. */
   public @Nullable Transfer decidedBy(HashedRecord verdict) {
-    for (Transfer transfer : of(verdict.record().getJob())) {
-      if (Succession.objection(transfer.getSeal(), verdict) == null) {
-        return transfer;
+    return decidedBy(of(verdict.record().getJob()), verdict);
+  }
+
+  static @Nullable Transfer decidedBy(List<Transfer> transfers, HashedRecord verdict) {
+    for (int i = 0; i < transfers.size(); i++) {
+      if (Succession.objection(transfers.get(i).getSeal(), verdict) == null) {
+        return transfers.get(i);
       }
     }
     return null;
   }
 
   public Stream<Transfer> all() {
-    return byJob.values().stream().flatMap(List::stream);
+    return unsettled.stream().flatMap(job -> job.transfers.stream());
   }
 
   public int countTo(String zone) {
-    return countByDestination.getOrDefault(zone, 0);
+    int[] count = countByDestination.get(zone);
+    return count == null ? 0 : count[0];
   }
 
   /** Visits a page of transfers in order of job. Returns the job to go on after, or "". */
   public String page(String after, int limit, Consumer<Transfer> visitor) {
-    store.writeHeldBack();
-    var jobs = new LinkedHashSet<String>();
-    ByteString last =
-        store.page(
-            Key.of(Keys.TRANSFERS),
-            Key.of(Keys.TRANSFERS, after, -1),
-            limit,
-            Transfer.parser(),
-            (key, _) -> jobs.add(Key.name(key)));
-    jobs.forEach(job -> of(job).forEach(visitor));
-    return last == null ? "" : Key.name(last);
+    List<Job> next =
+        unsettled.stream()
+            .filter(job -> job.id.compareTo(after) > 0)
+            .collect(Comparators.least(limit + 1, Comparator.comparing(Job::id)));
+    next.stream().limit(limit).forEach(job -> job.transfers.forEach(visitor));
+    return next.size() > limit ? next.get(limit - 1).id : "";
   }
 
-  void add(Transfer transfer) {
-    if (transfer.getLeaf() <= newestStoredLeaf) {
-      store.put(key(transfer), transfer);
+  void add(Job job, Transfer transfer) {
+    job.transfers = Few.with(job.transfers, transfer);
+    count(job, transfer, 1);
+  }
+
+  void remove(Job job, Transfer transfer) {
+    int index = 0;
+    while (job.transfers.get(index).getLeaf() != transfer.getLeaf()) {
+      index++;
     }
-    remember(transfer);
+    job.transfers = Few.without(job.transfers, index, index + 1);
+    count(job, transfer, -1);
   }
 
-  void remove(Transfer transfer) {
-    if (transfer.getLeaf() <= newestStoredLeaf) {
-      store.delete(key(transfer));
-    }
-    String job = transfer.getSeal().getJob();
-    List<Transfer> ofJob = Objects.requireNonNull(byJob.remove(job));
-    if (ofJob.size() > 1) {
-      byJob.put(
-          job, ofJob.stream().filter(other -> other.getLeaf() != transfer.getLeaf()).toList());
-    }
-    countByDestination.merge(transfer.getSeal().getPeer(), -1, Integer::sum);
-  }
-
-  private void writeHeldBack() {
-    if (newestLeaf > newestStoredLeaf) {
-      all()
-          .filter(transfer -> transfer.getLeaf() > newestStoredLeaf)
-          .forEach(transfer -> store.put(key(transfer), transfer));
-      newestStoredLeaf = newestLeaf;
-    }
-  }
-
-  private void remember(Transfer transfer) {
-    newestLeaf = Math.max(newestLeaf, transfer.getLeaf());
-    byJob.merge(
-        transfer.getSeal().getJob(),
-        List.of(transfer),
-        (older, next) -> Stream.concat(older.stream(), next.stream()).toList());
-    countByDestination.merge(transfer.getSeal().getPeer(), 1, Integer::sum);
-  }
-
-  private static ByteString key(Transfer transfer) {
-    return Key.of(Keys.TRANSFERS, transfer.getSeal().getJob(), transfer.getSeal().getEpoch());
+  private void count(Job job, Transfer transfer, int change) {
+    countByDestination.computeIfAbsent(transfer.getSeal().getPeer(), _ -> new int[1])[0] += change;
+    var _ = job.transfers.isEmpty() ? unsettled.remove(job) : unsettled.add(job);
   }
 }

@@ -41,6 +41,11 @@ public final class Workforce {
     return live.containsKey(worker);
   }
 
+  /** The worker's id, as all of its jobs share it, or "" if it is not live. */
+  String ifLive(String worker) {
+    return live.getOrDefault(worker, WorkerInfo.getDefaultInstance()).getId();
+  }
+
   /** The jobs that no worker may be given, each with the reason. */
   public Map<String, String> quarantined() {
     return quarantinedView;

@@ -1,4 +1,8 @@
 package custody.core.zone;
+import custody.core.rows.Episode;
+import custody.core.migration.Format2Transfers;
+import custody.core.rows.Transfer;
+import custody.core.log.TakenLeaves;
 
 import com.google.protobuf.StringValue;
 import custody.api.Advanced;
@@ -42,6 +46,7 @@ public final class ZoneState {
   private final States states;
   private final Jobs jobs;
   private final Transfers transfers;
+  private final History history;
   private final Workforce workers;
   private final Peers peers;
   private final Drains drains;
@@ -70,7 +75,9 @@ public final class ZoneState {
     archive = new Archive(store, stored);
     states = new States(store);
     jobs = new Jobs(store, states, cacheBytes);
-    transfers = new Transfers(store);
+    transfers = new Transfers(jobs);
+    history = new History(store);
+    Format2Transfers.moveIntoJobs(store, this::adopt);
     workers = new Workforce(stored);
     peers = new Peers(store);
     drains = new Drains(store);
@@ -78,6 +85,12 @@ public final class ZoneState {
     pieces = new Pieces(store);
     store.holdBack(this::writeRow);
     Keys.WITH_SECRETS.forEach(store::purgeDeletedFrom);
+  }
+
+  private void adopt(Transfer transfer) {
+    Job job = jobs.find(transfer.getSeal().getJob());
+    transfers.add(job, transfer);
+    jobs.adopt(job);
   }
 
   /** Returns each command's result. */
@@ -89,10 +102,11 @@ public final class ZoneState {
         Command decided = entry.format() == 1 ? format1.decide(command, entry) : command;
         results.add(decided == null ? Applied.OK : apply(decided, entry, scribe));
       } catch (Refused refused) {
-        results.add(new Applied(refused, List.of()));
+        results.add(new Applied(refused, new long[0]));
       }
     }
     drains.flush();
+    states.limitHeldBack();
     changed = true;
     return results;
   }
@@ -146,8 +160,9 @@ public final class ZoneState {
             envelopes.getUnconfirmedList().stream()
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
                 .toList();
+        var receiver = new Receiver(this, scribe, carried);
         return new Applied(
-            null, new Receiver(this, scribe, carried).receive(seals, command.getReceive()));
+            null, receiver.receive(seals, command.getReceive(), entry.matching(envelopes)));
       }
       case PIECE -> {
         Command whole = pieces.add(command.getPiece());
@@ -168,6 +183,7 @@ public final class ZoneState {
               command.getSettle().getWorkersMap());
       case RECLAIM -> sender.reclaim(command.getReclaim());
       case CONFIRM -> command.getConfirm().getJobsList().forEach(answer -> confirm(answer, sender));
+      case TAKEN -> confirm(command.getTaken());
       case CLOSE_AS_ADMITTED -> sender.closeAsAdmitted(command.getCloseAsAdmitted());
       case RESTART_EVICTION ->
           drains.restartEviction(command.getRestartEviction(), policy(), archive.tree().size());
@@ -225,12 +241,25 @@ public final class ZoneState {
   }
 
   private void confirm(Advanced answer, Sender sender) {
-    JobRow job = jobs.get(answer.getJob());
+    Job job = jobs.findActive(answer.getJob());
     if (answer.getResult() == Advanced.Result.STRANDED) {
       sender.strand(answer);
-    } else if (job.getUnconfirmedCount() > 0) {
-      JobRow next = drains.countEnded(answer.getJob(), Confirmations.takeIn(job, answer));
-      jobs.put(answer.getJob(), next);
+    } else if (job != null && !job.unconfirmed.isEmpty()) {
+      Confirmations.takeIn(job, answer);
+      drains.countEnded(job);
+      jobs.save(job);
+    }
+  }
+
+  private void confirm(TakenLeaves taken) {
+    for (int i = 0; i < taken.getLeavesCount(); i++) {
+      Job job = jobs.atLeaf(taken.getLeaves(i));
+      if (job != null) {
+        Confirmations.takeIn(
+            job, taken.getLeaves(i), taken.getEndedEpochs(i), taken.getLastSteps(i));
+        drains.countEnded(job);
+        jobs.save(job);
+      }
     }
   }
 
@@ -273,7 +302,7 @@ public final class ZoneState {
     return name;
   }
 
-  /** A leader may write no kind of entry newer than format 2 until this has reached its format. */
+  /** A leader may write no kind of entry newer than format 3 until this has reached its format. */
   public int format() {
     return row.getFormat();
   }
@@ -304,6 +333,15 @@ public final class ZoneState {
 
   public Transfers transfers() {
     return transfers;
+  }
+
+  public History history() {
+    return history;
+  }
+
+  /** How an epoch that this zone held was ended. Null while its transfer is unsettled. */
+  public @Nullable Episode ending(String job, long epoch) {
+    return history.ending(jobs.find(job), epoch);
   }
 
   public Workforce workers() {
@@ -340,17 +378,5 @@ public final class ZoneState {
     if (policyVersion != policy().getVersion() || !restHolds) {
       throw Applied.outdated();
     }
-  }
-
-  JobRow held(String job, long epoch) {
-    JobRow held = jobs.get(job);
-    if (!holds(held, epoch)) {
-      throw Refused.notNow("the zone does not hold that epoch");
-    }
-    return held;
-  }
-
-  static boolean holds(JobRow row, long epoch) {
-    return row.getStanding() == JobRow.Standing.HELD && row.getHead().getEpoch() == epoch;
   }
 }

@@ -16,7 +16,7 @@ class ConfirmationsTest {
   private static final JobRow ADMITTED =
       JobRow.newBuilder()
           .setStanding(JobRow.Standing.HELD)
-          .setHead(Head.newBuilder().setPosition(2))
+          .setHead(Head.newBuilder().setPosition(2).setEpoch(2))
           .addUnconfirmed(Unconfirmed.newBuilder().setPosition(1).setHash(hash(1)))
           .addUnconfirmed(Unconfirmed.newBuilder().setPosition(2).setHash(hash(2)))
           .build();

@@ -1,4 +1,5 @@
 package custody.simulator;
+import custody.core.MemoryStore;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -29,6 +30,12 @@ final class PayingJob implements Job {
 
   static boolean hasStateIn(ByteString bytes) {
     return bytes.toString(ISO_8859_1).contains(MARK);
+  }
+
+  static int countStatesIn(MemoryStore store) {
+    return store.rows().values().stream()
+        .mapToInt(row -> row.toString(ISO_8859_1).split(MARK, -1).length - 1)
+        .sum();
   }
 
   static ByteString firstState(String seed, int periodMs, int steps, int bytes) {

@@ -174,7 +174,7 @@ final class Settling {
         zone.view().countDisputed() == 0 && zone.view().alarms().isEmpty(),
         "%s suspects an honest peer",
         zone.name);
-    long states = zone.store().rows().values().stream().filter(PayingJob::hasStateIn).count();
+    long states = PayingJob.countStatesIn(zone.store());
     Promise.RESIDENCY.require(
         states == zone.view().countHeld(),
         "%s keeps %d states for %d jobs",

@@ -76,10 +76,7 @@ class ContainmentTest extends Script {
     moveAndWait(z2, z1);
 
     assertPaysIn(z1);
-    assertThat(z1.store().rows().values())
-        .as("the disputed state is gone")
-        .filteredOn(PayingJob::hasStateIn)
-        .hasSize(1);
+    assertThat(PayingJob.countStatesIn(z1.store())).as("the disputed state is gone").isOne();
   }
 
   @Test

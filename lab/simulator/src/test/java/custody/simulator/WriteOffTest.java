@@ -45,7 +45,7 @@ class WriteOffTest extends Script {
   }
 
   private static long statesIn(SimulatedZone zone) {
-    return zone.store().rows().values().stream().filter(PayingJob::hasStateIn).count();
+    return PayingJob.countStatesIn(zone.store());
   }
 
   private void assertAwaitsNothing(SimulatedZone zone) {

@@ -90,7 +90,8 @@ final class Overlay {
 
   /**
    * Gives each row's last write, in key order, in which RocksDB inserts them ten times faster. Many
-   * were put in that order already, which the sort makes use of.
+   * were put in that order already, which the sort makes use of. Earlier deletions are given too, so
+   * that what they erased is purged.
    */
   void encode(BiConsumer<byte[], byte @Nullable []> sink) {
     record Keyed(@SuppressWarnings("ArrayRecordComponent") byte[] key, int write) {}
@@ -100,7 +101,9 @@ final class Overlay {
         Arrays.setAll(sorted, i -> new Keyed(key(table.writes[i]), table.writes[i]));
         Arrays.sort(sorted, (a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
         for (int i = 0; i < sorted.length; i++) {
-          if (i + 1 == sorted.length || !Arrays.equals(sorted[i].key(), sorted[i + 1].key())) {
+          if (i + 1 == sorted.length
+              || field(sorted[i].write(), VALUE_BYTES) == DELETED
+              || !Arrays.equals(sorted[i].key(), sorted[i + 1].key())) {
             sink.accept(sorted[i].key(), value(sorted[i].write()));
           }
         }

@@ -42,8 +42,13 @@ class OverlayTest {
       }
 
       var encoded = new ArrayList<Map.Entry<ByteString, Optional<ByteString>>>();
-      overlay.encode(
-          (key, value) -> encoded.add(Map.entry(ByteString.copyFrom(key), boxed(value))));
+      overlay.encode((key, value) -> {
+        var deletion = Map.entry(ByteString.copyFrom(key), boxed(null));
+        if (!encoded.isEmpty() && encoded.getLast().equals(deletion)) {
+          encoded.removeLast();
+        }
+        encoded.add(Map.entry(ByteString.copyFrom(key), boxed(value)));
+      });
       assertThat(encoded).isEqualTo(new ArrayList<>(model.entrySet()));
     }
   }

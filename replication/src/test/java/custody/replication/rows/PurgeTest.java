@@ -33,6 +33,25 @@ class PurgeTest {
   }
 
   @Test
+  void aRowThatIsDeletedAndPutAgainLosesItsOldValue(@TempDir Path directory) throws IOException {
+    try (var store = new RowStore(directory, 1 << 20)) {
+      WriteBehind rows = open(store);
+      flush(rows, it -> it.put(key("s1"), StringValue.of(FIRST)));
+      store.purge();
+
+      flush(
+          rows,
+          it -> {
+            it.delete(key("s1"));
+            it.put(key("s1"), StringValue.of(SECOND));
+          });
+      store.purge();
+
+      assertThat(contents(directory)).contains(SECOND).doesNotContain(FIRST);
+    }
+  }
+
+  @Test
   void aRestartBeforeThePurgeLeavesNothingBehind(@TempDir Path directory) throws IOException {
     try (var store = new RowStore(directory, 1 << 20)) {
       WriteBehind rows = open(store);

@@ -1,0 +1,112 @@
+package custody.core.zone;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import custody.core.Key;
+import custody.core.Store;
+import custody.core.rows.Episode;
+import custody.core.rows.JobRow;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where each job's records are, by epoch. Nearly every episode is a {@link Hop} that is later than
+ * the job's others. Those gather in the job's row, newest first, and are stored as a page when
+ * there are enough. Any other episode has a row of its own.
+ */
+public record History(Store store) {
+  /** About ten hops. Part of the stored format, in that all replicas must agree on it. */
+  private static final int PAGE_BYTES = 96;
+
+  private static final Comparator<ByteString> KEY_ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
+  /** Returns false, having kept nothing, unless the hop is the job's latest. */
+  boolean add(Job job, Hop hop) {
+    long latest = Hop.firstRank(job.hops);
+    if (hop.rank() <= latest) {
+      return false;
+    }
+    if (job.hops.size() >= PAGE_BYTES) {
+      store.put(Key.of(Keys.HOPS, job.id, latest / 2), BytesValue.of(job.hops));
+      job.hops = ByteString.EMPTY;
+    }
+    job.hops = hop.before(job.hops);
+    return true;
+  }
+
+  void putEnding(Job job, long epoch, Episode episode) {
+    store.put(Keys.ending(job.id, epoch), episode);
+  }
+
+  @Nullable Episode ending(Job job, long epoch) {
+    Episode other = store.get(Keys.ending(job.id, epoch), Episode.parser());
+    Hop hop = hop(job, Hop.rank(epoch, true));
+    // A peer that lies can make the zone end one epoch twice.
+    return hop == null || (other != null && other.getRecords(0).getIndex() > hop.leaf())
+        ? other
+        : hop.episode();
+  }
+
+  @Nullable Hop hop(Job job, long rank) {
+    List<Hop> hops = Hop.unpack(job.hops);
+    if (!hops.isEmpty() && rank < hops.getLast().rank()) {
+      hops = paged(job.id, Key.of(Keys.HOPS, job.id, rank / 2), 1);
+    }
+    return hops.stream().filter(hop -> hop.rank() == rank).findAny().orElse(null);
+  }
+
+  /** What every key that {@link #episodes} returns for the job begins with. */
+  public static ByteString episodesOf(String job) {
+    return Key.of(Keys.EPISODES, job);
+  }
+
+  /** A key to go on after, which lies between the episodes of an epoch and of the one before. */
+  public static ByteString beforeEpoch(String job, long epoch) {
+    return epoch == 0 ? episodesOf(job) : Keys.afterVerdicts(job, epoch - 1);
+  }
+
+  /** Visits a page of the job's episodes. Returns the key to go on after, if there are more. */
+  public @Nullable ByteString episodes(
+      String job, JobRow row, ByteString after, int limit, Consumer<Episode> visitor) {
+    ByteString prefix = episodesOf(job);
+    ByteString from = after.startsWith(prefix) ? after : prefix;
+    var next = new TreeMap<ByteString, Episode>(KEY_ORDER);
+    var _ = store.page(prefix, from, limit + 1, Episode.parser(), next::put);
+    ByteString epoch = from.substring(prefix.size(), Math.min(from.size(), prefix.size() + 8));
+    List<Hop> hops = Hop.unpack(row.getHops());
+    if (!hops.isEmpty()) {
+      hops.addAll(paged(job, Key.of(Keys.HOPS, job).concat(epoch), limit + 1));
+    }
+    for (Hop hop : hops) {
+      ByteString key = Key.of(Keys.EPISODES, job, hop.epoch(), hop.rank());
+      if (KEY_ORDER.compare(key, from) > 0) {
+        next.put(key, hop.episode());
+      }
+    }
+    List<Map.Entry<ByteString, Episode>> page = next.entrySet().stream().limit(limit).toList();
+    page.forEach(episode -> visitor.accept(episode.getValue()));
+    return next.size() > limit ? page.getLast().getKey() : null;
+  }
+
+  /** The hops of the page at or after the key, and at least so many later ones if there are. */
+  private List<Hop> paged(String job, ByteString from, int later) {
+    var hops = new ArrayList<Hop>();
+    var first = new int[1];
+    store.scan(
+        Key.of(Keys.HOPS, job),
+        from,
+        BytesValue.parser(),
+        (_, page) -> {
+          hops.addAll(Hop.unpack(page.getValue()));
+          first[0] = first[0] == 0 ? hops.size() : first[0];
+          return hops.size() - first[0] < later;
+        });
+    return hops;
+  }
+}

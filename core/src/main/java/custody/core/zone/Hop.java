@@ -1,0 +1,72 @@
+package custody.core.zone;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import custody.api.RecordType;
+import custody.core.rows.Episode;
+import custody.core.rows.Place;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The episode of an admitted move, at either end: the zone's own record and its peer's. It is
+ * stored as four varints.
+ *
+ * @param rank twice the sealed epoch, and one more if the job left
+ */
+record Hop(long rank, long leaf, long copy, long offset) {
+  private static final int MAX_BYTES = 40;
+
+  static long rank(long epoch, boolean left) {
+    return 2 * epoch + (left ? 1 : 0);
+  }
+
+  static List<Hop> unpack(ByteString hops) {
+    var all = new ArrayList<Hop>();
+    try {
+      for (CodedInputStream in = hops.newCodedInput(); !in.isAtEnd(); ) {
+        all.add(new Hop(in.readUInt64(), in.readUInt64(), in.readUInt64(), in.readUInt64()));
+      }
+    } catch (IOException e) {
+      throw new IllegalStateException("a row's hops are damaged", e);
+    }
+    return all;
+  }
+
+  /** The rank of the first, or -1 if there are none. */
+  static long firstRank(ByteString hops) {
+    try {
+      return hops.isEmpty() ? -1 : hops.newCodedInput().readUInt64();
+    } catch (IOException e) {
+      throw new IllegalStateException("a row's hops are damaged", e);
+    }
+  }
+
+  ByteString before(ByteString earlier) {
+    var bytes = new byte[MAX_BYTES + earlier.size()];
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    try {
+      for (long number : new long[] {rank, leaf, copy, offset}) {
+        out.writeUInt64NoTag(number);
+      }
+    } catch (IOException e) {
+      throw new AssertionError("there is room for four varints", e);
+    }
+    earlier.copyTo(bytes, out.getTotalBytesWritten());
+    return ByteString.copyFrom(bytes, 0, out.getTotalBytesWritten() + earlier.size());
+  }
+
+  long epoch() {
+    return rank / 2;
+  }
+
+  Episode episode() {
+    return Episode.newBuilder()
+        .addRecords(Place.newBuilder().setIndex(leaf))
+        .addRecords(Place.newBuilder().setCopy(copy).setIndex(offset))
+        .setOutcome(rank % 2 == 1 ? RecordType.ADMIT : RecordType.RECORD_TYPE_UNSPECIFIED)
+        .build();
+  }
+}
