@@ -228,7 +228,8 @@ public final class Jobs {
     }
     job.countedStanding = isActive ? job.standing : null;
     counts[job.standing.getNumber()] += isActive ? 1 : 0;
-    int bytes = isActive ? BYTES_BESIDE_TEXT + job.id.length() + job.head.getLabels().length() : 0;
+    int chars = job.id.length() + job.head.getLabels().length();
+    int bytes = isActive ? BYTES_BESIDE_TEXT + Character.BYTES * chars : 0;
     activeBytes += bytes - job.countedBytes;
     job.countedBytes = bytes;
     if (job.unconfirmed != job.countedUnconfirmed) {
