@@ -1,7 +1,4 @@
 package custody.core;
-import custody.core.zone.Parcels;
-import java.util.Objects;
-import java.util.BitSet;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -9,12 +6,15 @@ import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.core.log.Command;
 import custody.core.log.Entry;
+import custody.core.zone.Parcels;
 import custody.lineage.Hashes;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

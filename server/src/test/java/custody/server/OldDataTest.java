@@ -190,8 +190,7 @@ class OldDataTest {
     assertThat(OpenBundle.open(zone.archive().prove(unsigned.build(), all)).records())
         .hasSameSizeAs(leaves);
 
-    var copied =
-        zone.archive().record(requireNonNull(zone.ending("drained", 1)).getRecords(1));
+    var copied = zone.archive().record(requireNonNull(zone.ending("drained", 1)).getRecords(1));
     assertThat(copied).isEqualTo(chain("drained").records().getLast().record());
   }
 

@@ -1,5 +1,4 @@
 package custody.core.leader;
-import custody.core.zone.Job;
 
 import custody.api.Advanced;
 import custody.api.Caller;
@@ -39,6 +38,7 @@ import custody.core.term.ZoneHost;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
 import custody.core.zone.Changes;
+import custody.core.zone.Job;
 import custody.core.zone.ZoneState;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;

@@ -1,5 +1,4 @@
 package custody.core.queries;
-import custody.core.zone.History;
 
 import static com.google.common.collect.Comparators.max;
 
@@ -15,6 +14,7 @@ import custody.core.Refused;
 import custody.core.rows.Place;
 import custody.core.rows.Transfer;
 import custody.core.zone.Archive;
+import custody.core.zone.History;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -100,7 +100,8 @@ final class LineagePage implements Work {
         state
             .history()
             .episodes(
-                id, state.jobs().get(id),
+                id,
+                state.jobs().get(id),
                 max(after, History.beforeEpoch(id, epochs.getFirst()), KEY_ORDER),
                 Math.clamp(epochs.getEnd() - epochs.getFirst(), 2, RECORDS_PER_STEP),
                 episode -> episode.getRecordsList().forEach(this::add));

@@ -1,7 +1,6 @@
 package custody.core.zone;
 
 import custody.core.Refused;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

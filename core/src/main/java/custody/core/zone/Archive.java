@@ -13,7 +13,6 @@ import custody.core.Key;
 import custody.core.Lru;
 import custody.core.Pages;
 import custody.core.Store;
-import custody.core.rows.Episode;
 import custody.core.rows.Place;
 import custody.core.rows.ZoneRow;
 import custody.lineage.HashedRecord;
@@ -26,7 +25,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,4 @@
 package custody.core.zone;
-import custody.core.rows.Transfer;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,7 +17,7 @@ import custody.core.Store;
 import custody.core.log.LeaveBehind;
 import custody.core.rows.CountedMoves;
 import custody.core.rows.DrainRow;
-import custody.core.rows.JobRow;
+import custody.core.rows.Transfer;
 import custody.core.rows.UncountedMove;
 import java.util.ArrayList;
 import java.util.Collection;

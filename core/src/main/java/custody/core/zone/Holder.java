@@ -1,9 +1,9 @@
 package custody.core.zone;
-import custody.core.Refused;
 
 import com.google.protobuf.ByteString;
 import custody.api.Head;
 import custody.api.RecordType;
+import custody.core.Refused;
 import custody.core.log.AssignJob;
 import custody.core.log.Checkpoint;
 import custody.core.log.CreateJob;
@@ -11,12 +11,10 @@ import custody.core.log.RetireJob;
 import custody.core.log.SaltJob;
 import custody.core.log.StoreCheckpoint;
 import custody.core.rows.Episode;
-import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.Hashes;
-import java.util.List;
 
 /** What a zone does with a job that stays: create, checkpoint, assign and retire. */
 record Holder(ZoneState zone, Scribe scribe) {

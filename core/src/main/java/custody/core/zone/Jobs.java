@@ -57,7 +57,8 @@ public final class Jobs {
     this.states = states;
     this.past = new Lru<>(maxPastBytes, row -> BYTES_BESIDE_PAST_ROW + row.length);
     var loaded = new ArrayList<Job>();
-    store.forEach(Key.of(Keys.ACTIVE_JOBS), JobRow.parser(), (key, row) -> loaded.add(load(key, row)));
+    store.forEach(
+        Key.of(Keys.ACTIVE_JOBS), JobRow.parser(), (key, row) -> loaded.add(load(key, row)));
     loaded.sort(Comparator.comparingLong(job -> job.stay.getArrival()));
     loaded.forEach(this::recount);
     store.holdBack(this::writeHeldBack);

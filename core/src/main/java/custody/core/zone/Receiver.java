@@ -1,6 +1,4 @@
 package custody.core.zone;
-import java.util.BitSet;
-import java.util.Arrays;
 
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
@@ -11,20 +9,18 @@ import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.ReceiveJobs;
 import custody.core.rows.Episode;
-import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
-import custody.lineage.Succession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a move: one verdict for each seal, kept for ever (R2, R3). */
 final class Receiver {
@@ -116,7 +112,8 @@ final class Receiver {
       expectCarried(job, sealed);
     }
     Confirmations.expect(job, seal.record(), sealPlace);
-    Confirmations.expect(job, verdict.head().getPosition(), verdict.head().getHash(), verdict.place());
+    Confirmations.expect(
+        job, verdict.head().getPosition(), verdict.head().getHash(), verdict.place());
     if (admits) {
       Stay stay = arrive(leaf, sealed, run.getEnvelopes().getParcels(seal.offset()));
       scribe.open(job, verdict.head(), stay, run.getWorkers(seal.offset()));

@@ -49,7 +49,8 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
   /** The same, and to the job's records for the sink. */
   Inscribed write(Job job, @Nullable Head head, CustodyRecord.Builder draft) {
     Inscribed written = write(head, draft);
-    Confirmations.expect(job, written.head().getPosition(), written.head().getHash(), written.place());
+    Confirmations.expect(
+        job, written.head().getPosition(), written.head().getHash(), written.place());
     return written;
   }
 

@@ -1,5 +1,4 @@
 package custody.core.zone;
-import java.util.stream.LongStream;
 
 import custody.api.Advanced;
 import custody.api.Advert;
@@ -9,19 +8,17 @@ import custody.core.Refused;
 import custody.core.log.Checkpoint;
 import custody.core.log.SealJobs;
 import custody.core.rows.Episode;
-import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
 import custody.core.rows.Transfer;
-import custody.core.rows.UncountedMove;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** The sending end of a move: seal, then settle by the receiver's verdict and nothing else (R2). */
 record Sender(ZoneState zone, Scribe scribe) {

@@ -1,8 +1,4 @@
 package custody.core.zone;
-import custody.core.rows.Episode;
-import custody.core.migration.Format2Transfers;
-import custody.core.rows.Transfer;
-import custody.core.log.TakenLeaves;
 
 import com.google.protobuf.StringValue;
 import custody.api.Advanced;
@@ -17,8 +13,11 @@ import custody.core.Refused;
 import custody.core.Store;
 import custody.core.Trust;
 import custody.core.log.Command;
+import custody.core.log.TakenLeaves;
 import custody.core.migration.Format1;
-import custody.core.rows.JobRow;
+import custody.core.migration.Format2Transfers;
+import custody.core.rows.Episode;
+import custody.core.rows.Transfer;
 import custody.core.rows.TrustRow;
 import custody.core.rows.ZoneRow;
 import custody.lineage.OpenBundle;

@@ -1,5 +1,4 @@
 package custody.simulator;
-import custody.core.MemoryStore;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -7,6 +6,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Effect;
 import custody.client.worker.Job;
 import custody.client.worker.Step;
+import custody.core.MemoryStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;

@@ -90,8 +90,8 @@ final class Overlay {
 
   /**
    * Gives each row's last write, in key order, in which RocksDB inserts them ten times faster. Many
-   * were put in that order already, which the sort makes use of. Earlier deletions are given too, so
-   * that what they erased is purged.
+   * were put in that order already, which the sort makes use of. Earlier deletions are given too,
+   * so that what they erased is purged.
    */
   void encode(BiConsumer<byte[], byte @Nullable []> sink) {
     record Keyed(@SuppressWarnings("ArrayRecordComponent") byte[] key, int write) {}
