@@ -21,7 +21,7 @@ public enum Setting {
   ELECTION_TIMEOUT_MS(400, 300),
   CACHE_MIB(32, 1),
   /** The sink's cache of jobs, which takes at most a third of the heap, and only as it fills. */
-  JOB_CACHE_MIB(1024, 1);
+  JOB_CACHE_MIB(1280, 1);
 
   /** Not a number: the JDBC URL of a database that the sink feeds. */
   public static final String LEDGER = "ledger";

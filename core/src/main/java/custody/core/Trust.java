@@ -167,6 +167,10 @@ public final class Trust {
     save(site);
   }
 
+  public boolean hasWrittenOff() {
+    return !writtenOff.isEmpty();
+  }
+
   /** Whether a written-off zone has a part in the job, which may since have been made anew. */
   public boolean isStranded(Head head) {
     return !writtenOff.isEmpty() && Succession.involves(head, writtenOff);

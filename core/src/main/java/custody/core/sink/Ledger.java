@@ -71,11 +71,23 @@ public class Ledger {
   }
 
   public @Nullable SinkJob job(String id) {
-    return jobs.get(id);
+    Job job = find(id);
+    return job.isKnown() ? job.row() : null;
   }
 
-  public void putJob(SinkJob job) {
-    jobs.put(job);
+  /** The result is good until another job is read. */
+  Job find(String id) {
+    return jobs.find(id);
+  }
+
+  public void putJob(SinkJob row) {
+    Job job = find(row.getJob());
+    job.load(row);
+    save(job);
+  }
+
+  public void save(Job job) {
+    jobs.save(job);
     changes++;
   }
 

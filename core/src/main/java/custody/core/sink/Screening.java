@@ -3,7 +3,6 @@ package custody.core.sink;
 import custody.api.Effects;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.api.SinkJob;
 import custody.api.Write;
 import custody.api.WriteReply;
 import custody.api.WriteRequest;
@@ -58,7 +57,7 @@ final class Screening {
     boolean needsClocks = calendar.isOld();
     for (Write write : request.getWrite().getWritesList()) {
       var item = new Item(write);
-      SinkJob job = steps.job(write.getJob());
+      Job job = steps.job(write.getJob());
       try {
         screen(item, job);
       } catch (InArchive missing) {
@@ -124,7 +123,7 @@ final class Screening {
     return Reply.newBuilder().setWrite(reply);
   }
 
-  private void screen(Item item, SinkJob job) {
+  private void screen(Item item, Job job) {
     Write write = item.write;
     Written.Builder verdict = steps.judge(job, zone, write);
     Result result = verdict.getResult();
@@ -135,16 +134,16 @@ final class Screening {
         && request.getWrite().getArrivals()) {
       // It has been held in vain, and a zone that is cut off may have thousands more.
       item.answer = verdict;
-    } else if (result != Result.STALE && write.getStep() > job.getLastStep()) {
+    } else if (result != Result.STALE && write.getStep() > job.lastStep()) {
       // Entries in flight may yet open its epoch, or pay the step before it.
       String objection = objection(write);
       if (objection != null) {
         item.answer = verdict.setResult(Result.INVALID).setProblem(objection);
-      } else if (write.getStep() == job.getLastStep() + 1 && job.hasHead()) {
-        item.dueMs = job.getDueMs();
+      } else if (write.getStep() == job.lastStep() + 1 && job.hasHead()) {
+        item.dueMs = job.dueMs();
         if (Steps.followsUnhashed(job, write)) {
           item.dueMs = steps.dueAfterUnhashedMs(job, write);
-          dueAfter.merge(job.getLastSequence(), item.dueMs, Math::max);
+          dueAfter.merge(job.lastSequence(), item.dueMs, Math::max);
         }
         item.needsAnchor = Steps.needsAnchor(job, write);
       }

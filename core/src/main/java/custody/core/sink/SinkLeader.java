@@ -92,7 +92,9 @@ public final class SinkLeader implements Leader {
             request.getWrite(),
             () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
       } else if (SinkRequests.isProbe(request, this::rosterNote)) {
-        answer.send(dated(Reply.newBuilder().setAdvance(state.emptyReply(request.getAdvance()))));
+        answer.send(
+            dated(
+                Reply.newBuilder().setAdvance(state.advances().emptyReply(request.getAdvance()))));
       } else if (proposals.isBacklogged()) {
         throw Refused.overloaded("calls are waiting at the sink");
       } else {

@@ -3,9 +3,7 @@ package custody.core.sink;
 import com.google.protobuf.ByteString;
 import custody.api.Head;
 import custody.api.Payment;
-import custody.api.RecordType;
 import custody.api.SinkInfo;
-import custody.api.SinkJob;
 import custody.api.Write;
 import custody.api.WriteReply;
 import custody.api.WriteRequest;
@@ -15,10 +13,8 @@ import custody.core.Durations;
 import custody.core.Trust;
 import custody.core.log.SinkCall;
 import custody.lineage.Receipts;
-import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** The rules of `write`: which steps are paid, and when. */
 final class Steps {
@@ -51,8 +47,8 @@ final class Steps {
     return !write.getStateHash().isEmpty();
   }
 
-  SinkJob job(String id) {
-    return Objects.requireNonNullElse(ledger.job(id), SinkJob.getDefaultInstance());
+  Job job(String id) {
+    return ledger.find(id);
   }
 
   /** Judges a logged request, and pays what is due by the calendar that was logged with it. */
@@ -62,7 +58,7 @@ final class Steps {
         Math.clamp(leaderMs, call.getCalendarMs(), call.getCalendarMs() + Clocks.TOLERANCE_MS);
     var reply = WriteReply.newBuilder();
     for (Write write : call.getRequest().getWrite().getWritesList()) {
-      SinkJob job = job(write.getJob());
+      Job job = job(write.getJob());
       Written.Builder written;
       try {
         written = judge(job, call.getSite(), write);
@@ -86,24 +82,24 @@ final class Steps {
    * Says PAID of a write that lacks nothing but, perhaps, its time. The epoch is checked before the
    * step, so a stale writer never hears that it was right.
    */
-  Written.Builder judge(SinkJob job, String zone, Write write) {
-    var written = Written.newBuilder().setLastStep(job.getLastStep());
-    if (!isOpen(job, zone, write)) {
+  Written.Builder judge(Job job, String zone, Write write) {
+    var written = Written.newBuilder().setLastStep(job.lastStep());
+    if (!job.isOpenTo(zone, write) || isStranded(job)) {
       return written.setResult(mayOpen(job, write.getEpoch()) ? Result.NOT_YET : Result.STALE);
     }
-    if (write.getStep() == job.getLastStep() + 1) {
-      return job.getFinished()
+    if (write.getStep() == job.lastStep() + 1) {
+      return job.isFinished()
           ? written.setResult(Result.INVALID).setProblem("follows the job's final step")
           : written.setResult(Result.PAID);
     }
-    if (write.getStep() < 1 || write.getStep() > job.getLastStep()) {
+    if (write.getStep() < 1 || write.getStep() > job.lastStep()) {
       return written.setResult(Result.OUT_OF_ORDER);
     }
     return compare(payment(job, write.getStep()), write, written);
   }
 
-  static Written.Builder notYet(SinkJob job) {
-    return Written.newBuilder().setResult(Result.NOT_YET).setLastStep(job.getLastStep());
+  static Written.Builder notYet(Job job) {
+    return Written.newBuilder().setResult(Result.NOT_YET).setLastStep(job.lastStep());
   }
 
   /**
@@ -111,11 +107,11 @@ final class Steps {
    * what its delay was. Failing that, it errs late: the longest of the write's own delay and of the
    * recent gaps between payments, even if an outage made that gap.
    */
-  long dueAfterUnhashedMs(SinkJob job, Write write) {
+  long dueAfterUnhashedMs(Job job, Write write) {
     if (write.hasPreviousDelayMs()) {
-      return payment(job, job.getLastStep()).getTimeMs() + bounded(write.getPreviousDelayMs());
+      return payment(job, job.lastStep()).getTimeMs() + bounded(write.getPreviousDelayMs());
     }
-    List<Payment> paid = payments(job, Math.max(1, job.getLastStep() - PACE_STEPS + 1), PACE_STEPS);
+    List<Payment> paid = payments(job, Math.max(1, job.lastStep() - PACE_STEPS + 1), PACE_STEPS);
     long delayMs = delayMs(write);
     for (int i = 1; i < paid.size(); i++) {
       delayMs = Math.max(delayMs, paid.get(i).getTimeMs() - paid.get(i - 1).getTimeMs());
@@ -124,38 +120,31 @@ final class Steps {
   }
 
   /** Whether the write's delay has no due time to count from. */
-  static boolean needsAnchor(SinkJob job, Write write) {
-    return isHashed(write) && job.getDueMs() == 0;
+  static boolean needsAnchor(Job job, Write write) {
+    return isHashed(write) && job.dueMs() == 0;
   }
 
-  static boolean followsUnhashed(SinkJob job, Write write) {
-    return needsAnchor(job, write) && job.getLastStep() > 0;
+  static boolean followsUnhashed(Job job, Write write) {
+    return needsAnchor(job, write) && job.lastStep() > 0;
   }
 
   /** Up to so many of the job's payments, from a step on. */
-  List<Payment> payments(SinkJob job, long fromStep, int limit) {
+  List<Payment> payments(Job job, long fromStep, int limit) {
     var payments = new ArrayList<Payment>();
     ledger
         .payments()
-        .visit(job, fromStep - 1, payment -> payments.add(payment) && payments.size() < limit);
+        .visit(
+            job.row(), fromStep - 1, payment -> payments.add(payment) && payments.size() < limit);
     return payments;
   }
 
-  private boolean isOpen(SinkJob job, String zone, Write write) {
-    Head head = job.getHead();
-    return job.hasHead()
-        && Succession.opensEpoch(head.getType())
-        && head.getEpoch() == write.getEpoch()
-        && head.getHash().equals(write.getOpening())
-        && head.getZone().equals(zone)
-        && !trust.isStranded(head);
+  boolean mayOpen(Job job, long epoch) {
+    return epoch > job.epoch() && !job.isRetired() && !isStranded(job);
   }
 
-  boolean mayOpen(SinkJob job, long epoch) {
-    Head head = job.getHead();
-    return epoch > head.getEpoch()
-        && head.getType() != RecordType.RETIRE
-        && !(job.hasHead() && trust.isStranded(head));
+  private boolean isStranded(Job job) {
+    Head head = trust.hasWrittenOff() ? job.head(job.id()) : null;
+    return head != null && trust.isStranded(head);
   }
 
   /** R13. */
@@ -185,12 +174,11 @@ final class Steps {
   }
 
   /** R12. */
-  private void payIfDue(
-      SinkCall call, SinkJob job, Write write, long timeMs, Written.Builder written) {
+  private void payIfDue(SinkCall call, Job job, Write write, long timeMs, Written.Builder written) {
     long dueMs =
         followsUnhashed(job, write)
-            ? call.getDueAfterOrDefault(job.getLastSequence(), 0)
-            : job.getDueMs();
+            ? call.getDueAfterOrDefault(job.lastSequence(), 0)
+            : job.dueMs();
     // The leader supplies these unless the job changed after it looked.
     boolean unprepared =
         (needsAnchor(job, write) && call.getAnchorMs() == 0)
@@ -213,18 +201,10 @@ final class Steps {
   }
 
   private void pay(
-      String zone, WriteRequest request, SinkJob job, Write write, long timeMs, long nextDueMs) {
+      String zone, WriteRequest request, Job job, Write write, long timeMs, long nextDueMs) {
     boolean finishes = isHashed(write) && write.getFinishes();
     totals.setPayments(totals.getPayments() + 1);
-    ledger.putJob(
-        job.toBuilder()
-            .setLastStep(write.getStep())
-            .setLastSequence(totals.getPayments())
-            .setStateHash(write.getStateHash())
-            .setFinished(finishes)
-            .setDueMs(nextDueMs)
-            .build());
-    ledger.addPayment(
+    Payment payment =
         Payment.newBuilder()
             .setJob(write.getJob())
             .setStep(write.getStep())
@@ -232,20 +212,21 @@ final class Steps {
             .setZone(zone)
             .setWorker(request.getWorker())
             .setSequence(totals.getPayments())
-            .setPreviousSequence(job.getLastSequence())
+            .setPreviousSequence(job.lastSequence())
             .setTimeMs(timeMs)
             .addAllEffects(write.getEffectsList())
             .setStateHash(write.getStateHash())
             .setFinishes(finishes)
             .setNextDueMs(nextDueMs)
-            .build());
+            .build();
+    job.setLastPayment(payment);
+    ledger.save(job);
+    ledger.addPayment(payment);
   }
 
-  private Payment payment(SinkJob job, long step) {
+  private Payment payment(Job job, long step) {
     long index = readAhead.isEmpty() ? -1 : step - readAhead.getFirst().getStep();
-    if (index < 0
-        || index >= readAhead.size()
-        || !readAhead.getFirst().getJob().equals(job.getJob())) {
+    if (index < 0 || index >= readAhead.size() || !readAhead.getFirst().getJob().equals(job.id())) {
       readAhead = payments(job, step, READ_AHEAD_STEPS);
       index = 0;
     }

@@ -50,7 +50,9 @@ final class LedgerTest {
   void aJobThatAwaitsItsVerdictIsListedAndSurvivesARestart() {
     Ledger ledger = restart();
     var sealed =
-        SinkJob.newBuilder().setJob("a").setHead(Head.newBuilder().setType(RecordType.SEAL));
+        SinkJob.newBuilder()
+            .setJob("a")
+            .setHead(Head.newBuilder().setJob("a").setType(RecordType.SEAL));
     ledger.putJob(sealed.build());
     assertThat(ledger.jobsAfter("", 10)).containsExactly(sealed.build());
     ledger.putJob(sealed.setLastStep(1).build());

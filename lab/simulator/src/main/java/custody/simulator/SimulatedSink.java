@@ -11,6 +11,7 @@ import custody.api.SinkJob;
 import custody.api.Written;
 import custody.core.Committed;
 import custody.core.MemoryStore;
+import custody.core.sink.Job;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
@@ -41,14 +42,15 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
             shard,
             new Ledger(rows) {
               @Override
-              public void putJob(SinkJob job) {
+              public void save(Job changed) {
+                SinkJob job = changed.row();
                 Promise.ONE_CHAIN.require(
                     world.shards.siteOf(job.getJob()).equals(name),
                     "%s has a second home in %s",
                     job.getJob(),
                     name);
                 world.books.onJob(job);
-                super.putJob(job);
+                super.save(changed);
               }
 
               @Override

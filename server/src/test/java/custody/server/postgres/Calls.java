@@ -2,6 +2,8 @@ package custody.server.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.AdvanceReply;
+import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.Effect;
@@ -68,7 +70,11 @@ record Calls(TestSink.Term term) {
   List<Advanced> advance(Notary zone, HashedRecord... records) {
     var request = zone.advance();
     List.of(records).forEach(record -> request.addBundles(zone.certify(record)));
-    return call(peer(zone), Request.newBuilder().setAdvance(request)).getAdvance().getJobsList();
+    return advance(zone, request).getJobsList();
+  }
+
+  AdvanceReply advance(Notary zone, AdvanceRequest.Builder request) {
+    return call(peer(zone), Request.newBuilder().setAdvance(request)).getAdvance();
   }
 
   /** Reserves and creates a job, and returns the record that opens its first epoch. */

@@ -21,6 +21,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.UnknownFieldSet;
+import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.Bundle;
 import custody.api.Effect;
@@ -30,12 +31,14 @@ import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
+import custody.api.RecordType;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.api.TakenHeads;
 import custody.api.Write;
 import custody.lineage.HashedRecord;
 import java.util.ArrayList;
@@ -72,6 +75,37 @@ abstract class LedgerConformance {
     assertThat(advance(z1, z1.create("never reserved"))).isEqualTo(FORKED);
     assertThat(advance(z1, z1.create("a"))).isEqualTo(TAKEN);
     assertThat(calls.info().getJobs()).isEqualTo(2);
+  }
+
+  @Test
+  void onlyTheCallersOwnRecordsThatAreHeadsAreAnsweredByLeaf() {
+    HashedRecord paid = calls.open(z1, "paid");
+    calls.write(z1, step(paid, 1), step(paid, 2));
+    HashedRecord passed = calls.open(z1, "passed");
+    calls.advance(z1, z1.after(passed, RecordType.REASSIGN, ""));
+    Bundle seal = z1.certify(z1.after(paid, RecordType.SEAL, "z02"));
+
+    AdvanceReply reply =
+        calls.advance(
+            z1,
+            z1.advance()
+                .setByLeaf(true)
+                .addBundles(z1.certify(passed))
+                .addBundles(seal)
+                .addBundles(z1.certify(z1.create("never reserved"))));
+
+    assertThat(reply.getHeads())
+        .isEqualTo(
+            TakenHeads.newBuilder()
+                .addLeaves(seal.getIndexes(0))
+                .addEndedEpochs(1)
+                .addLastSteps(2)
+                .build());
+    assertThat(reply.getJobsList())
+        .extracting(Advanced::getJob, Advanced::getResult)
+        .containsExactly(tuple("passed", TAKEN), tuple("never reserved", FORKED));
+    assertThat(calls.advance(z2, z2.advance().setByLeaf(true).addBundles(seal)).hasHeads())
+        .isFalse();
   }
 
   @Test

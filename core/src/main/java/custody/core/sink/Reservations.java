@@ -1,0 +1,44 @@
+package custody.core.sink;
+
+import custody.api.ReserveReply;
+import custody.api.ReserveRequest;
+import custody.api.SinkInfo;
+
+/**
+ * The rules of `reserve` (R8): the first zone to ask keeps an id, unless it gives it back unused.
+ */
+record Reservations(Ledger ledger, SinkInfo.Builder totals) {
+  ReserveReply.Builder apply(String zone, ReserveRequest request) {
+    for (String id : request.getReleasedList()) {
+      Job job = ledger.find(id);
+      if (supersedes(zone, request, job)) {
+        job.reserve(zone, request.getSerial(), true);
+        ledger.save(job);
+      }
+    }
+    var reply = ReserveReply.newBuilder();
+    for (String id : request.getJobsList()) {
+      Job job = ledger.find(id);
+      if (!job.isKnown()) {
+        totals.setJobs(totals.getJobs() + 1);
+      }
+      if (!job.isKnown()
+          || supersedes(zone, request, job)
+          || (job.isReleased() && !job.reservedBy().equals(zone))) {
+        job.reserve(zone, request.getSerial(), false);
+        ledger.save(job);
+      }
+      reply
+          .addZones(job.isReleased() ? "" : job.reservedBy())
+          .addCreated(job.hasHead())
+          .addRetired(job.isRetired());
+    }
+    return reply;
+  }
+
+  private static boolean supersedes(String zone, ReserveRequest request, Job job) {
+    return !job.hasHead()
+        && job.reservedBy().equals(zone)
+        && job.reserveSerial() < request.getSerial();
+  }
+}

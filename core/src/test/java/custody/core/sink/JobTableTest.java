@@ -1,0 +1,73 @@
+package custody.core.sink;
+
+import static custody.core.sink.PayingSink.hash;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Head;
+import custody.api.RecordType;
+import custody.api.SinkJob;
+import custody.core.MemoryStore;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class JobTableTest {
+  private final Random random = new Random(1);
+  private final MemoryStore store = new MemoryStore();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 4 << 10, 1 << 20})
+  void everyRowIsAsItWasPutWhateverIsForgottenOrHeldBack(long cacheBytes) {
+    var ledger = new Ledger(store, cacheBytes);
+    Map<String, SinkJob> model = new TreeMap<>();
+    for (int i = 0; i < 20_000; i++) {
+      String id = anyId();
+      assertThat(ledger.job(id)).isEqualTo(model.get(id));
+      SinkJob row = anyRow(anyId());
+      ledger.putJob(row);
+      model.put(row.getJob(), row);
+      if (i % 1000 == 0) {
+        store.writeHeldBack();
+      }
+    }
+    store.writeHeldBack();
+    assertThat(new Ledger(store).jobsAfter("", 1000)).containsExactlyElementsOf(model.values());
+  }
+
+  /** Those of one length all have the same hash code. */
+  private String anyId() {
+    return "é" + Integer.toBinaryString(random.nextInt(256)).replace("0", "Aa").replace("1", "BB");
+  }
+
+  private SinkJob anyRow(String id) {
+    var row = SinkJob.newBuilder().setJob(id).setReservedBy(any("z"));
+    if (random.nextInt(4) == 0) {
+      return row.setReserveSerial(random.nextLong()).setReleased(random.nextBoolean()).build();
+    }
+    return row.setHead(
+            Head.newBuilder()
+                .setJob(id)
+                .setType(RecordType.forNumber(1 + random.nextInt(7)))
+                .setPosition(random.nextLong())
+                .setEpoch(random.nextLong())
+                .setZone(any("z"))
+                .setPeer(any("z"))
+                .setHash(hash(any("record")))
+                .setKind(any("kind"))
+                .setLabels(any("a=b").repeat(random.nextInt(50))))
+        .setHeadNumber(random.nextLong())
+        .setLastStep(random.nextLong())
+        .setLastSequence(random.nextLong())
+        .setStateHash(random.nextBoolean() ? ByteString.EMPTY : hash(any("state")))
+        .setFinished(random.nextBoolean())
+        .setDueMs(random.nextLong())
+        .build();
+  }
+
+  private String any(String prefix) {
+    return prefix + random.nextInt(3);
+  }
+}
