@@ -3,12 +3,13 @@ package custody.cli.e2e;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.ArchivePaymentsReply;
 import custody.api.Caller;
+import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.client.CustodyClient;
 import custody.client.ShardClient;
 import custody.drill.ClusterLayout;
 import custody.drill.ClusterPlan;
-import custody.drill.Footprint;
+import custody.drill.LocalPostgres;
 import custody.drill.Node;
 import custody.drill.check.Spread;
 import custody.keys.SiteKeys;
@@ -29,7 +30,8 @@ import java.util.stream.IntStream;
  * Loads a sink of three processes a shard, with the launcher's flags, from stand-ins for the zones.
  * Takes the launcher, an empty directory, the numbers of shards, zones and jobs, and then loads. A
  * number offers so many payments a second for 20 s, "archive" archives them all, and each "drain",
- * after those, moves the jobs of one more zone to the next.
+ * after those, moves the jobs of one more zone to the next. "outage" and "rebuild" recover a
+ * follower beside 33,000 payments a second. With "database" among them, the sink feeds PostgreSQL.
  */
 final class SinkBenchmark {
   private static final int SECONDS = 20;
@@ -40,35 +42,76 @@ final class SinkBenchmark {
 
   private static final int RUNS_IN_FLIGHT = 32;
 
+  private static final int DESIGN_RATE = 33_000;
+
   private final ClusterPlan plan;
-  private final List<Process> replicas = new ArrayList<>();
+  private final ClusterLayout layout;
+  private final SinkProcesses replicas;
   private final List<StandInZone> zones = new ArrayList<>();
   private int drained;
 
-  private SinkBenchmark(ClusterPlan plan) {
+  private SinkBenchmark(ClusterPlan plan, ClusterLayout layout, SinkProcesses replicas) {
     this.plan = plan;
+    this.layout = layout;
+    this.replicas = replicas;
   }
 
   public static void main(String[] args) throws IOException {
     var plan = ClusterPlan.ofZones(Integer.parseInt(args[3])).withShards(Integer.parseInt(args[2]));
-    var benchmark = new SinkBenchmark(plan);
     var layout = new ClusterLayout(Path.of(args[1]));
-    try {
-      benchmark.start(args[0], layout, Integer.parseInt(args[4]));
-      for (String load : List.of(args).subList(5, args.length)) {
-        switch (load) {
-          case "drain" -> benchmark.drain(Integer.parseInt(args[4]) / plan.zones());
-          case "archive" -> benchmark.archive(layout);
-          default -> benchmark.offer(Integer.parseInt(load));
-        }
+    List<String> loads = List.of(args).subList(5, args.length);
+    var options = new ArrayList<>(List.of("--set=archive=" + archiveIn(layout)));
+    try (var database = loads.contains("database") ? LocalPostgres.create() : null;
+        var replicas = new SinkProcesses(args[0], layout, options)) {
+      if (database != null) {
+        options.add("--set=ledger=" + database.url("postgres"));
       }
-    } finally {
-      benchmark.zones.forEach(StandInZone::close);
-      benchmark.replicas.forEach(Process::destroyForcibly);
+      new SinkBenchmark(plan, layout, replicas).run(Integer.parseInt(args[4]), loads);
     }
   }
 
-  private void start(String launcher, ClusterLayout layout, int jobs) throws IOException {
+  private void run(int jobs, List<String> loads) throws IOException {
+    try {
+      start(jobs);
+      for (String load : loads) {
+        switch (load) {
+          case "database" -> printLag();
+          case "drain" -> drain(jobs / plan.zones());
+          case "archive" -> archive();
+          case "outage", "rebuild" -> recover(load.equals("rebuild"));
+          default -> offer(Integer.parseInt(load));
+        }
+      }
+    } finally {
+      zones.forEach(StandInZone::close);
+    }
+  }
+
+  private void recover(boolean empty) {
+    try (var client = operator()) {
+      var recovery = CompletableFuture.runAsync(() -> replicas.recover(client.directory(), empty));
+      while (!recovery.isDone()) {
+        offer(DESIGN_RATE);
+      }
+      recovery.join();
+    }
+  }
+
+  private void printLag() {
+    try (var client = operator()) {
+      SinkInfo info = CustodyClient.await(client.sink().shard(plan.shards().site(0)).info());
+      System.out.printf(
+          "The database lacks %,d of %,d payments%n",
+          info.getPayments() - info.getDatabase().getSequence(), info.getPayments());
+    }
+  }
+
+  private CustodyClient operator() {
+    return CustodyClient.open(
+        layout.federationFile(), layout.credentials(plan.shards().site(0), Caller.Role.OPERATOR));
+  }
+
+  private void start(int jobs) throws IOException {
     List<String> sites = plan.siteNames().reversed();
     FederationFile.write(
         layout.federationFile(),
@@ -76,20 +119,8 @@ final class SinkBenchmark {
             IntStream.range(0, sites.size())
                 .mapToObj(at -> found(layout, sites.get(at), at))
                 .toList()));
-    for (Node replica :
-        plan.shards().sites().stream().flatMap(it -> plan.nodes(it).stream()).toList()) {
-      Path home = layout.home(replica);
-      replicas.add(
-          new ProcessBuilder(
-                  launcher,
-                  "sink",
-                  "--dir=" + home,
-                  "--federation=" + layout.federationFile(),
-                  "--set=archive=" + Files.createDirectories(archiveIn(layout)))
-              .redirectErrorStream(true)
-              .redirectOutput(home.resolve("log").toFile())
-              .start());
-    }
+    Files.createDirectories(archiveIn(layout));
+    plan.shards().sites().forEach(site -> plan.nodes(site).forEach(replicas::start));
     for (String name : plan.zoneNames()) {
       zones.add(new StandInZone(layout, name, jobs / plan.zones()));
     }
@@ -113,7 +144,7 @@ final class SinkBenchmark {
     var advances = new ArrayList<CompletableFuture<Long>>();
     var firstPayments = new ArrayList<CompletableFuture<Long>>();
 
-    long cpuUsBefore = cpuUs();
+    long cpuUsBefore = replicas.cpuUs();
     long beganNanos = System.nanoTime();
     long paid = 0;
     for (int tick = 0; tick < SECONDS * TICKS_PER_SECOND; tick++) {
@@ -132,8 +163,8 @@ final class SinkBenchmark {
         "Offered %,d a second, paid %,.0f, at %.1f us of CPU a payment a replica; resident MiB %s%n",
         perSecond,
         paid / secondsSince(beganNanos),
-        (double) (cpuUs() - cpuUsBefore) / paid / plan.replicas(),
-        replicas.stream().map(replica -> Footprint.rss(replica.toHandle()) >> 20).toList());
+        (double) (replicas.cpuUs() - cpuUsBefore) / paid / plan.replicas(),
+        replicas.residentMib());
     System.out.println("  advance, ms: " + spread(advances));
     System.out.println("  first payment, ms: " + spread(firstPayments));
   }
@@ -143,7 +174,7 @@ final class SinkBenchmark {
     var runs = zones.get(drained++).prepareDrain(zones.get(drained % zones.size()));
     var window = new Semaphore(RUNS_IN_FLIGHT);
     var calls = new ArrayList<CompletableFuture<?>>();
-    long cpuUsBefore = cpuUs();
+    long cpuUsBefore = replicas.cpuUs();
     long beganNanos = System.nanoTime();
     for (var run : runs) {
       window.acquireUninterruptibly();
@@ -151,23 +182,21 @@ final class SinkBenchmark {
     }
     calls.forEach(CompletableFuture::join);
     double seconds = secondsSince(beganNanos);
-    long duringUs = cpuUs() - cpuUsBefore;
+    long duringUs = replicas.cpuUs() - cpuUsBefore;
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
     System.out.printf(
         "Drained %,d jobs in %.2f s, at %.1f us of CPU a move a replica, and %.1f by 5 s later%n",
         jobs,
         seconds,
         (double) duringUs / jobs / plan.replicas(),
-        (double) (cpuUs() - cpuUsBefore) / jobs / plan.replicas());
+        (double) (replicas.cpuUs() - cpuUsBefore) / jobs / plan.replicas());
   }
 
   /** Then watches the disk come back, and reads the archive through the sink. */
-  private void archive(ClusterLayout layout) throws IOException {
+  private void archive() throws IOException {
     String site = plan.shards().site(0);
     Path rows = layout.home(Node.replica(site, 1)).resolve("data");
-    try (var client =
-        CustodyClient.open(
-            layout.federationFile(), layout.credentials(site, Caller.Role.OPERATOR))) {
+    try (var client = operator()) {
       ShardClient shard = client.sink().shard(site);
       long beganNanos = System.nanoTime();
       ArchivePaymentsReply reply;
@@ -204,10 +233,6 @@ final class SinkBenchmark {
 
   private static Spread spread(List<CompletableFuture<Long>> micros) {
     return Spread.ofMicros(micros.stream().mapToLong(CompletableFuture::join));
-  }
-
-  private long cpuUs() {
-    return replicas.stream().map(Process::toHandle).mapToLong(Footprint::cpuUs).sum();
   }
 
   private static double secondsSince(long nanos) {

@@ -195,7 +195,10 @@ final class StandInZone implements AutoCloseable {
     }
 
     CompletableFuture<?> advance(AdvanceRequest.Builder advance) {
-      return call(leader, Request.newBuilder().setAdvance(advance.setZone(name).setRoster(roster)))
+      return call(
+              leader,
+              Request.newBuilder()
+                  .setAdvance(advance.setZone(name).setRoster(roster).setByLeaf(true)))
           .thenAccept(reply ->
               reply
                   .getAdvance()

@@ -27,21 +27,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** Asks single replicas about themselves, past any proxy. */
-final class Observer implements AutoCloseable {
+public final class Observer implements AutoCloseable {
   private static final int DEADLINE_MS = 3000;
 
   private final Directory directory;
   private final Dialer dialer;
   private final Map<Node, ManagedChannel> channels = new ConcurrentHashMap<>();
 
-  Observer(ClusterLayout layout, Directory directory) {
+  public Observer(ClusterLayout layout, Directory directory) {
     this.directory = directory;
     var auditor =
         Credentials.load(layout.credentials(directory.shards().site(0), Caller.Role.AUDITOR));
     this.dialer = new Dialer(auditor, directory, Route.DIRECT);
   }
 
-  Optional<ReplicaInfo> replica(Node replica) {
+  public Optional<ReplicaInfo> replica(Node replica) {
     return ask(
         replica,
         channel ->
