@@ -49,7 +49,7 @@ public final class ScenarioCommand implements Callable<Integer> {
       description = "Moves a minute. 0 uncaps a drain.")
   @Nullable Integer perMinute;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "How long, after 20 s of warm-up.")
+  @Option(names = "--seconds", paramLabel = "N", description = "How long, after any warm-up.")
   @Nullable Integer seconds;
 
   @Option(names = "--max-rtt-ms", paramLabel = "N", description = "The longest round trip, or 0.")

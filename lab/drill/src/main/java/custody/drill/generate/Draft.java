@@ -30,7 +30,7 @@ record Draft(Knobs knobs, Script script, RandomGenerator random, Geography geogr
   }
 
   Population populate(List<String> zones, int jobs) {
-    return new Population(script, random, zones, jobs);
+    return new Population(script, random, Habits.USUAL, zones, jobs);
   }
 
   /** Jobs of 256 bytes. */

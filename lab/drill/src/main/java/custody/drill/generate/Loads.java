@@ -18,6 +18,21 @@ final class Loads {
     draft.linkAll();
   }
 
+  static void uneven(Draft draft) {
+    Habits habits = Habits.drawn(draft.random());
+    new Population(draft.script(), draft.random(), habits, draft.zones(), draft.knobs().jobs())
+        .churn(0, draft.knobs().seconds() * 1000.0, rate(draft));
+    draft.script().skipWarmUp();
+    draft.linkAll();
+  }
+
+  static void coldDrain(Draft draft) {
+    draft.create("z01", "drained-", draft.knobs().jobs());
+    draft.script().skipWarmUp();
+    draft.linkAll();
+    drainFirstZone(draft, 0, rate(draft));
+  }
+
   static void exodus(Draft draft) {
     int half = draft.knobs().jobs() / 2;
     draft

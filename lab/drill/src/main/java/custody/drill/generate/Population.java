@@ -12,9 +12,6 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 
 /** Jobs of mixed sizes spread evenly over some zones, and skewed traffic among those zones. */
 final class Population {
-  private static final double JOB_SKEW = 0.99;
-  private static final double ZONE_SKEW = 0.8;
-
   /**
    * A job that was drawn more recently is drawn again. Otherwise the hottest jobs would still be in
    * their last move, and the rate of real moves would fall short of the one asked for.
@@ -23,41 +20,47 @@ final class Population {
 
   private static final int MAX_DRAWS = 1000;
 
-  private record Size(String name, int bytes, double share) {}
-
-  private static final List<Size> SIZES =
-      List.of(
-          new Size("64k", 65_536, 0.001), new Size("4k", 4096, 0.019), new Size("256", 256, 0.98));
-
   private record Group(String prefix, int count, DiscreteSampler ranks) {}
 
   private record Whereabouts(String zone, double sinceMs) {}
 
   private final Script script;
   private final RandomGenerator random;
+  private final Habits habits;
   private final List<String> zones;
   private final DiscreteSampler zoneRanks;
   private final List<List<Group>> groupsByZone = new ArrayList<>();
   private final Map<String, Whereabouts> moved = new HashMap<>();
 
   /** Writes the lines that create the jobs. */
-  Population(Script script, RandomGenerator random, List<String> zones, int jobs) {
+  Population(Script script, RandomGenerator random, Habits habits, List<String> zones, int jobs) {
     this.script = script;
     this.random = random;
+    this.habits = habits;
     this.zones = zones;
-    this.zoneRanks = zipf(zones.size(), ZONE_SKEW);
+    this.zoneRanks = zipf(zones.size(), habits.zoneSkew());
     for (String zone : zones) {
       groupsByZone.add(
-          SIZES.stream().map(size -> create(zone, size, jobs / zones.size())).toList());
+          habits.breeds().stream().map(breed -> create(zone, breed, jobs / zones.size())).toList());
     }
   }
 
-  private Group create(String zone, Size size, int jobsInZone) {
-    String prefix = zone + "-" + size.name() + "-";
-    int count = (int) Math.max(1, Math.round(jobsInZone * size.share()));
+  private Group create(String zone, Habits.Breed breed, int jobsInZone) {
+    String prefix = zone + "-" + breed.name() + "-";
+    int count = (int) Math.max(1, Math.round(jobsInZone * breed.ofJobs()));
     script.setUp(
-        "create", "zone", zone, "prefix", prefix, "count", count, "state_bytes", size.bytes());
-    return new Group(prefix, count, zipf(count, JOB_SKEW));
+        "create",
+        "zone",
+        zone,
+        "prefix",
+        prefix,
+        "count",
+        count,
+        "state_bytes",
+        breed.bytes(),
+        "step_ms",
+        breed.stepMs());
+    return new Group(prefix, count, zipf(count, habits.jobSkew()));
   }
 
   private DiscreteSampler zipf(int count, double skew) {
@@ -66,13 +69,13 @@ final class Population {
 
   /** Moves Zipf-drawn jobs to Zipf-drawn zones. */
   void churn(double fromMs, double untilMs, int perMinute) {
-    Arrivals.between(fromMs, untilMs, perMinute, random).forEach(this::moveOne);
+    habits.arrivals().between(fromMs, untilMs, perMinute, random).forEach(this::moveOne);
   }
 
   private void moveOne(double atMs) {
     for (int draws = 1; ; draws++) {
       int home = zoneRanks.sample() - 1;
-      Group group = groupsByZone.get(home).get(drawSize());
+      Group group = groupsByZone.get(home).get(drawBreed());
       String job = group.prefix() + (group.ranks().sample() - 1);
       Whereabouts last = moved.getOrDefault(job, new Whereabouts(zones.get(home), -REST_MS));
       String to = zones.get(zoneRanks.sample() - 1);
@@ -84,15 +87,15 @@ final class Population {
     }
   }
 
-  private int drawSize() {
-    int size = 0;
-    for (double left = random.nextDouble(); size < SIZES.size() - 1; size++) {
-      left -= SIZES.get(size).share();
+  private int drawBreed() {
+    int breed = 0;
+    for (double left = random.nextDouble(); breed < habits.breeds().size() - 1; breed++) {
+      left -= habits.breeds().get(breed).ofMoves();
       if (left < 0) {
         break;
       }
     }
-    return size;
+    return breed;
   }
 
   /** Moves the first zone's jobs away, each once, for as long as they last. */
@@ -102,8 +105,10 @@ final class Population {
       IntStream.range(0, group.count()).forEach(index -> jobs.add(group.prefix() + index));
     }
     Collections.shuffle(jobs, random);
-    DiscreteSampler ranks = zipf(destinations.size(), ZONE_SKEW);
-    Arrivals.between(fromMs, untilMs, perMinute, random)
+    DiscreteSampler ranks = zipf(destinations.size(), habits.zoneSkew());
+    habits
+        .arrivals()
+        .between(fromMs, untilMs, perMinute, random)
         .limit(jobs.size())
         .forEach(
             atMs -> script.move(atMs, jobs.removeLast(), destinations.get(ranks.sample() - 1)));

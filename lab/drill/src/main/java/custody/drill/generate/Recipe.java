@@ -10,6 +10,8 @@ public enum Recipe {
   PEAK(Loads::peak, new Knobs(5, 3, 1, 100_000, 30_000, 60, 340)),
   EXODUS(Loads::exodus, new Knobs(5, 3, 1, 100_000, 30_000, 60, 340)),
   FULL_SIZE(Loads::peak, new Knobs(40, 3, 1, 2_000_000, 30_000, 300, 340)),
+  UNEVEN(Loads::uneven, new Knobs(40, 3, 1, 2_000_000, 30_000, 60, 340)),
+  COLD_DRAIN(Loads::coldDrain, new Knobs(3, 3, 1, 150_000, 0, 0, 0)),
   DRAIN(Loads::drain, new Knobs(3, 3, 1, 150_000, 0, 0, 0)),
   DRAIN_STORM(Loads::drainStorm, new Knobs(5, 3, 1, 150_000, 30_000, 10, 340)),
   CHAIN_GROWTH(Loads::chainGrowth, new Knobs(7, 3, 1, 300, 6000, 30, 340)),
@@ -39,7 +41,7 @@ public enum Recipe {
     Draft draft = Draft.of(knobs, seed);
     write.accept(draft);
     settings.forEach(draft.script()::set);
-    return draft.script().lines(knobs, Draft.WARMUP_MS);
+    return draft.script().lines(knobs);
   }
 
   /** Its name on the command line. */

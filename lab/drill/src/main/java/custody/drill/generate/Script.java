@@ -18,6 +18,12 @@ final class Script {
   private final Map<String, Object> settings = new TreeMap<>();
   private final List<String> setUp = new ArrayList<>();
   private final List<Timed> timed = new ArrayList<>();
+  private int warmupMs = Draft.WARMUP_MS;
+
+  /** Counts every request, from the first. */
+  void skipWarmUp() {
+    warmupMs = 0;
+  }
 
   void set(String setting, Object value) {
     settings.put(setting, value);
@@ -46,7 +52,7 @@ final class Script {
     at(atMs, "cut", "a", a, "b", b, "for_ms", forMs, "one_way", oneWay);
   }
 
-  Stream<String> lines(Knobs knobs, int warmupMs) {
+  Stream<String> lines(Knobs knobs) {
     Object[] cluster = {
       "zones",
       knobs.zones(),

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecipeTest {
   private static final Knobs SMALL = new Knobs(5, 5, 2, 3000, 3000, 60, 340);
@@ -41,6 +42,21 @@ class RecipeTest {
     Map<String, Long> movesByJob =
         peak.ops(Op.Move.class).collect(groupingBy(Op.Move::job, counting()));
     assertThat(Collections.max(movesByJob.values())).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void unevenTrafficIsColdAndHasTheMixOfSizes(long seed) {
+    String text = text(Recipe.UNEVEN, Recipe.UNEVEN.defaults(), seed);
+    List<String> jobs = ScenarioReader.parse(text).ops(Op.Move.class).map(Op.Move::job).toList();
+
+    assertThat(text.lines().findFirst().orElseThrow()).contains("\"warmup_ms\":0");
+    assertThat(jobs.size()).isCloseTo(30_000, withinPercentage(10));
+    Map.of("-16k-", 0.2, "-64k-", 0.08, "-256k-", 0.02)
+        .forEach((size, share) ->
+            assertThat(jobs.stream().filter(job -> job.contains(size)).count() / share)
+                .as(size)
+                .isCloseTo(jobs.size(), withinPercentage(20)));
   }
 
   @ParameterizedTest
