@@ -21,11 +21,12 @@ final class Window {
 
   /**
    * Takes the time from a run's Stop to its last "done". While runs are in time, the window doubles
-   * in each round trip. Otherwise it shrinks to what would have been in time.
+   * in each round trip. Otherwise it shrinks to what would have been in time, and one run more: on
+   * a narrow link the next must be crossing while this one's verdict comes back.
    */
   void onDone(int runBytes, long tookMs, int roundTripMs) {
     long targetMs = (long) roundTripMs + QUEUE_MS;
-    double gain = tookMs <= targetMs ? 1 : (double) targetMs / tookMs - 1;
+    double gain = tookMs <= targetMs ? 1 : (double) targetMs / tookMs - 1 + runBytes / bytes;
     bytes = Math.clamp(bytes + gain * runBytes, LEAST_BYTES, Channel.MAX_BYTES);
   }
 }

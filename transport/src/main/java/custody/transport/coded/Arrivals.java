@@ -26,6 +26,10 @@ final class Arrivals {
     return early.isEmpty() ? Long.MAX_VALUE : early.firstEntry().getValue().at + REORDER_US;
   }
 
+  long gaps() {
+    return totals.getGaps();
+  }
+
   Report.Builder report(long now) {
     settle(now);
     return totals.clone().setHeldUs(now - totals.getArrivedUs());

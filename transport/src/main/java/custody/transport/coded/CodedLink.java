@@ -19,15 +19,13 @@ public final class CodedLink {
   public record Health(long roundTripUs, double loss, double mbitPerSecond) {}
 
   private final Crowd crowd;
-  private final Consumer<Datagram> out;
   private final Sender sender;
   private final Receiver receiver;
 
   public CodedLink(Crowd crowd, Consumer<Datagram> out) {
     this.crowd = crowd;
-    this.out = out;
-    sender = new Sender(crowd, out);
     receiver = new Receiver(crowd);
+    sender = new Sender(crowd, receiver, out);
   }
 
   /** Leaves it to the other end to find the end of a silence, since that end may have gone. */
@@ -42,12 +40,8 @@ public final class CodedLink {
 
   /** Throws IllegalArgumentException if the peer breaks the protocol. The link is then useless. */
   public void receive(Datagram datagram, long now) {
-    if (datagram.hasReport()) {
-      sender.onReport(datagram.getReport(), now);
-    } else {
-      receiver.accept(datagram, now);
-      sender.onHeard(now);
-    }
+    receiver.accept(datagram, now);
+    sender.onHeard(datagram, now);
   }
 
   /** The next whole message. While it is not taken, the sender has that much less room. */
@@ -57,10 +51,7 @@ public final class CodedLink {
 
   /** Sends what is due, and returns when more will be. To be called after each of the others. */
   public long flush(long now) {
-    if (now >= receiver.reportAt()) {
-      out.accept(Datagram.newBuilder().setReport(receiver.report(now)).build());
-    }
-    return Math.min(sender.send(now), receiver.reportAt());
+    return sender.send(now);
   }
 
   /** Asks for a sign of life, unless something was sent in this time. */
@@ -86,6 +77,10 @@ public final class CodedLink {
 
   public void close() {
     crowd.setLeaving(sender, false);
+  }
+
+  static boolean isProbe(Datagram datagram) {
+    return datagram.getSequence() != 0 && !datagram.hasShard();
   }
 
   static int wireBytes(Datagram datagram) {

@@ -1,16 +1,23 @@
 package custody.transport.coded;
 
+import custody.api.RecentLeast;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
 
-/** The backlogs that leave and enter one process. They share its link, and so its pace. */
+/** What the links of one process share: the backlogs that leave and enter it, and their losses. */
 public final class Crowd {
   private static final long REMEMBERED_US = 500_000;
+  private static final long SLICE_US = 50_000;
+
+  final LossModel.History losses = new LossModel.History();
 
   private final Set<Sender> leaving = new HashSet<>();
   private final SequencedMap<Receiver, Long> enteringAt = new LinkedHashMap<>();
+  private final RecentLeast negatedSliceBytes = new RecentLeast(REMEMBERED_US, 0);
+  private long sliceEndsAt;
+  private long sliceBytes;
 
   void setLeaving(Sender sender, boolean hasBacklog) {
     if (hasBacklog) {
@@ -24,8 +31,19 @@ public final class Crowd {
     return leaving.size();
   }
 
-  void onEntering(Receiver receiver, long now) {
+  void onEntering(Receiver receiver, int bytes, long now) {
     enteringAt.putLast(receiver, now);
+    if (now >= sliceEndsAt) {
+      sliceEndsAt = now + SLICE_US;
+      sliceBytes = 0;
+    }
+    sliceBytes += bytes;
+    negatedSliceBytes.add(-sliceBytes, now);
+  }
+
+  /** The highest rate at which backlogs have lately entered, in bytes a millisecond. */
+  int peakIntake() {
+    return (int) (-negatedSliceBytes.get() * 1000 / SLICE_US);
   }
 
   int entering(long now) {

@@ -22,7 +22,14 @@ final class Pace {
   /** The rest of a narrow link is left to small messages, and to other people's flows. */
   private static final double SHARE = 0.88;
 
-  private static final int MANY = 8;
+  private static final double LEAST_SHARE = 0.4;
+
+  static final int MANY = 8;
+
+  /** Many backlogs overshoot together for a round trip, and a short queue must hold most of it. */
+  private static final double MOST_STEP_OF_MANY = 0.25;
+
+  private static final double LEAST_STEP = 0.05;
   private static final long QUEUE_US = 25_000;
   private static final long SAMPLE_US = 50_000;
   private static final int SAMPLE_DATAGRAMS = 24;
@@ -35,6 +42,7 @@ final class Pace {
   private double step = 1;
   private double flightBytes = FIRST_FLIGHT_BYTES;
   private double measuredRate;
+  private double widestRate;
   private boolean wasRaised = true;
   private int warnings;
   private long queuedUs;
@@ -55,6 +63,7 @@ final class Pace {
       rate = FIRST_RATE;
       step = 1;
       measuredRate = 0;
+      widestRate = 0;
       flightBytes = FIRST_FLIGHT_BYTES;
       wasRaised = true;
       warnings = 0;
@@ -69,13 +78,22 @@ final class Pace {
     }
   }
 
+  /** We began blind, and find many others sending too. Between us we have filled the link. */
+  void onJoining(double peakIntake, long now) {
+    setRate(SHARE * SHARE * peakIntake, now);
+    measuredRate = peakIntake;
+    step = LEAST_STEP;
+    forgetAt = now + trustUs;
+  }
+
   /** How much may be unreported. */
   double windowBytes(long roundTripUs) {
     return Math.min(Math.min(flightBytes, MOST_FLIGHT_BYTES), rate * (1.5 * roundTripUs + 150_000));
   }
 
-  /** What was sent until now says nothing of the rate, since the link was cut. */
-  void restart(long now) {
+  /** What was sent until now says nothing of the rate: the link was cut, or lost a long burst. */
+  void restart(Progress last, Progress latest, long now) {
+    losses.learn(latest.sentSince(last), latest.lostSince(last), latest.gapsSince(last));
     changedAt = now;
   }
 
@@ -83,9 +101,10 @@ final class Pace {
    * Takes in a report.
    *
    * @param queueUs by how much its round trip was over the least
-   * @param crowd among how many backlogs the pace is divided now
+   * @param backlogs among how many the pace is divided now
    */
-  void onReport(Progress last, Progress latest, long queueUs, int crowd, long now) {
+  void onReport(Progress last, Progress latest, long queueUs, int backlogs, long now) {
+    int crowd = Math.max(1, backlogs);
     flightBytes += 3.0 * crowd * (latest.bytes() - last.bytes());
     // Datagrams that were sent before we knew of a crowd overflowed for that reason.
     if (sampleStart.sent().at() < changedAt || 2 * sampleStart.sent().crowd() < crowd) {
@@ -96,32 +115,50 @@ final class Pace {
     long sent = latest.sentSince(sampleStart);
     long lost = latest.lostSince(sampleStart);
     long sentUs = latest.sent().at() - sampleStart.sent().at();
-    double usualLoss = losses.share();
-    boolean isLossy = lost > (0.08 + 1.5 * usualLoss) * sent;
-    // An overflow makes many gaps. A burst makes one, and so does a stall.
-    boolean overflowed = isLossy && latest.gapsSince(sampleStart) >= 8 + 2 * usualLoss * sent;
-    boolean lostARun = isLossy && lost >= 64;
-    if (!overflowed && !lostARun && (isLossy || sentUs < SAMPLE_US || sent < SAMPLE_DATAGRAMS)) {
+    long gaps = latest.gapsSince(sampleStart);
+    double sentBytes = latest.sent().bytes() - sampleStart.sent().bytes();
+    // A trickle of small messages is not what fills a link, and must not yield to what does.
+    boolean mayBeOurs =
+        2 * (latest.sent().pacedBytes() - sampleStart.sent().pacedBytes()) > sentBytes;
+    boolean hasQueue = sampleQueueUs > QUEUE_US / 2;
+    if (lost > 0 && gaps <= 2 && backlogs == 0 && !mayBeOurs && !hasQueue) {
+      // Nothing is filling the link, so this is its usual loss, and the next message needs to know.
+      losses.learn(sent, lost, gaps);
+      startSample(latest);
       return;
     }
-    double sentBytes = latest.sent().bytes() - sampleStart.sent().bytes();
+    double usualLoss = losses.share();
+    boolean wasFull = sentBytes > 0.7 * sentUs * rate / crowd;
+    boolean isLossy = lost > ((wasFull && hasQueue ? 0.02 : 0.08) + 1.5 * usualLoss) * sent;
+    // An overflow makes many gaps, with little between them. A burst or a stall makes one.
+    boolean overflowed = isLossy && gaps >= 8 + 2 * usualLoss * sent;
+    boolean lostARun = isLossy && lost >= 64;
+    boolean isShort = sentUs < SAMPLE_US || sent < (crowd < MANY ? SAMPLE_DATAGRAMS : MANY);
+    // A queue that stands is not left to grow while its losses are counted.
+    if (!overflowed && !lostARun && (isShort || (isLossy && sampleQueueUs <= QUEUE_US))) {
+      return;
+    }
     double stretch = (latest.arrivedAt() - sampleStart.arrivedAt()) / (sentUs + 1.0);
     double arrived = (latest.bytes() - sampleStart.bytes()) / sentBytes / (1 - usualLoss);
-    boolean wasFull = sentBytes > 0.7 * sentUs * rate / crowd;
     // A stall delays some reports, and a queue all of them. One that outlasts our cuts is not ours.
     queuedUs = wasFull && sampleQueueUs > QUEUE_US ? queuedUs + sentUs : 0;
     boolean stands = queuedUs > 2 * SAMPLE_US && stretch > (warnings < 3 ? 0.95 : 1.1);
     boolean grows = wasFull && queueUs > QUEUE_US / 2 && stretch > 1.15;
     boolean queued = crowd < MANY ? stands : grows || (queuedUs > 0 && warnings < 3);
-    // A trickle of small messages is not what fills a link, and must not yield to what does.
-    boolean mayBeOurs =
-        2 * (latest.sent().pacedBytes() - sampleStart.sent().pacedBytes()) > sentBytes;
-    if (mayBeOurs && (overflowed || queued || (lostARun && arrived < 0.2))) {
-      slowDown(rate * Math.min(1, arrived) / Math.max(1, stretch), crowd, now);
+    if (mayBeOurs && (overflowed || queued || (lostARun && sent - lost < 4 * gaps))) {
+      double carried = rate * Math.min(1, arrived) / Math.max(1, stretch);
+      // TCP keeps a queue whatever we do, so mild findings in a row take only part of the link.
+      double recalled = arrived < 0.7 || crowd > 1 ? 0 : overflowed ? 0.9 : 1;
+      widestRate = Math.max(recalled * widestRate, carried);
+      slowDown(carried, crowd, now);
     } else if (!isLossy) {
       // Parity for what an overflow loses would only add to it.
-      losses.learn(sent, lost, latest.gapsSince(sampleStart));
-      onClear(wasFull, sampleQueueUs < QUEUE_US / 2 && stretch < 1.08, crowd, now);
+      if (!hasQueue || !(wasFull || backlogs > 0)) {
+        losses.learn(sent, lost, gaps);
+      }
+      // Only a backlog is worth a rate at which a socket's buffer holds less than it does at first.
+      boolean mayRise = !hasQueue && stretch < 1.08 && (backlogs > 0 || rate < FIRST_RATE);
+      onClear(wasFull, mayRise, crowd, now);
     }
     startSample(latest);
   }
@@ -129,28 +166,31 @@ final class Pace {
   private void slowDown(double carried, int crowd, long now) {
     // A stall passes, but a narrow link gives the same finding again. Each probe of it costs its
     // other users, so the finding is then trusted for longer.
-    boolean repeats = crowd >= MANY || Math.abs(carried - measuredRate) < 0.2 * measuredRate;
+    boolean isSame = Math.abs(carried - measuredRate) < 0.2 * measuredRate;
+    boolean repeats = isSame || crowd >= MANY;
     if (wasRaised) {
-      trustUs = repeats && crowd < MANY ? Math.min(4 * trustUs, MOST_TRUST_US) : LEAST_TRUST_US;
+      trustUs = isSame ? Math.min(4 * trustUs, MOST_TRUST_US) : LEAST_TRUST_US;
     }
-    setRate(Math.max(SHARE * carried, warnings++ == 0 ? rate / 2 : 0), now);
+    double least =
+        Math.max(warnings++ == 0 ? rate / 2 : 0, Math.min(rate, LEAST_SHARE * widestRate));
+    setRate(Math.max(SHARE * carried, least), now);
     measuredRate = carried;
     holdUntil = repeats ? now + Math.min(trustUs / 2, MOST_HOLD_US) : now;
     forgetAt = now + (repeats ? 2 : 1) * trustUs;
-    step = repeats ? 0.05 : 0.3;
+    step = repeats ? LEAST_STEP : 0.3;
     wasRaised = false;
   }
 
-  private void onClear(boolean wasFull, boolean hasNoQueue, int crowd, long now) {
+  private void onClear(boolean wasFull, boolean mayRise, int crowd, long now) {
     if (sampleQueueUs < QUEUE_US) {
       warnings = 0;
     }
     if (wasFull) {
       forgetAt = Math.max(forgetAt, now + trustUs);
     }
-    if (wasFull && hasNoQueue && now >= holdUntil) {
-      setRate(rate * (1 + (crowd >= MANY ? step / 2 : step)), now);
-      step = rate > 1.1 * measuredRate ? Math.min(1, 1.5 * step) : step;
+    if (wasFull && mayRise && now >= holdUntil) {
+      setRate(rate * (1 + (crowd >= MANY ? Math.min(step / 2, MOST_STEP_OF_MANY) : step)), now);
+      step = rate > (crowd < MANY ? 1.1 : 1.3) * measuredRate ? Math.min(1, 1.5 * step) : step;
       wasRaised = true;
     }
   }

@@ -4,7 +4,6 @@ import custody.api.RecentLeast;
 import custody.api.carrier.Report;
 import custody.transport.coded.Progress.Sent;
 import java.util.ArrayDeque;
-import java.util.Objects;
 
 /** The way to the receiver: what is in flight, and what reports have shown of delay and loss. */
 final class Path {
@@ -16,32 +15,49 @@ final class Path {
   /** Timers are late by about this much, so that much of the rate may go at once. */
   private static final long BURST_US = 2000;
 
-  /** How long urgent messages can make the others wait. */
-  private static final long MOST_DEBT_US = 200_000;
+  /** Urgent messages are charged to the pace, but leave the others this much of it. */
+  private static final double LEAST_PACED_SHARE = 0.25;
 
-  final LossModel losses = new LossModel();
+  final LossModel losses;
 
-  private final Pace pace = new Pace(losses);
+  private final Pace pace;
   private final ArrayDeque<Sent> flight = new ArrayDeque<>();
   private final RecentLeast leastTripUs = new RecentLeast(2_000_000, 500_000);
   private Sent newest = Progress.NONE.sent();
   private Progress reported = Progress.NONE;
-  private int crowd = 1;
+  private int backlogsHere;
+  private int backlogsThere;
   private double freeAt;
+  private double freeAtLatest;
 
-  void setCrowd(int backlogs) {
-    crowd = Math.max(1, backlogs);
-    pace.onCrowd(crowd);
+  Path(LossModel losses) {
+    this.losses = losses;
+    pace = new Pace(losses);
+  }
+
+  void setBacklogsHere(int backlogs) {
+    backlogsHere = backlogs;
+    pace.onCrowd(crowd());
+  }
+
+  /** How many backlogs share the link at the more crowded end. */
+  private int backlogs() {
+    return Math.max(backlogsHere, backlogsThere);
+  }
+
+  private int crowd() {
+    return Math.max(1, backlogs());
+  }
+
+  boolean hasRoomForUrgent() {
+    return flightBytes() - pacedFlightBytes()
+        <= pace.windowBytes(leastTripUs()) + URGENT_FLIGHT_BYTES;
   }
 
   /** When the pace lets the next datagram go, or never, if a report must come first. */
-  long nextSendAt(boolean isUrgent) {
-    double windowBytes = pace.windowBytes(leastTripUs());
-    double mayFly =
-        isUrgent
-            ? 1.25 * windowBytes + URGENT_FLIGHT_BYTES
-            : Math.max(LEAST_FLIGHT_BYTES, windowBytes / crowd);
-    return flightBytes() > mayFly ? Long.MAX_VALUE : isUrgent ? 0 : (long) freeAt;
+  long nextSendAt() {
+    double mayFly = Math.max(LEAST_FLIGHT_BYTES, pace.windowBytes(leastTripUs()) / crowd());
+    return pacedFlightBytes() > mayFly ? Long.MAX_VALUE : (long) freeAt;
   }
 
   long nextSequence() {
@@ -50,20 +66,25 @@ final class Path {
 
   void onSent(int bytes, boolean isPaced, long now) {
     long pacedBytes = newest.pacedBytes() + (isPaced ? bytes : 0);
-    newest = new Sent(nextSequence(), now, newest.bytes() + bytes, pacedBytes, crowd);
+    newest = new Sent(nextSequence(), now, newest.bytes() + bytes, pacedBytes, crowd());
     flight.add(newest);
-    freeAt =
-        Math.clamp(freeAt, (double) (now - BURST_US), (double) (now + MOST_DEBT_US))
-            + bytes / rate(now);
+    double crossingUs = bytes / rate(now);
+    freeAt = Math.max(freeAt, (double) (now - BURST_US)) + crossingUs;
+    if (isPaced) {
+      freeAtLatest = freeAt + crossingUs * (1 / LEAST_PACED_SHARE - 1);
+    }
+    freeAt = Math.min(freeAt, Math.max(freeAtLatest, (double) (now - BURST_US)));
   }
 
-  void onReport(Report report, boolean wasCut, long now) {
+  /** Returns whether the report covers anything new. */
+  boolean onReport(Report report, boolean wasCut, long now) {
+    backlogsThere = report.getBacklogs();
     Sent covered = null;
     while (!flight.isEmpty() && flight.getFirst().sequence() <= report.getSequence()) {
       covered = flight.removeFirst();
     }
     if (covered == null) {
-      return;
+      return false;
     }
     var latest =
         new Progress(
@@ -76,17 +97,19 @@ final class Path {
     leastTripUs.add(tripUs, now);
     long queueUs = tripUs - leastTripUs();
     if (wasCut) {
-      pace.restart(now);
+      pace.restart(reported, latest, now);
     } else {
-      pace.onReport(reported, latest, queueUs, crowd, now);
+      pace.onReport(reported, latest, queueUs, backlogs(), now);
+    }
+    if (report.getPeakIntake() > 0 && 2 * covered.crowd() < backlogsThere) {
+      pace.onJoining(report.getPeakIntake() / 1000.0, now);
     }
     reported = latest;
+    return true;
   }
 
-  /** How many datagrams are sent in this time, of late. */
-  double datagramsIn(long us, long now) {
-    Sent oldest = Objects.requireNonNullElse(flight.peek(), newest);
-    return flight.size() * (double) us / Math.max(leastTripUs() + us, now - oldest.at());
+  private long pacedFlightBytes() {
+    return newest.pacedBytes() - reported.sent().pacedBytes();
   }
 
   long flightBytes() {
@@ -102,6 +125,6 @@ final class Path {
   }
 
   double rate(long now) {
-    return pace.rate(now) / crowd;
+    return pace.rate(now) / crowd();
   }
 }

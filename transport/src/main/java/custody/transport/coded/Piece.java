@@ -5,31 +5,31 @@ import custody.api.carrier.Shard;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A piece that the receiver has yet to confirm. It is sent in rounds: as many shards as the
- * receiver lacks, and then parity.
- */
+/** A piece that the receiver has yet to confirm. It is sent in {@link Round}s. */
 final class Piece {
   final Message message;
+
+  /** It was begun before the report of a piece that the peer waits on. */
+  boolean isReply;
 
   private final Cut cut;
   private long @Nullable [][] words;
   private long number = -1;
   private int nextIndex;
   private int needed;
-  private int sentInRound;
-  private int roundShards;
+  private @Nullable Round round;
   private long lastSequence;
-  private long lastSentAt;
   private boolean isWhole;
 
   /** A message, whose first piece names it to the receiver. */
   static final class Message {
     final byte[] bytes;
+    final long serial;
     final long queuedAt;
     private long firstPiece;
 
-    Message(byte[] bytes, long queuedAt) {
+    Message(byte[] bytes, long serial, long queuedAt) {
+      this.serial = serial;
       this.bytes = bytes;
       this.queuedAt = queuedAt;
     }
@@ -38,7 +38,11 @@ final class Piece {
   Piece(Message message, int part) {
     this.message = message;
     cut = new Cut(message.bytes.length, part);
-    beginRound(0);
+    needed = cut.dataShards();
+  }
+
+  int part() {
+    return cut.part();
   }
 
   boolean isBegun() {
@@ -57,20 +61,18 @@ final class Piece {
     }
   }
 
-  void beginRound(int held) {
+  void topUp(int held) {
     needed = Math.clamp(cut.dataShards() - (long) held, 1, cut.dataShards());
-    sentInRound = 0;
-    roundShards = Integer.MAX_VALUE;
+    round = null;
+    isReply = false;
     if (held == 0) {
       nextIndex = 0; // Data costs neither end any arithmetic.
     }
   }
 
-  Shard nextShard(LossModel losses, double between) {
-    int index = nextIndex++ % ReedSolomon.SHARDS;
-    if (++sentInRound == needed) {
-      roundShards = needed + losses.parityFor(needed, between);
-    }
+  Shard nextShard() {
+    // The parity of a lone shard may as well be a copy.
+    int index = cut.dataShards() == 1 ? 0 : nextIndex++ % ReedSolomon.SHARDS;
     return Shard.newBuilder()
         .setPiece(number)
         .setPart(cut.part())
@@ -82,24 +84,20 @@ final class Piece {
   }
 
   boolean isRoundOver() {
-    return sentInRound >= roundShards;
+    return round != null && round.isOver();
   }
 
-  boolean needsRest(LossModel losses) {
-    return sentInRound >= needed && losses.restsBefore(sentInRound - needed, needed);
-  }
-
-  void onSent(long sequence, long now) {
+  /** Returns how long to rest before the next shard. */
+  long onSent(long sequence, LossModel losses) {
     lastSequence = sequence;
-    lastSentAt = now;
+    if (round == null) {
+      round = new Round(needed, losses);
+    }
+    return round.onSent(sequence);
   }
 
   long lastSequence() {
     return lastSequence;
-  }
-
-  long lastSentAt() {
-    return lastSentAt;
   }
 
   int bytes() {

@@ -2,6 +2,7 @@ package custody.transport.coded;
 
 import static custody.transport.coded.CodedLink.require;
 
+import com.google.common.collect.Iterables;
 import custody.api.carrier.Datagram;
 import custody.api.carrier.Report;
 import custody.api.carrier.Shard;
@@ -19,6 +20,10 @@ final class Receiver {
   /** For the weight of messages that are begun, and that the reader has not taken. */
   static final int ROOM = 32 << 20;
 
+  /** How long a report waits for a datagram to ride on, unless it is of a flow or of a loss. */
+  static final long RIDE_US = 100_000;
+
+  private static final int FLOW_BYTES = 16 << 10;
   private static final int MOST_SHORT_PIECES = ROOM / Cut.weight(0);
   private static final int PIECES_REPORTED = 160;
   private static final long REPORT_US = 20_000;
@@ -44,28 +49,41 @@ final class Receiver {
   private long heldWeight;
   private long takenWeight;
   private long reportedAt = -REPORT_US;
-  private boolean hasNews;
+  private long reportedGaps;
+  private long unreportedBytes;
+  private long dueAt = Long.MAX_VALUE;
+  private boolean isAwaited;
 
   Receiver(Crowd crowd) {
     this.crowd = crowd;
   }
 
   void accept(Datagram datagram, long now) {
-    arrivals.add(datagram.getSequence(), CodedLink.wireBytes(datagram), now);
+    expect(datagram.getPieces());
+    if (datagram.getSequence() == 0) {
+      return;
+    }
+    int bytes = CodedLink.wireBytes(datagram);
+    arrivals.add(datagram.getSequence(), bytes, now);
+    unreportedBytes += bytes;
     if (datagram.getBacklog()) {
-      crowd.onEntering(this, now);
+      crowd.onEntering(this, bytes, now);
     }
     if (!datagram.hasShard()) {
-      expect(datagram.getPieces());
-      hasNews = true;
+      dueAt = now;
       return;
     }
     Shard shard = datagram.getShard();
     expect(shard.getPiece() + 1);
     // Spare parity draws no report.
     if (shortPieces.contains(shard.getPiece())) {
-      hasNews = true;
       add(shard);
+      if (datagram.getBacklog() || unreportedBytes > FLOW_BYTES) {
+        dueAt = now;
+      } else if (!datagram.getReply()) {
+        dueAt = Math.min(dueAt, now + RIDE_US);
+        isAwaited |= !shortPieces.contains(shard.getPiece());
+      }
     }
   }
 
@@ -121,20 +139,40 @@ final class Receiver {
     return message;
   }
 
+  boolean lacksPieces() {
+    return !shortPieces.isEmpty();
+  }
+
+  /** Whether the peer is sure to go on asking until it has a report that has yet to be made. */
+  boolean isAwaited() {
+    return isAwaited;
+  }
+
+  /** Whether there is news, and room for it beside a shard of this size and QUIC's own frames. */
+  boolean canRideWith(int shardBytes) {
+    return unreportedBytes > 0 && shardBytes + 100 + 5 * shortPieces.size() <= Cut.SHARD_BYTES;
+  }
+
   long reportAt() {
-    return Math.max(reportedAt + REPORT_US, hasNews ? 0 : arrivals.nextLossAt());
+    long lossAt = arrivals.gaps() > reportedGaps ? 0 : arrivals.nextLossAt();
+    return Math.max(reportedAt + REPORT_US, lacksPieces() ? Math.min(dueAt, lossAt) : dueAt);
   }
 
   Report report(long now) {
     reportedAt = now;
-    Long firstLeftOut = shortPieces.stream().skip(PIECES_REPORTED).findFirst().orElse(pieces);
+    unreportedBytes = 0;
+    dueAt = Long.MAX_VALUE;
+    isAwaited = false;
+    long firstLeftOut = Iterables.get(shortPieces, PIECES_REPORTED, pieces);
     Report.Builder report = arrivals.report(now).setPieces(firstLeftOut);
     for (long piece : shortPieces.headSet(firstLeftOut)) {
       Assembly assembly = assemblies.get(piece);
       report.addShortPiecesAgo((int) (firstLeftOut - piece));
       report.addShardsHeld(assembly == null ? 0 : assembly.held());
     }
-    hasNews = arrivals.nextLossAt() != Long.MAX_VALUE && !shortPieces.isEmpty();
-    return report.setTaken(takenWeight).setBacklogs(crowd.entering(now)).build();
+    reportedGaps = report.getGaps();
+    int backlogs = crowd.entering(now);
+    report.setBacklogs(backlogs).setPeakIntake(backlogs < Pace.MANY ? 0 : crowd.peakIntake());
+    return report.setTaken(takenWeight).build();
   }
 }

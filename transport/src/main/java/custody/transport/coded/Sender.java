@@ -2,103 +2,135 @@ package custody.transport.coded;
 
 import custody.api.carrier.Datagram;
 import custody.api.carrier.Report;
-import custody.api.carrier.Shard;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Sends messages as shards and parity, and tops up each piece until it is reported whole. */
+/**
+ * Sends messages as shards and parity, and tops up each piece until it is reported whole.
+ *
+ * <p>An end is <em>asking</em> from when it sends something until it has no piece unconfirmed and
+ * lacks none of its peer's. It then probes if reports are late. So a reply that goes before the
+ * report of its request need not ask: were it lost, the peer would probe.
+ */
 final class Sender {
-  private static final long REST_US = 6000;
-
   private static final long FIRST_PROBE_US = 30_000;
   private static final long PROBE_US = 100_000;
 
-  /** After this long a silence only probes are sent. */
+  /** After this long a silence only probes and urgent messages are sent. */
   private static final long SILENT_US = 1_000_000;
 
   /** Sending without a break for this long is a backlog. */
   private static final long BACKLOG_US = 60_000;
 
-  final Path path = new Path();
+  /** Late and huge messages have one turn in so many, so that nothing starves them. */
+  private static final int TURNS = 4;
+
+  private record Resting(Piece piece, long until) {}
+
+  final Path path;
   boolean waitsForPeer;
 
   private final Crowd crowd;
+  private final Receiver receiver;
   private final Consumer<Datagram> out;
   private final Waiting waiting = new Waiting();
-  private final ArrayDeque<Piece> resting = new ArrayDeque<>();
+  private final Queue<Resting> resting =
+      new PriorityQueue<>(Comparator.comparingLong(Resting::until));
   private final TreeMap<Long, Piece> unconfirmed = new TreeMap<>();
+  private long messages;
   private long pieces;
   private long unsentBytes;
   private long begunWeight;
   private long takenWeight;
-  private int backlogsThere;
+  private long turn;
   private long heldBackSince = Long.MAX_VALUE;
   private long probeAt = Long.MAX_VALUE;
   private long askingSince = Long.MAX_VALUE;
+  private boolean isProbeUnanswered;
 
-  Sender(Crowd crowd, Consumer<Datagram> out) {
+  /** The receiver is this end's own, whose reports ride on what is sent. */
+  Sender(Crowd crowd, Receiver receiver, Consumer<Datagram> out) {
     this.crowd = crowd;
+    this.receiver = receiver;
     this.out = out;
+    path = new Path(new LossModel(crowd.losses));
   }
 
   void add(byte[] bytes, long now) {
-    waiting.add(new Piece(new Piece.Message(bytes, now), 0), now);
+    waiting.add(new Piece(new Piece.Message(bytes, messages++, now), 0), now);
     unsentBytes += bytes.length;
-    probeAt = Math.min(probeAt, now + FIRST_PROBE_US);
+    probeIfSilent(now + FIRST_PROBE_US, now);
   }
 
   /** Sends what is due, and returns when more will be. */
   long send(long now) {
-    while (!resting.isEmpty() && resting.getFirst().lastSentAt() + REST_US <= now) {
-      waiting.add(resting.removeFirst(), now);
+    while (restedAt() <= now) {
+      waiting.add(resting.remove().piece(), now);
     }
-    long dueAt = isSilent(now) ? Long.MAX_VALUE : sendShards(now);
+    long dueAt = sendShards(now);
     crowd.setLeaving(this, hasBacklog(now) && !isSilent(now));
+    if (unsentBytes > 0 && !isAsking()) {
+      ask(FIRST_PROBE_US, now);
+    }
     if (now >= probeAt) {
       probe(now);
+    } else if (now >= receiver.reportAt()) {
+      out.accept(withReport(Datagram.newBuilder(), now).build());
     }
-    long restedAt = resting.isEmpty() ? Long.MAX_VALUE : resting.getFirst().lastSentAt() + REST_US;
-    return Math.min(Math.min(dueAt, probeAt), restedAt);
+    return Math.min(Math.min(dueAt, probeAt), Math.min(restedAt(), receiver.reportAt()));
+  }
+
+  private long restedAt() {
+    return resting.isEmpty() ? Long.MAX_VALUE : resting.element().until();
   }
 
   private long sendShards(long now) {
-    path.setCrowd(Math.max(crowd.leaving(), backlogsThere));
-    for (Piece piece = choose(now); piece != null; piece = choose(now)) {
-      boolean isUrgent = Waiting.isUrgent(piece, now);
-      long dueAt = path.nextSendAt(isUrgent);
+    path.setBacklogsHere(crowd.leaving());
+    while (true) {
+      boolean isUrgent = path.hasRoomForUrgent() && waiting.hasUrgent(this::fits, now);
+      Piece piece =
+          isUrgent ? waiting.chosen() : waiting.choose(turn % TURNS == 0, this::fits, now);
+      if (piece == null) {
+        heldBackSince = Long.MAX_VALUE;
+        return Long.MAX_VALUE;
+      }
+      long dueAt = isUrgent ? now : isSilent(now) ? Long.MAX_VALUE : path.nextSendAt();
       if (dueAt > now) {
         heldBackSince = Math.min(heldBackSince, now);
         return dueAt;
       }
-      if (!piece.isBegun()) {
-        begin(piece, now);
-      }
-      Shard shard = piece.nextShard(path.losses, path.datagramsIn(REST_US, now));
-      piece.onSent(path.nextSequence(), now);
-      write(Datagram.newBuilder().setShard(shard), !isUrgent, now);
-      if (piece.isRoundOver()) {
-        waiting.removeChosen();
-      } else if (piece.needsRest(path.losses)) {
-        waiting.removeChosen();
-        resting.add(piece);
-      }
-      // On a quiet link parity guards the tail, and a probe would only wake both ends for nothing.
-      probeAt = now + (path.flightBytes() > 32 << 10 ? 0 : path.leastTripUs()) + FIRST_PROBE_US;
+      turn += isUrgent ? 0 : 1;
+      sendShard(piece, isUrgent, now);
     }
-    heldBackSince = Long.MAX_VALUE;
-    return Long.MAX_VALUE;
-  }
-
-  private @Nullable Piece choose(long now) {
-    return waiting.choose(this::fits, now);
   }
 
   private boolean fits(Piece piece) {
     return begunWeight + piece.weight() <= takenWeight + Receiver.ROOM;
+  }
+
+  private void sendShard(Piece piece, boolean isUrgent, long now) {
+    if (!piece.isBegun()) {
+      piece.isReply = isUrgent && receiver.isAwaited();
+      begin(piece, now);
+    }
+    if (!piece.isReply || isAsking()) {
+      // On a quiet link parity guards the tail, and a probe would only wake both ends for nothing.
+      long reportUs = path.flightBytes() > 32 << 10 ? 0 : path.leastTripUs() + Receiver.RIDE_US;
+      ask(reportUs + FIRST_PROBE_US, now);
+    }
+    var datagram = Datagram.newBuilder().setShard(piece.nextShard()).setReply(!isAsking());
+    long restUs = piece.onSent(path.nextSequence(), path.losses);
+    boolean hasRider = receiver.canRideWith(datagram.getShard().getData().size());
+    write(hasRider ? withReport(datagram, now) : datagram, !isUrgent, now);
+    if (piece.isRoundOver() || restUs > 0) {
+      waiting.removeChosen();
+    }
+    if (restUs > 0) {
+      resting.add(new Resting(piece, now + restUs));
+    }
   }
 
   private void begin(Piece piece, long now) {
@@ -112,55 +144,87 @@ final class Sender {
     }
   }
 
-  /** Draws a report, which exposes a lost tail, the end of a cut, or a peer that has gone. */
-  void probe(long now) {
-    write(Datagram.newBuilder().setPieces(pieces), false, now);
-    probeAt = waitsForPeer && isSilent(now) ? Long.MAX_VALUE : now + PROBE_US;
+  private void ask(long probeAfterUs, long now) {
+    askingSince = Math.min(askingSince, now);
+    probeAt = now + probeAfterUs;
   }
 
-  /** The peer has sent something, so a probe is worth sending again. */
-  void onHeard(long now) {
-    if (probeAt == Long.MAX_VALUE && isSilent(now)) {
-      probeAt = now;
+  private boolean isAsking() {
+    return askingSince != Long.MAX_VALUE;
+  }
+
+  /** Draws a report, which exposes a lost tail, the end of a cut, or a peer that has gone. */
+  void probe(long now) {
+    ask(PROBE_US, now);
+    isProbeUnanswered = true;
+    write(withReport(Datagram.newBuilder(), now), false, now);
+    if (waitsForPeer && isSilent(now)) {
+      probeAt = Long.MAX_VALUE;
     }
+  }
+
+  private void probeIfSilent(long at, long now) {
+    if (probeAt == Long.MAX_VALUE && isSilent(now)) {
+      probeAt = at;
+    }
+  }
+
+  private Datagram.Builder withReport(Datagram.Builder datagram, long now) {
+    return datagram.setReport(receiver.report(now)).setPieces(pieces);
   }
 
   private void write(Datagram.Builder content, boolean isPaced, long now) {
     Datagram datagram =
         content.setSequence(path.nextSequence()).setBacklog(hasBacklog(now)).build();
     path.onSent(CodedLink.wireBytes(datagram), isPaced, now);
-    askingSince = Math.min(askingSince, now);
     out.accept(datagram);
   }
 
-  void onReport(Report report, long now) {
-    CodedLink.require(
-        report.getShortPiecesAgoCount() == report.getShardsHeldCount(), "a report is uneven");
-    path.onReport(report, isSilent(now), now);
-    takenWeight = Math.max(takenWeight, report.getTaken());
-    backlogsThere = report.getBacklogs();
-    Map<Long, Integer> held = new HashMap<>();
-    for (int i = 0; i < report.getShardsHeldCount(); i++) {
-      held.put(report.getPieces() - report.getShortPiecesAgo(i), report.getShardsHeld(i));
+  /** Call it once the receiver has had the datagram. */
+  void onHeard(Datagram datagram, long now) {
+    if (datagram.hasReport()) {
+      onReport(datagram.getReport(), now);
     }
-    unconfirmed
-        .headMap(report.getPieces())
-        .entrySet()
-        .removeIf(entry -> settle(entry.getValue(), held.get(entry.getKey()), report, now));
-    boolean isIdle = unconfirmed.isEmpty() && unsentBytes == 0;
-    askingSince = isIdle ? Long.MAX_VALUE : now;
-    probeAt = isIdle ? Long.MAX_VALUE : Math.min(probeAt, now + PROBE_US);
+    if (unconfirmed.isEmpty()
+        && unsentBytes == 0
+        && !isProbeUnanswered
+        && !receiver.lacksPieces()) {
+      askingSince = Long.MAX_VALUE;
+      probeAt = Long.MAX_VALUE;
+    } else if (!isAsking() && CodedLink.isProbe(datagram) && !unconfirmed.isEmpty()) {
+      ask(0, now);
+    }
+    probeIfSilent(now, now);
   }
 
-  /** Returns whether the piece is whole. */
-  private boolean settle(Piece piece, @Nullable Integer held, Report report, long now) {
-    if (held == null) {
-      piece.confirm();
-    } else if (piece.isRoundOver() && piece.lastSequence() <= report.getSequence()) {
-      piece.beginRound(held);
-      waiting.add(piece, now);
+  private void onReport(Report report, long now) {
+    CodedLink.require(
+        report.getShortPiecesAgoCount() == report.getShardsHeldCount(), "a report is uneven");
+    // Reports also ride on what the peer sends unasked, so only news shows that it hears us.
+    if (path.onReport(report, isSilent(now), now)) {
+      isProbeUnanswered = false;
+      if (isAsking()) {
+        askingSince = now;
+        probeAt = probeAt == Long.MAX_VALUE ? now + PROBE_US : probeAt;
+      }
     }
-    return piece.isWhole();
+    takenWeight = Math.max(takenWeight, report.getTaken());
+    var entries = unconfirmed.headMap(report.getPieces()).entrySet().iterator();
+    for (int listed = 0; entries.hasNext(); ) {
+      var entry = entries.next();
+      long ago = report.getPieces() - entry.getKey();
+      while (listed < report.getShardsHeldCount() && report.getShortPiecesAgo(listed) > ago) {
+        listed++;
+      }
+      Piece piece = entry.getValue();
+      if (listed == report.getShardsHeldCount() || report.getShortPiecesAgo(listed) != ago) {
+        piece.confirm();
+        entries.remove();
+      } else if (piece.isRoundOver() && piece.lastSequence() <= report.getSequence()) {
+        piece.topUp(report.getShardsHeld(listed));
+        waiting.add(piece, now);
+      }
+    }
   }
 
   boolean isSilent(long now) {

@@ -1,7 +1,9 @@
 package custody.transport.coded;
 
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,53 +15,63 @@ final class Waiting {
   /** What has missed its deadline goes behind what can still meet it. */
   private static final long LATE_US = 1_000_000;
 
+  /** So a top-up finishes its message, and does not queue behind all that were begun since. */
+  private static final Comparator<Piece> OLDEST_FIRST =
+      Comparator.<Piece>comparingLong(piece -> piece.message.serial).thenComparingInt(Piece::part);
+
   /** Pieces that are begun go first in their line, so that none waits for room that they hold. */
-  private record Line(ArrayDeque<Piece> begun, ArrayDeque<Piece> fresh) {
+  private record Line(Queue<Piece> begun, Queue<Piece> fresh) {
     Line() {
-      this(new ArrayDeque<>(), new ArrayDeque<>());
+      this(new PriorityQueue<>(OLDEST_FIRST), new PriorityQueue<>(OLDEST_FIRST));
     }
   }
 
   private final List<Line> lines =
       Stream.generate(Line::new).limit(LINE_BYTES.length + 1L).toList();
-  private ArrayDeque<Piece> chosenFrom = lines.getFirst().begun;
+  private Queue<Piece> chosenFrom = lines.getFirst().begun;
 
   void add(Piece piece, long now) {
     Line line = lines.get(lineOf(piece, now));
     (piece.isBegun() || piece.weight() == 0 ? line.begun : line.fresh).add(piece);
   }
 
+  /** Whether a piece is small and on time, and so need not wait for the pace. It is then chosen. */
+  boolean hasUrgent(Predicate<Piece> fits, long now) {
+    return firstOf(0, fits, now) != null;
+  }
+
   /** The next piece, which stays first until {@link #removeChosen}. */
-  @Nullable Piece choose(Predicate<Piece> fits, long now) {
-    for (int i = 0; i < lines.size(); i++) {
-      Piece piece = firstOf(lines.get(i).begun, i, now);
-      if (piece != null) {
-        return piece;
-      }
-      piece = firstOf(lines.get(i).fresh, i, now);
-      if (piece != null && (piece.isBegun() || fits.test(piece))) {
-        return piece;
-      }
+  @Nullable Piece choose(boolean lastLineFirst, Predicate<Piece> fits, long now) {
+    Piece piece = lastLineFirst ? firstOf(lines.size() - 1, fits, now) : null;
+    for (int line = 0; piece == null && line < lines.size(); line++) {
+      piece = firstOf(line, fits, now);
     }
-    return null;
+    return piece;
+  }
+
+  Piece chosen() {
+    return chosenFrom.element();
   }
 
   void removeChosen() {
-    chosenFrom.removeFirst();
+    chosenFrom.remove();
   }
 
-  /** Small and on time: it need not wait for the pace. */
-  static boolean isUrgent(Piece piece, long now) {
-    return lineOf(piece, now) == 0;
+  private @Nullable Piece firstOf(int line, Predicate<Piece> fits, long now) {
+    Piece piece = firstOf(lines.get(line).begun, line, now);
+    if (piece == null) {
+      piece = firstOf(lines.get(line).fresh, line, now);
+    }
+    return piece != null && (piece.isBegun() || fits.test(piece)) ? piece : null;
   }
 
-  private @Nullable Piece firstOf(ArrayDeque<Piece> queue, int line, long now) {
+  private @Nullable Piece firstOf(Queue<Piece> queue, int line, long now) {
     chosenFrom = queue;
     for (Piece first = queue.peek(); first != null; first = queue.peek()) {
       if (!first.isWhole() && lineOf(first, now) == line) {
         return first;
       }
-      queue.removeFirst();
+      queue.remove();
       if (!first.isWhole()) {
         add(first, now);
       }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -18,6 +19,7 @@ import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.codec.quic.QuicCodecBuilder;
 import io.netty.handler.codec.quic.QuicCongestionControlAlgorithm;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 
@@ -84,12 +86,15 @@ public final class Udp {
         .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
         .initialCongestionWindowPackets(20_000)
         .maxIdleTimeout(IDLE_SECONDS, SECONDS)
+        .maxAckDelay(DelayedAcks.SECONDS_AT_MOST + 1, SECONDS)
+        .flushStrategy((_, _) -> true)
         .maxSendUdpPayloadSize(PACKET_BYTES)
         .localConnectionIdLength(8)
         .activeMigration(false)
         .datagram(4096, 4096);
   }
 
+  /** The last handler is the QUIC codec. */
   static ChannelFuture bind(
       InetSocketAddress address, ByteBufAllocator buffers, ChannelHandler... handlers) {
     return new Bootstrap()
@@ -109,7 +114,11 @@ public final class Udp {
               protected void initChannel(EpollDatagramChannel socket) {
                 // Linux reports twice what it grants.
                 grantedBytes = socket.config().getReceiveBufferSize() / 2;
-                socket.pipeline().addLast(new Inbox()).addLast(handlers);
+                ChannelPipeline pipeline = socket.pipeline();
+                pipeline.addLast(
+                    new FlushConsolidationHandler(PACKETS_PER_READ, true), new Inbox());
+                pipeline.addLast(handlers);
+                pipeline.addBefore(pipeline.lastContext().name(), null, new DelayedAcks());
               }
             })
         .bind(address);

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.quic.QuicConnectionCloseEvent;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,6 +55,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable Future<?> timer;
   private long wakeAt = Long.MAX_VALUE;
   private boolean isWorking;
+  private boolean hasTurn;
 
   Wire(Owner owner) {
     this.owner = owner;
@@ -72,7 +74,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       link.send(bytes, Udp.nowUs());
       unsentBytes = link.unsentBytes();
       postedBytes.addAndGet(-bytes.length);
-      work();
+      workSoon();
     });
   }
 
@@ -121,11 +123,18 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf datagram) throws IOException {
     link.receive(Datagram.parseFrom(ByteBufUtil.getBytes(datagram)), Udp.nowUs());
+    // The end of the read, which would do both, is held back by DelayedAcks.
+    context.read();
+    workSoon();
   }
 
   @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    work();
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    // QUIC would linger for three times the delay of its acknowledgements.
+    if (event instanceof QuicConnectionCloseEvent) {
+      Udp.LOOP.execute(context::close);
+    }
+    context.fireUserEventTriggered(event);
   }
 
   @Override
@@ -135,6 +144,17 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       LOG.warn("Closing a QUIC connection: {}", failure.toString());
     }
     context.close();
+  }
+
+  /** After the other datagrams and frames of this turn, so that they share a report. */
+  private void workSoon() {
+    if (!hasTurn) {
+      hasTurn = true;
+      Udp.LOOP.execute(() -> {
+        hasTurn = false;
+        work();
+      });
+    }
   }
 
   private void work() {

@@ -49,7 +49,80 @@ class CodedLinkTest {
     Flow small = near.sendFor(5000 * SECOND, 1, () -> 900);
     wan.run(5010 * SECOND);
 
-    assertThat(small.percentileMs(99.75)).isLessThan(170 + 25);
+    assertThat(small.percentileMs(99.75)).isLessThan(170 + (burst == 1 ? 25 : 35));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.01,3", "0.01,6", "0.01,10", "0.03,3", "0.03,10"})
+  void norOnNewConnectionsThatShareALinksBursts(double loss, int burst) {
+    lose(loss, burst);
+    var one = new Crowd();
+    var other = new Crowd();
+    var flows = new ArrayList<Flow>();
+    for (int perSecond : new int[] {1, 4, 20, 50}) {
+      End end = wan.connect(one, out, other, back, TRIP);
+      flows.add(end.sendFor(60 * SECOND, perSecond, perSecond == 20 ? wan::mix : () -> 1700));
+      flows.add(end.peer().replyWith(900));
+    }
+    wan.run(70 * SECOND);
+
+    assertThat(shareOver(170 + 60, flows)).isLessThan(0.004);
+  }
+
+  @Test
+  void norBurstsThatLastATime() {
+    out.blinkFor(2000 * SECOND, 700 * MS, 20 * MS);
+    Flow small = near.sendFor(2000 * SECOND, 3, () -> 1700);
+    wan.run(2010 * SECOND);
+
+    assertThat(small.percentileMs(99.5)).isLessThan(170 + 40);
+  }
+
+  @Test
+  void onACleanLinkARequestAndItsReplyAreFourPacketsAndNoTimer() {
+    near.peer().replyWith(200);
+    exchangeEachSecond(5000);
+    long packets = out.packets + back.packets;
+    int timers = near.timers + near.peer().timers;
+    exchangeEachSecond(100);
+
+    assertThat(out.packets + back.packets - packets).isEqualTo(400);
+    assertThat(near.timers + near.peer().timers).isEqualTo(timers);
+  }
+
+  @Test
+  void yetItsFirstLossesCostNoRoundTrip() {
+    near.sendFor(100 * SECOND, 500, () -> 900);
+    wan.run(101 * SECOND);
+    lose(0.01, 1);
+    Flow small = near.sendFor(500 * SECOND, 1, () -> 1700);
+    wan.run(510 * SECOND);
+
+    assertThat(small.over(170 + 25)).isLessThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200", "2000", "5000"})
+  void aReplyThatAsksForNoReportStillArrives(int size) {
+    lose(0.4, 8);
+    Flow replies = near.peer().replyWith(size);
+    for (int i = 0; i < 300; i++) {
+      near.send(new Flow(), 100);
+      wan.run(60 * SECOND);
+      assertThat(replies.tookUs).hasSize(i + 1);
+    }
+  }
+
+  @Test
+  void smallMessagesThatFillThePaceStarveNoBigOne() {
+    out.mbit = 10;
+    near.sendBacklog(new Flow(), 5 << 20);
+    wan.run(10 * SECOND);
+    near.sendFor(60 * SECOND, 150, () -> 6000);
+    Flow big = near.sendBacklog(new Flow(), 1 << 20);
+    wan.run(50 * SECOND);
+
+    assertThat(big.tookUs).hasSize(big.sent);
   }
 
   @Test
@@ -112,6 +185,35 @@ class CodedLinkTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "2,50,true",
+    "10,20,true",
+    "10,50,false",
+    "10,300,true",
+    "100,50,true",
+    "100,50,false"
+  })
+  void aTcpFlowAndABacklogEachKeepATenth(int mbit, int queueMs, boolean tcpIsFirst) {
+    out.mbit = mbit;
+    out.queueUs = queueMs * MS;
+    long forUs = 60 * SECOND;
+    var backlog = new Flow();
+    for (long at = 0; at < forUs; at += SECOND) {
+      wan.after(at + (tcpIsFirst ? 10 * SECOND : 0), () -> near.sendBacklog(backlog, mbit << 17));
+    }
+    wan.run(tcpIsFirst ? 0 : 10 * SECOND);
+    var tcp = new Cubic(wan, out, TRIP);
+    wan.run(tcpIsFirst ? 10 * SECOND : 0);
+    long backlogBefore = backlog.bytes;
+    long tcpBefore = tcp.bytes;
+    wan.run(forUs);
+    double capacity = forUs * mbit / 8.0;
+
+    assertThat((tcp.bytes - tcpBefore) / capacity).isGreaterThan(0.1);
+    assertThat((backlog.bytes - backlogBefore) / capacity).isGreaterThan(0.1);
+  }
+
+  @ParameterizedTest
   @CsvSource({"10,0", "10,5", "30,0", "30,5"})
   void aRouteThatGrowsLongerIsNotTakenForAQueue(int mbit, int secondsBefore) {
     out.mbit = mbit;
@@ -156,12 +258,9 @@ class CodedLinkTest {
           wan.connect(from, out, to, back, trip).sendFor(idealUs + 2 * SECOND, 13, () -> 1700));
     }
     wan.run(120 * SECOND);
-    long late =
-        smalls.stream().flatMap(flow -> flow.tookUs.stream()).filter(us -> us > 330 * MS).count();
-    int all = smalls.stream().mapToInt(flow -> flow.sent).sum();
 
     assertThat(backlog.percentileMs(100) * MS).isLessThan(2 * idealUs + 4 * SECOND);
-    assertThat(late).isLessThan((fanOut ? 1 : 2) * all / 100);
+    assertThat(shareOver(330, smalls)).isLessThan(0.01);
   }
 
   @Test
@@ -187,6 +286,18 @@ class CodedLinkTest {
     wan.run(600 * SECOND);
 
     assertThat(flow.tookUs).hasSize(flow.sent);
+  }
+
+  private void exchangeEachSecond(int times) {
+    for (int i = 0; i < times; i++) {
+      near.send(new Flow(), 200);
+      wan.run(SECOND);
+    }
+  }
+
+  private static double shareOver(long ms, List<Flow> flows) {
+    return flows.stream().mapToDouble(flow -> flow.over(ms)).sum()
+        / flows.stream().mapToInt(flow -> flow.sent).sum();
   }
 
   private void lose(double share, int burst) {

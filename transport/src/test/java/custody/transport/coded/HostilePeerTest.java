@@ -36,7 +36,12 @@ class HostilePeerTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> {
           for (int piece = 0; piece <= Receiver.ROOM >> 20; piece++) {
-            link.receive(Datagram.newBuilder().setShard(shard.setPiece(piece)).build(), 0);
+            link.receive(
+                Datagram.newBuilder()
+                    .setSequence(piece + 1)
+                    .setShard(shard.setPiece(piece))
+                    .build(),
+                0);
           }
         })
         .withMessageContaining("no room");

@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 class LossModelTest {
   @Test
   void aNewLinkHasParityButShowsOnlyWhatItLost() {
-    var losses = new LossModel();
+    var losses = new LossModel(new LossModel.History());
     losses.learn(100, 0, 0);
-    assertThat(losses.parityFor(1, 0)).isPositive();
+    assertThat(losses.share()).isPositive();
     assertThat(losses.measuredShare()).isZero();
 
     losses.learn(100, 10, 10);

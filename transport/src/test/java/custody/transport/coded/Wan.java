@@ -67,23 +67,29 @@ final class Wan {
     long detourUs;
     long cutUntil;
     long bytes;
+    long packets;
     private double freeAt;
-    private int losing;
+    private boolean isLosing;
     private long stalledUntil;
     private int buffered;
 
     void carry(int size, long delayUs, Runnable arrive) {
       bytes += size;
-      if (losing == 0 && random.nextDouble() < loss / burst) {
-        losing = burst == 1 ? 1 : random.nextInt(burst / 2, 3 * burst / 2 + 1);
-      }
-      if (losing > 0) {
-        losing--;
-      } else if (now >= cutUntil && freeAt - now <= queueUs) {
+      packets++;
+      double stays = Math.max(loss, 1 - 1.0 / burst);
+      isLosing = random.nextDouble() < (isLosing ? stays : loss * (1 - stays) / (1 - loss));
+      if (!isLosing && now >= cutUntil && freeAt - now <= queueUs) {
         freeAt = Math.max(freeAt, (double) now) + size * 8 / mbit;
         after(
             (long) freeAt - now + delayUs + detourUs + random.nextLong(jitterUs + 1),
             () -> deliver(arrive));
+      }
+    }
+
+    /** It loses everything for a moment, now and then. */
+    void blinkFor(long us, long meanGapUs, long eachUs) {
+      for (double at = 0; at < us; at += random.nextExponential() * meanGapUs) {
+        after((long) at, () -> cutUntil = now + eachUs);
       }
     }
 
@@ -113,6 +119,10 @@ final class Wan {
     long bytes;
     long lastArrivedAt;
 
+    long over(long ms) {
+      return sent - tookUs.stream().filter(us -> us <= ms * MS).count();
+    }
+
     long percentileMs(double percent) {
       assertThat(tookUs).as("every message arrives").hasSize(sent);
       return tookUs.stream().sorted().toList().get((int) (percent / 100 * (sent - 1))) / MS;
@@ -123,6 +133,8 @@ final class Wan {
   final class End {
     final CodedLink link;
     boolean reads = true;
+    Runnable onMessage = () -> {};
+    int timers;
     private End peer = this;
     private long wakeAt = Long.MAX_VALUE;
 
@@ -155,6 +167,13 @@ final class Wan {
       return flow;
     }
 
+    /** Replies to each message a little later. */
+    Flow replyWith(int size) {
+      var flow = new Flow();
+      onMessage = () -> after(15 * MS, () -> send(flow, size));
+      return flow;
+    }
+
     Flow sendBacklog(Flow flow, long bytes) {
       for (long sent = 0; sent < bytes; sent += 256 << 10) {
         send(flow, 256 << 10);
@@ -177,9 +196,12 @@ final class Wan {
         posted.flow.tookUs.add(now - posted.at);
         posted.flow.bytes += bytes.length;
         posted.flow.lastArrivedAt = now;
+        onMessage.run();
       }
       long dueAt = link.flush(now);
-      if (dueAt < wakeAt) {
+      if (dueAt == Long.MAX_VALUE) {
+        wakeAt = dueAt;
+      } else if (dueAt < wakeAt) {
         wakeAt = Math.max(dueAt, now + MS);
         long mine = wakeAt;
         after(
@@ -187,6 +209,7 @@ final class Wan {
             () -> {
               if (wakeAt == mine) {
                 wakeAt = Long.MAX_VALUE;
+                timers++;
                 flush();
               }
             });

@@ -1,0 +1,58 @@
+package custody.transport.coded;
+
+/**
+ * One try at a piece: as many shards as the receiver lacks, and then parity until it is unlikely to
+ * need another. Where losses come in bursts, the parity goes in groups with rests between them.
+ */
+final class Round {
+  /** The chance of a second trip. A move has four messages, and p99 to meet. */
+  private static final double RISK = 0.001;
+
+  /** Each group brings the risk down to this, and comes this long after the one before. */
+  private static final double[] GROUP_RISK = {1, 0.005, RISK};
+
+  private static final long[] REST_US = {0, 6000, 24_000};
+
+  /** A burst may last a time, so the last group of so small a piece can replace all of it. */
+  private static final int MOST_SHARDS_REPEATED = 4;
+
+  /** Bigger pieces are rarer, and may run more risk in proportion. */
+  private static final double USUAL_SHARDS = 24;
+
+  private static final int MOST_PARITY = 100;
+
+  private final int needed;
+  private final Odds odds;
+  private int group;
+  private int sent;
+  private int groupEnd;
+  private boolean isOver;
+
+  Round(int needed, LossModel losses) {
+    this.needed = needed;
+    odds = losses.odds(needed);
+    group = losses.isBursty() ? 0 : GROUP_RISK.length - 1;
+    // Even a link that has lost nothing gets one parity shard, for when it begins to.
+    groupEnd = needed + 1;
+  }
+
+  /** Returns how long to rest before the next shard. */
+  long onSent(long sequence) {
+    odds.onSent(sequence);
+    double risk = odds.risk() / Math.max(1, needed / USUAL_SHARDS);
+    if (++sent < groupEnd || (risk > GROUP_RISK[group] && sent < needed + MOST_PARITY)) {
+      return 0;
+    }
+    isOver = group == GROUP_RISK.length - 1 || (group == 0 && risk <= RISK);
+    if (isOver) {
+      return 0;
+    }
+    boolean isLast = ++group == GROUP_RISK.length - 1;
+    groupEnd = sent + (isLast && needed <= MOST_SHARDS_REPEATED ? needed : 1);
+    return REST_US[group];
+  }
+
+  boolean isOver() {
+    return isOver;
+  }
+}

@@ -1,0 +1,44 @@
+package custody.transport.quic;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DatagramPacket;
+
+/**
+ * Lets QUIC's acknowledgements ride on the next datagram. Only its own bookkeeping needs them, yet
+ * the codec sends one whenever it hears that a read is complete. So it seldom hears that.
+ */
+final class DelayedAcks extends ChannelInboundHandlerAdapter {
+  static final int SECONDS_AT_MOST = 5;
+
+  private static final int LONG_HEADER = 0x80;
+
+  private boolean sawHandshake;
+  private boolean isScheduled;
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object packet) {
+    ByteBuf bytes = ((DatagramPacket) packet).content();
+    sawHandshake |= bytes.isReadable() && (bytes.getByte(bytes.readerIndex()) & LONG_HEADER) != 0;
+    context.fireChannelRead(packet);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (sawHandshake) {
+      sawHandshake = false;
+      context.fireChannelReadComplete();
+    } else if (!isScheduled) {
+      isScheduled = true;
+      var _ = context.executor().schedule(() -> acknowledge(context), SECONDS_AT_MOST, SECONDS);
+    }
+  }
+
+  private void acknowledge(ChannelHandlerContext context) {
+    isScheduled = false;
+    context.fireChannelReadComplete();
+  }
+}
