@@ -24,8 +24,8 @@ import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.term.JobView;
 import custody.core.term.Term;
-import custody.core.zone.Confirmations;
 import custody.core.zone.Drains;
+import custody.core.zone.Job;
 import custody.core.zone.Routing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +34,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -44,11 +43,13 @@ import org.jspecify.annotations.Nullable;
  * Carries out one drain for one term: it goes through the zone's jobs, and feeds runs with those
  * that it takes. All that it knows is rebuilt from the log (R4).
  */
-final class Drain {
+final class Drain implements Move.Listener {
   private static final int RETRY_MS = 250;
 
   /** A paced drain that has fallen behind makes up no more than this. */
   private static final int CATCH_UP_MS = 1000;
+
+  private static final int JOBS_BETWEEN_CLOCK_READS = 16;
 
   private enum Stage {
     MOVING,
@@ -72,9 +73,8 @@ final class Drain {
   private final Predicate<Head> selector;
   private final Function<Head, @Nullable LeftJob> failures;
   private final Spread spread;
-  private final Move.Listener onOwnEnd = this::onOwnEnd;
-  private final Deque<String> todo = new ArrayDeque<>();
-  private final List<String> later = new ArrayList<>();
+  private final Deque<Job> todo = new ArrayDeque<>();
+  private final List<Job> later = new ArrayList<>();
   private final Map<String, String> blocked = new LinkedHashMap<>();
   private final Map<String, LeftJob> ruleFailed = new LinkedHashMap<>();
   private final Map<String, Map<String, Abort>> aborts = new HashMap<>();
@@ -83,6 +83,7 @@ final class Drain {
   private double slotMs;
   private long retriedMs;
   private long progressMs;
+  private boolean hasProgressed;
   private int refreshing;
   private boolean lookedAgain;
 
@@ -106,7 +107,7 @@ final class Drain {
     this.progressMs = term.nowMs();
     this.selector = term.state().routing().selector(plan);
     this.failures = term.state().routing().failures(plan);
-    term.state().jobs().activeIds().forEach(todo::add);
+    todo.addAll(term.state().jobs().activeJobs());
   }
 
   /** An eviction that has been restarted needs a new one of these. */
@@ -146,9 +147,10 @@ final class Drain {
       todo.addAll(later);
       later.clear();
     }
-    takeTurn(nowMs, (job, row) -> slotMs <= nowMs && dealWith(job, row, gapMs));
+    takeTurn(nowMs, job -> slotMs <= nowMs && dealWith(job, gapMs));
     spread.all().forEach(Loading::dispatch);
-    if (slotMs > nowMs && !todo.isEmpty()) {
+    if (hasProgressed || (slotMs > nowMs && !todo.isEmpty())) {
+      hasProgressed = false;
       progressMs = nowMs;
     }
     if (todo.isEmpty() && later.isEmpty() && underWay == 0 && refreshing == 0) {
@@ -156,85 +158,87 @@ final class Drain {
     } else if (nowMs - progressMs > term.setting(Setting.DRAIN_PATIENCE_MS)) {
       stage = Stage.NAMING;
       todo.clear();
-      term.state().jobs().activeIds().filter(job -> !blocked.containsKey(job)).forEach(todo::add);
+      term.state().jobs().activeJobs().stream()
+          .filter(job -> !blocked.containsKey(job.id()))
+          .forEach(todo::add);
     }
   }
 
   /** Gives the action each job that the drain takes, until it returns false or the turn is over. */
-  private void takeTurn(long startMs, BiPredicate<String, JobRow> action) {
-    while (!todo.isEmpty()) {
-      if (term.nowMs() >= startMs + Outbox.TURN_MS) {
+  private void takeTurn(long startMs, Predicate<Job> action) {
+    for (int seen = 0; !todo.isEmpty(); seen++) {
+      if (seen % JOBS_BETWEEN_CLOCK_READS == 0 && term.nowMs() >= startMs + Outbox.TURN_MS) {
         term.host().askForTurn();
         return;
       }
-      String job = todo.element();
-      JobRow row = term.state().jobs().get(job);
-      if (!takes(row)) {
-        passOver(row);
-      } else if (!action.test(job, row)) {
+      Job job = todo.element();
+      if (!takes(job)) {
+        passOver(job);
+      } else if (!action.test(job)) {
         return;
       }
       todo.remove();
     }
   }
 
-  private boolean takes(JobRow row) {
+  private boolean takes(Job job) {
     boolean inTime =
-        row.hasStay()
-            ? row.getStay().getArrival() < horizon
-            : row.getStanding() == JobRow.Standing.RETIRED;
-    return inTime && selector.test(row.getHead());
+        job.hasStay()
+            ? job.stay().getArrival() < horizon
+            : job.standing() == JobRow.Standing.RETIRED;
+    return inTime && selector.test(job.head());
   }
 
   /** A job that the drain does not take is named if that is only because its rule failed. */
-  private void passOver(JobRow row) {
-    if (row.getStanding() == JobRow.Standing.HELD && row.getStay().getArrival() < horizon) {
-      Stream.ofNullable(failures.apply(row.getHead()))
+  private void passOver(Job job) {
+    if (job.standing() == JobRow.Standing.HELD && job.stay().getArrival() < horizon) {
+      Stream.ofNullable(failures.apply(job.head()))
           .forEach(left -> ruleFailed.put(left.getJob(), left));
     }
   }
 
   /** Returns false if the job should stay at the head of the line. */
-  private boolean dealWith(String job, JobRow row, double gapMs) {
-    switch (row.getStanding()) {
+  private boolean dealWith(Job job, double gapMs) {
+    switch (job.standing()) {
       case SEALED, DEPARTED -> {
         underWay++;
-        moves.follow(job, row.getHead().getEpoch(), row.getHead().getPeer(), this::onEnd);
+        moves.follow(job.id(), job.head().getEpoch(), job.head().getPeer(), this);
       }
       case HELD -> {
-        if (!moves.isLeaving(job) && Confirmations.hasRoom(row)) {
-          return dispatch(job, row, gapMs);
+        if (!moves.isLeaving(job) && job.hasRoom()) {
+          return dispatch(job, gapMs);
         }
         later.add(job);
       }
       case RETIRED -> {
-        if (!JobView.hasEnded(term.jobs().get(job))) {
+        if (!JobView.hasEnded(term.jobs().row(job))) {
           later.add(job);
         }
       }
-      case DISPUTED -> blocked.put(job, Outcomes.disputed().getDetail());
-      case STRANDED -> blocked.put(job, Outcomes.stranded().getDetail());
+      case DISPUTED -> blocked.put(job.id(), Outcomes.disputed().getDetail());
+      case STRANDED -> blocked.put(job.id(), Outcomes.stranded().getDetail());
       case STRANGER, UNRECOGNIZED -> {}
     }
     return true;
   }
 
-  private boolean dispatch(String job, JobRow row, double gapMs) {
-    var move = new Move(row, id, (long) slotMs, Long.MAX_VALUE, onOwnEnd);
-    if (spread.offer(move, todo.size(), to -> mayGo(row, to))) {
+  private boolean dispatch(Job job, double gapMs) {
+    var move = new Move(job, id, (long) slotMs, Long.MAX_VALUE, this);
+    if (spread.offer(move, todo.size(), to -> mayGo(job, to))) {
       underWay++;
       slotMs += gapMs;
       return true;
     }
-    List<Route> allowed = routes().filter(to -> objection(row, to.zone()) == null).toList();
+    List<Route> allowed = routes().filter(to -> objection(job, to.zone()) == null).toList();
     if (allowed.isEmpty()) {
       blocked.put(
-          job, Previews.summarize(routes().map(to -> requireNonNull(objection(row, to.zone())))));
+          job.id(),
+          Previews.summarize(routes().map(to -> requireNonNull(objection(job, to.zone())))));
       return true;
     }
     boolean isOnlyFull =
         allowed.stream()
-            .anyMatch(to -> !isSilent(to) && zones.whyNotYet(row.getHead(), to.zone()) == null);
+            .anyMatch(to -> !isSilent(to) && zones.whyNotYet(job.head(), to.zone()) == null);
     if (isOnlyFull || routes().allMatch(Drain::isSilent)) {
       return false;
     }
@@ -242,8 +246,8 @@ final class Drain {
     return true;
   }
 
-  private boolean mayGo(JobRow row, String to) {
-    return objection(row, to) == null && zones.whyNotYet(row.getHead(), to) == null;
+  private boolean mayGo(Job job, Loading to) {
+    return to.mayTake(job.head()) && aborted(job, to.route().zone()) == null;
   }
 
   private Stream<Route> routes() {
@@ -254,38 +258,41 @@ final class Drain {
     return route.neighbour().isSilent();
   }
 
-  private @Nullable String objection(JobRow row, String to) {
-    String objection = zones.objectionToDrain(row.getHead(), to);
-    if (objection != null) {
-      return objection;
-    }
-    Abort abort = aborts.getOrDefault(row.getHead().getJob(), Map.of()).get(to);
+  private @Nullable String objection(Job job, String to) {
+    String objection = zones.objectionToDrain(job.head(), to);
+    return objection != null ? objection : aborted(job, to);
+  }
+
+  private @Nullable String aborted(Job job, String to) {
+    Abort abort = aborts.getOrDefault(job.id(), Map.of()).get(to);
     return abort != null && abort.advertVersion() == moves.route(to).neighbour().advertVersion()
         ? abort.reason()
         : null;
   }
 
-  private void onOwnEnd(Move move, @Nullable MoveReply outcome) {
-    if (outcome != null && outcome.getOutcome() == MoveReply.Outcome.DONE) {
-      long wallMs = term.host().wallMs();
-      feed.onDone(move.leaf(), wallMs - (term.nowMs() - move.askedMs()), wallMs);
-    }
-    onEnd(move, outcome);
+  @Override
+  public void onDone(Move move) {
+    underWay--;
+    hasProgressed = true;
+    lookedAgain = false;
+    feed.onDone(move);
   }
 
-  private void onEnd(Move move, @Nullable MoveReply outcome) {
+  @Override
+  public void onEnd(Move move, @Nullable MoveReply outcome) {
+    if (outcome != null && outcome.getOutcome() == MoveReply.Outcome.DONE) {
+      onDone(move);
+      return;
+    }
     underWay--;
     if (outcome == null) {
       later.add(move.job());
-    } else if (outcome.getOutcome() == MoveReply.Outcome.DONE) {
-      progressMs = term.nowMs();
-      lookedAgain = false;
     } else if (outcome.getOutcome() != MoveReply.Outcome.RETURNED) {
-      blocked.put(move.job(), outcome.getDetail());
+      blocked.put(move.job().id(), outcome.getDetail());
     } else {
       if (!outcome.getDetail().equals(Routing.reclaimedMessage(term.state().name()))) {
         aborts
-            .computeIfAbsent(move.job(), _ -> new HashMap<>())
+            .computeIfAbsent(move.job().id(), _ -> new HashMap<>())
             .put(move.run().to(), new Abort(outcome.getDetail(), move.run().advertVersion()));
       }
       later.add(move.job());
@@ -305,29 +312,31 @@ final class Drain {
 
   private void onRefreshed() {
     if (--refreshing == 0) {
-      todo.addAll(blocked.keySet());
+      blocked.keySet().stream().map(term.state().jobs()::find).forEach(todo::add);
       blocked.clear();
     }
   }
 
-  private boolean name(String job, JobRow logged) {
-    String reason = whyUnfinished(job, term.jobs().confirmed(job, logged));
+  private boolean name(Job job) {
+    String reason = whyUnfinished(job);
     if (reason != null) {
-      blocked.put(job, reason);
+      blocked.put(job.id(), reason);
     }
     return true;
   }
 
   /** R6: a job has not left while its old epoch could pay. */
-  private @Nullable String whyUnfinished(String job, JobRow row) {
+  private @Nullable String whyUnfinished(Job job) {
     String unfenced =
-        JobView.hasEnded(row) ? null : "the sink has not ended its epoch, so it may still pay here";
-    return switch (row.getStanding()) {
-      case HELD -> whyHeld(job, row);
+        JobView.hasEnded(term.jobs().row(job))
+            ? null
+            : "the sink has not ended its epoch, so it may still pay here";
+    return switch (job.standing()) {
+      case HELD -> whyHeld(job);
       case SEALED ->
-          moves.isAdmitted(row.getHead())
+          moves.isAdmitted(job.head())
               ? unfenced
-              : "sealed to " + row.getHead().getPeer() + ", which has given no verdict";
+              : "sealed to " + job.head().getPeer() + ", which has given no verdict";
       case DEPARTED, RETIRED -> unfenced;
       case DISPUTED -> Outcomes.disputed().getDetail();
       case STRANDED -> Outcomes.stranded().getDetail();
@@ -335,13 +344,13 @@ final class Drain {
     };
   }
 
-  private String whyHeld(String job, JobRow row) {
-    if (!zones.sink().of(job).isReachable()) {
+  private String whyHeld(Job job) {
+    if (!zones.sink().of(job.id()).isReachable()) {
       return "the sink is not answering";
     }
     return routes()
-        .filter(to -> !isSilent(to) && objection(row, to.zone()) == null)
-        .flatMap(to -> Stream.ofNullable(zones.whyNotYet(row.getHead(), to.zone())))
+        .filter(to -> !isSilent(to) && objection(job, to.zone()) == null)
+        .flatMap(to -> Stream.ofNullable(zones.whyNotYet(job.head(), to.zone())))
         .findFirst()
         .orElse("no destination that may admit it is answering");
   }

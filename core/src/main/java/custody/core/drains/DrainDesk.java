@@ -137,6 +137,7 @@ public final class DrainDesk {
   }
 
   public void tick() {
+    feed.tick();
     startDrains();
   }
 

@@ -1,7 +1,5 @@
 package custody.core.drains;
 
-import static java.util.Objects.requireNonNull;
-
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.DrainedJob;
@@ -9,8 +7,9 @@ import custody.api.Reply;
 import custody.api.WatchDrainReply;
 import custody.core.Answer;
 import custody.core.Refused;
-import custody.core.Store;
+import custody.core.moves.Move;
 import custody.core.peers.Outbox;
+import custody.core.rows.CountedMoves;
 import custody.core.rows.DrainRow;
 import custody.core.term.Term;
 import custody.core.zone.Drains;
@@ -24,32 +23,33 @@ final class DrainFeed {
   private static final int WAIT_MS = 1000;
 
   private static final int MAX_WATCHERS = 1000;
-  private static final int TIMED_LEAVES = 1 << 17;
+  private static final int RECENT_LEAVES = 1 << 16;
+  private static final int FORGET_MS = 30_000;
+
+  private record Done(long leaf, String job, String to, long epoch, long slotMs, long doneMs) {}
 
   private record Watcher(String drain, long cursor, long askedMs, Answer answer) {}
 
   private final Term term;
   private final List<Watcher> watchers = new ArrayList<>();
 
-  /** The leaf, slot and end of the latest moves, at the leaf's place in a ring. */
-  private long @Nullable [] times;
+  /** The latest moves, each at its leaf's place in a ring, until no drain has moved for a while. */
+  private @Nullable Done @Nullable [] recent;
+
+  private long doneMs;
 
   DrainFeed(Term term) {
     this.term = term;
   }
 
-  void onDone(long leaf, long slotMs, long doneMs) {
-    if (times == null) {
-      times = new long[3 * TIMED_LEAVES];
+  void onDone(Move move) {
+    if (move.leaf() > 0 && move.doneMs() != 0) {
+      recent = recent == null ? new Done[RECENT_LEAVES] : recent;
+      doneMs = move.doneMs();
+      recent[(int) (move.leaf() % RECENT_LEAVES)] =
+          new Done(
+              move.leaf(), move.job().id(), move.run().to(), move.epoch(), move.askedMs(), doneMs);
     }
-    int at = placeOf(leaf);
-    times[at] = leaf;
-    times[at + 1] = slotMs;
-    times[at + 2] = doneMs;
-  }
-
-  private static int placeOf(long leaf) {
-    return 3 * (int) (leaf % TIMED_LEAVES);
   }
 
   void watch(String drain, long cursor, Answer answer) {
@@ -62,8 +62,16 @@ final class DrainFeed {
   }
 
   void flush() {
-    long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
-    watchers.removeIf(watcher -> term.nowMs() < turnEndsMs && answer(watcher));
+    if (!watchers.isEmpty()) {
+      long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
+      watchers.removeIf(watcher -> term.nowMs() < turnEndsMs && answer(watcher));
+    }
+  }
+
+  void tick() {
+    if (term.nowMs() - doneMs > FORGET_MS) {
+      recent = null;
+    }
   }
 
   private boolean answer(Watcher watcher) {
@@ -75,11 +83,15 @@ final class DrainFeed {
       return false;
     }
     var reply = WatchDrainReply.newBuilder().setDrain(drain.getInfo());
+    long toWallMs = term.host().wallMs() - term.nowMs();
     while (next < drain.getCounts() && reply.getDoneCount() < PAGE) {
-      drains.counted(watcher.drain(), next++).getLeavesList().stream()
-          // A move that was admitted before leaves were noted has none.
-          .filter(leaf -> leaf > 0)
-          .forEach(leaf -> reply.addDone(describe(leaf)));
+      CountedMoves counted = drains.counted(watcher.drain(), next++);
+      for (int i = 0; i < counted.getLeavesCount(); i++) {
+        // A move that was admitted before leaves were noted has none.
+        if (counted.getLeaves(i) > 0) {
+          reply.addDone(describe(counted.getLeaves(i), toWallMs));
+        }
+      }
     }
     // The end is shown with the last page, so that a watcher who stops there has missed nothing.
     if (hasEnded && next < drain.getCounts()) {
@@ -89,17 +101,15 @@ final class DrainFeed {
     return true;
   }
 
-  private DrainedJob.Builder describe(long leaf) {
-    CustodyRecord seal =
-        Store.parse(requireNonNull(term.state().archive().leaf(leaf)), CustodyRecord.parser());
-    var job =
-        DrainedJob.newBuilder()
-            .setJob(seal.getJob())
-            .setTo(seal.getPeer())
-            .setEpoch(seal.getEpoch() + 1);
-    int at = placeOf(leaf);
-    return times != null && times[at] == leaf
-        ? job.setSlotMs(times[at + 1]).setDoneMs(times[at + 2])
-        : job.setSlotMs(seal.getTimeMs());
+  private DrainedJob.Builder describe(long leaf, long toWallMs) {
+    var job = DrainedJob.newBuilder();
+    Done done = recent == null ? null : recent[(int) (leaf % RECENT_LEAVES)];
+    if (done != null && done.leaf() == leaf) {
+      job.setSlotMs(done.slotMs() + toWallMs).setDoneMs(done.doneMs() + toWallMs);
+      return job.setJob(done.job()).setTo(done.to()).setEpoch(done.epoch() + 1);
+    }
+    CustodyRecord seal = term.state().archive().record(leaf);
+    job.setSlotMs(seal.getTimeMs());
+    return job.setJob(seal.getJob()).setTo(seal.getPeer()).setEpoch(seal.getEpoch() + 1);
   }
 }

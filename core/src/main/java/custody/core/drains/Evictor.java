@@ -9,6 +9,7 @@ import custody.core.peers.Outbox;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
 import custody.core.zone.Drains;
+import custody.core.zone.Job;
 import custody.core.zone.ZoneState;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -30,7 +31,7 @@ public final class Evictor {
 
   private final Term term;
   private final Destinations destinations;
-  private final Queue<String> unjudged = new ArrayDeque<>();
+  private final Queue<Job> unjudged = new ArrayDeque<>();
   private final SequencedSet<String> outOfPlace = new LinkedHashSet<>();
   private String eviction = "";
   private Predicate<Head> forbidden = _ -> false;
@@ -49,15 +50,15 @@ public final class Evictor {
     return outOfPlace.size();
   }
 
-  public void onChanged(String job) {
-    if (outOfPlace.contains(job) && !isHere(term.state().jobs().getActive(job))) {
-      outOfPlace.remove(job);
+  public void onChanged(Job job) {
+    if (!isHere(job)) {
+      outOfPlace.remove(job.id());
     }
   }
 
   /** A sealed job may yet be returned. */
-  private static boolean isHere(JobRow row) {
-    return row.getStanding() == JobRow.Standing.HELD || row.getStanding() == JobRow.Standing.SEALED;
+  private static boolean isHere(Job job) {
+    return job.standing() == JobRow.Standing.HELD || job.standing() == JobRow.Standing.SEALED;
   }
 
   public void tick() {
@@ -67,9 +68,9 @@ public final class Evictor {
     }
     long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
     while (!unjudged.isEmpty() && term.nowMs() < turnEndsMs) {
-      JobRow row = state.jobs().getActive(unjudged.remove());
-      if (isHere(row) && (forbidden.test(row.getHead()) || failure.apply(row.getHead()) != null)) {
-        outOfPlace.add(row.getHead().getJob());
+      Job job = unjudged.remove();
+      if (isHere(job) && (forbidden.test(job.head()) || failure.apply(job.head()) != null)) {
+        outOfPlace.add(job.head().getJob());
       }
     }
     if (!outOfPlace.isEmpty() && term.nowMs() >= lookAtMs) {
@@ -93,7 +94,7 @@ public final class Evictor {
     if (drain != null) {
       forbidden = state.routing().selector(drain.getPlan());
       failure = state.routing().failures(drain.getPlan());
-      state.jobs().activeIds().forEach(unjudged::add);
+      unjudged.addAll(state.jobs().activeJobs());
     }
   }
 
@@ -103,7 +104,7 @@ public final class Evictor {
     for (; left > 0 && term.nowMs() < turnEndsMs; left--) {
       String job = outOfPlace.removeFirst();
       outOfPlace.add(job);
-      if (couldGo(term.state().jobs().getActive(job))) {
+      if (couldGo(term.state().jobs().find(job))) {
         return true;
       }
     }
@@ -111,12 +112,12 @@ public final class Evictor {
   }
 
   /** A job on which the rule fails is out of place too, but is never moved for it. */
-  private boolean couldGo(JobRow row) {
-    return row.getStanding() == JobRow.Standing.HELD
-        && forbidden.test(row.getHead())
+  private boolean couldGo(Job job) {
+    return job.standing() == JobRow.Standing.HELD
+        && forbidden.test(job.head())
         && term.state().otherZones().stream()
             .anyMatch(
-                to -> destinations.objection(row.getHead(), to, term.state().policy(), 0) == null);
+                to -> destinations.objection(job.head(), to, term.state().policy(), 0) == null);
   }
 
   /** A zone can refuse what its advert allows, and each refusal lengthens the job's chain. */

@@ -50,14 +50,14 @@ final class Spread {
   }
 
   /** Gives the move to the emptiest destination that may have it and has room, if there is one. */
-  boolean offer(Move move, int jobsLeft, Predicate<String> mayGoTo) {
+  boolean offer(Move move, int jobsLeft, Predicate<Loading> mayGoTo) {
     if (leftInStretch <= 0) {
       shares.sort(Comparator.comparingDouble(Share::filled));
       int stretches = Math.max(1, LEAST_STRETCHES * shares.size());
       leftInStretch = Math.min(Math.min(taken, jobsLeft) / stretches, Run.MAX_JOBS);
     }
     for (Share share : shares) {
-      if (mayGoTo.test(share.loading.route().zone()) && share.loading.offer(move)) {
+      if (mayGoTo.test(share.loading) && share.loading.offer(move)) {
         share.sentBytes += Footprint.of(move.stateBytes());
         taken++;
         leftInStretch--;

@@ -12,6 +12,7 @@ import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow;
 import custody.core.term.JobView;
 import custody.core.workers.SinkView;
+import custody.core.zone.Job;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,8 +20,18 @@ import java.util.function.Consumer;
 /** Shows the workers' side of the leader what it needs of the sink. */
 record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
   @Override
-  public JobRow confirmed(String job, JobRow logged) {
-    return jobs.confirmed(job, logged);
+  public JobRow row(Job job) {
+    return jobs.row(job);
+  }
+
+  @Override
+  public boolean hasAllOf(Job job) {
+    return jobs.unconfirmed(job).isEmpty();
+  }
+
+  @Override
+  public long lastStep(Job job) {
+    return jobs.lastStep(job);
   }
 
   @Override

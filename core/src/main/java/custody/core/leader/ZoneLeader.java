@@ -1,6 +1,5 @@
 package custody.core.leader;
 
-import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.Cosignature;
 import custody.api.Federation;
@@ -83,7 +82,12 @@ public final class ZoneLeader implements Leader {
     neighbours = new Neighbours(term);
     sink = new SinkLinks(term, neighbours, Shards.of(federation));
     workers =
-        new Workers(number, term.pool(), new WorkersSink(term.jobs(), sink), host::randomBytes);
+        new Workers(
+            number,
+            term.pool(),
+            term.notes(),
+            new WorkersSink(term.jobs(), sink),
+            host::randomBytes);
     advancers =
         sink.all().stream()
             .map(link -> new Advancer(term, sink.shards(), link, new SinkNews()))
@@ -200,8 +204,7 @@ public final class ZoneLeader implements Leader {
 
   @Override
   public void apply(Committed entry) {
-    var changed = new ArrayList<String>();
-    var settled = new ArrayList<Transfer>();
+    var changed = new ArrayList<Job>();
     List<Applied> results =
         term.state()
             .apply(
@@ -209,7 +212,7 @@ public final class ZoneLeader implements Leader {
                 new Changes() {
                   @Override
                   public void onJobChanged(Job job) {
-                    changed.add(job.id());
+                    changed.add(job);
                   }
 
                   @Override
@@ -219,37 +222,37 @@ public final class ZoneLeader implements Leader {
 
                   @Override
                   public void onSettled(Job job, Transfer transfer) {
-                    settled.add(transfer);
+                    moves.onSettled(job, transfer);
+                    evictor.onChanged(job);
                   }
                 });
-    changed.forEach(job -> advancers.get(sink.shards().indexOf(job)).add(job));
-    changed.forEach(workers::review);
-    changed.forEach(term.jobs()::onChanged);
-    changed.forEach(evictor::onChanged);
-    settled.forEach(transfer -> evictor.onChanged(transfer.getSeal().getJob()));
-    changed.forEach(queries::onChanged);
+    for (Job job : changed) {
+      advancers.get(sink.shards().indexOf(job.id())).add(job);
+      workers.review(job);
+      term.jobs().onChanged(job);
+      evictor.onChanged(job);
+      queries.onChanged(job.id());
+    }
     term.proposals().onApplied(results);
-    moves.onApplied(settled);
+    moves.onApplied();
   }
 
   private final class SinkNews implements Advancer.Listener {
     @Override
-    public void onTaken(Advanced answer) {
-      moves.onTaken(answer);
-      onSinkAnswer(answer.getJob());
+    public void onTaken(Job job, long endedEpoch, long nowMs) {
+      moves.onTaken(job, endedEpoch, nowMs);
+      onSinkAnswer(job);
     }
 
     @Override
-    public void onRefused(String job) {
+    public void onRefused(Job job) {
       moves.onRefused(job);
       onSinkAnswer(job);
     }
   }
 
-  private void onSinkAnswer(String job) {
-    JobRow row = term.state().jobs().getActive(job);
-    if (row.getStanding() == JobRow.Standing.HELD
-        || row.getStanding() == JobRow.Standing.DISPUTED) {
+  private void onSinkAnswer(Job job) {
+    if (job.standing() == JobRow.Standing.HELD || job.standing() == JobRow.Standing.DISPUTED) {
       workers.review(job);
     }
     term.jobs().onChanged(job);
@@ -289,5 +292,10 @@ public final class ZoneLeader implements Leader {
   @Override
   public boolean isPacing() {
     return drains.isPacing();
+  }
+
+  @Override
+  public void close() {
+    term.notes().erase(term.state().jobs());
   }
 }

@@ -1,29 +1,32 @@
 package custody.core.moves;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
+import com.google.common.primitives.Ints;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.Certificate;
 import custody.api.Limits;
 import custody.api.Request;
 import custody.api.Shards;
+import custody.api.TakenHeads;
 import custody.core.log.Command;
+import custody.core.log.TakenLeaves;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLink;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Transfer;
 import custody.core.rows.Unconfirmed;
+import custody.core.term.JobView;
 import custody.core.term.Term;
+import custody.core.zone.Applied;
 import custody.core.zone.Archive;
+import custody.core.zone.Job;
 import custody.core.zone.Transfers;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.SequencedCollection;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes every record that one shard of the sink has not confirmed to it, until it has. */
@@ -45,15 +48,15 @@ public final class Advancer {
   /** Who hears what the sink says. */
   public interface Listener {
     /** The sink has taken records. The log may not say so yet. */
-    void onTaken(Advanced answer);
+    void onTaken(Job job, long endedEpoch, long nowMs);
 
     /** The log says that the sink has the job as forked or stranded. */
-    void onRefused(String job);
+    void onRefused(Job job);
   }
 
   /** A job whose records all lie below this size of the tree. */
-  private record Due(String job, long size, boolean isFirstTry) {
-    Due(String job, long size) {
+  private record Due(Job job, long size, boolean isFirstTry) {
+    Due(Job job, long size) {
       this(job, size, false);
     }
   }
@@ -75,21 +78,18 @@ public final class Advancer {
     sink.onLateReplies(said -> take(said, /* sawAll= */ false));
     long size = term.state().archive().tree().size();
     // Jobs that arrived together go together, so that each peer's bundle is opened about once.
-    term.state().jobs().unconfirmed().entrySet().stream()
-        .filter(job -> shards.indexOf(job.getKey()) == sink.shard())
-        .sorted(Comparator.comparingLong(job -> newestCopy(job.getValue())))
-        .forEach(job -> outbox.addAgain(new Due(job.getKey(), size)));
+    term.state().jobs().activeJobs().stream()
+        .filter(job -> !job.unconfirmed().isEmpty() && shards.indexOf(job.id()) == sink.shard())
+        .sorted(Comparator.comparingLong(Advancer::newestCopy))
+        .forEach(job -> outbox.addAgain(new Due(job, size)));
   }
 
-  private static long newestCopy(JobRow row) {
-    return row.getUnconfirmedList().stream()
-        .mapToLong(it -> it.getPlace().getCopy())
-        .max()
-        .orElse(0);
+  private static long newestCopy(Job job) {
+    return job.unconfirmed().stream().mapToLong(it -> it.getPlace().getCopy()).max().orElse(0);
   }
 
   /** Call it for each job that an entry gave new records. */
-  public void add(String job) {
+  public void add(Job job) {
     outbox.add(new Due(job, term.state().archive().tree().size(), true));
   }
 
@@ -106,23 +106,24 @@ public final class Advancer {
     if (sink.writtenOff().stream().anyMatch(zone -> transfers.countTo(zone) > 0)) {
       transfers
           .all()
-          .filter(transfer -> isLost(transfer) && shards.indexOf(job(transfer)) == sink.shard())
+          .filter(transfer ->
+              isLost(transfer) && shards.indexOf(transfer.getSeal().getJob()) == sink.shard())
           .forEach(transfer -> outbox.addAgain(new Due(job(transfer), transfer.getLeaf() + 1)));
     }
   }
 
-  private static String job(Transfer transfer) {
-    return transfer.getSeal().getJob();
+  private Job job(Transfer transfer) {
+    return term.state().jobs().find(transfer.getSeal().getJob());
   }
 
   private boolean isLost(Transfer transfer) {
     return sink.writtenOff().contains(transfer.getSeal().getPeer());
   }
 
-  private List<Transfer> lostTransfersOf(String job) {
+  private List<Transfer> lostTransfersOf(Job job) {
     return sink.writtenOff().isEmpty()
         ? List.of()
-        : term.state().transfers().of(job).stream().filter(this::isLost).toList();
+        : job.transfers().stream().filter(this::isLost).toList();
   }
 
   public void flush() {
@@ -148,7 +149,8 @@ public final class Advancer {
     }
     var advance =
         sink.emptyAdvance()
-            .addAllBundles(term.state().archive().prove(certificate, batch.places.all));
+            .setByLeaf(sink.isReachable())
+            .addAllBundles(batch.places.prove(term.state().archive(), certificate));
     Request request = Request.newBuilder().setAdvance(advance).build();
     if (request.getSerializedSize() <= MAX_BYTES) {
       return new Outbox.Letter<>(request, batch.jobs, batch::onReply);
@@ -164,9 +166,6 @@ public final class Advancer {
     final List<Due> jobs = new ArrayList<>();
     final Places places = new Places();
 
-    /** The hash of each job's last record here. The sink may take only the ones before it. */
-    final Set<ByteString> awaited = new HashSet<>();
-
     final boolean isBacklog;
     boolean lacksSeals;
 
@@ -180,13 +179,13 @@ public final class Advancer {
       boolean isSameEntry = !jobs.isEmpty() && jobs.getLast().size() == due.size();
       return due.size() <= certificate.getSize()
           && !places.areTooScattered()
-          && places.all.size() < (isSameEntry ? 4 : 1) * Run.MAX_JOBS;
+          && places.count() < (isSameEntry ? 4 : 1) * Run.MAX_JOBS;
     }
 
     /** Records that the certificate does not cover are due again, from their own entry. */
     void add(Due due) {
-      ByteString last = null;
-      List<Unconfirmed> records = term.jobs().get(due.job()).getUnconfirmedList();
+      int before = places.count();
+      List<Unconfirmed> records = term.jobs().unconfirmed(due.job());
       if (isBacklog && due.isFirstTry() && areSealAndVerdict(records)) {
         records = records.subList(1, 2);
         lacksSeals = true;
@@ -196,48 +195,116 @@ public final class Advancer {
           break;
         }
         places.add(record.getPlace());
-        last = record.getHash();
       }
       for (Transfer lost : lostTransfersOf(due.job())) {
-        if (last == null && lost.getLeaf() < certificate.getSize()) {
+        if (places.count() == before && lost.getLeaf() < certificate.getSize()) {
           places.add(Place.newBuilder().setIndex(lost.getLeaf()).build());
-          last = lost.getSeal().getHash();
         }
       }
-      if (last != null) {
-        jobs.add(new Due(due.job(), due.size()));
-        awaited.add(last);
+      if (places.count() > before) {
+        jobs.add(due.isFirstTry() ? new Due(due.job(), due.size()) : due);
       }
     }
 
+    /** The sink may take only some of a job's records. */
     boolean onReply(SinkLink.Said said) {
-      take(said, !lacksSeals).forEach(answer -> awaited.remove(answer.getHash()));
-      return awaited.isEmpty();
+      take(said, !lacksSeals);
+      for (Due due : jobs) {
+        List<Unconfirmed> left = term.jobs().unconfirmed(due.job());
+        if (!left.isEmpty() && Archive.covers(certificate, left.getFirst().getPlace())) {
+          return false;
+        }
+      }
+      return true;
     }
   }
 
-  /** Returns the answers that say TAKEN. */
-  @CanIgnoreReturnValue
-  private List<Advanced> take(SinkLink.Said said, boolean sawAll) {
+  private void take(SinkLink.Said said, boolean sawAll) {
+    AdvanceReply reply = said.reply().getAdvance();
+    if (reply.hasHeads() && !said.relayed()) {
+      takeHeads(reply.getHeads());
+    }
     var believed = AdvanceReply.newBuilder();
-    var taken = new ArrayList<Advanced>();
-    for (Advanced heard : said.reply().getAdvance().getJobsList()) {
-      Advanced answer = said.relayed() ? asHearsay(heard) : heard;
-      if (answer.getResult() == Advanced.Result.TAKEN) {
-        taken.add(answer);
+    var taken = new ArrayList<JobView.Taken>();
+    var refused = new ArrayList<Job>();
+    for (Advanced heard : reply.getJobsList()) {
+      Job job = term.state().jobs().findActive(heard.getJob());
+      if (job == null) {
+        continue;
+      }
+      Advanced answer = said.relayed() ? asHearsay(heard, job) : heard;
+      if (answer.getResult() == Advanced.Result.TAKEN && !isAheadOfItsHolder(answer, job)) {
         believed.addJobs(answer);
-        term.jobs().onTaken(answer);
-        listener.onTaken(answer);
-        closeIfMovedOn(answer);
-      } else if (isFinal(answer) && !said.relayed() && sawAll) {
+        taken.add(
+            new JobView.Taken(
+                job,
+                answer.getPosition(),
+                answer.getHash(),
+                answer.getEndedEpoch(),
+                answer.getLastStep()));
+        onTaken(taken.getLast(), term.nowMs());
+        closeIfMovedOn(job, answer);
+      } else if (answer.getResult() == Advanced.Result.TAKEN
+          || (isFinal(answer) && !said.relayed() && sawAll)) {
         // Only the sink itself, having seen every record, may put a job in dispute or strand it.
         believed.addJobs(answer);
+        refused.add(job);
       }
     }
     if (believed.getJobsCount() > 0) {
-      log(believed.build());
+      log(Command.newBuilder().setConfirm(believed), taken, refused);
     }
-    return taken;
+  }
+
+  /** The usual answer, which names no job and is logged as it came. */
+  private void takeHeads(TakenHeads heads) {
+    var logged = TakenLeaves.newBuilder();
+    var taken = new ArrayList<JobView.Taken>(heads.getLeavesCount());
+    long nowMs = term.nowMs();
+    int count =
+        Ints.min(heads.getLeavesCount(), heads.getEndedEpochsCount(), heads.getLastStepsCount());
+    for (int i = 0; i < count; i++) {
+      long leaf = heads.getLeaves(i);
+      Job job = term.state().jobs().atLeaf(leaf);
+      if (job != null) {
+        Unconfirmed record = recordAt(leaf, job);
+        logged
+            .addLeaves(leaf)
+            .addEndedEpochs(heads.getEndedEpochs(i))
+            .addLastSteps(heads.getLastSteps(i));
+        taken.add(
+            new JobView.Taken(
+                job,
+                record.getPosition(),
+                record.getHash(),
+                heads.getEndedEpochs(i),
+                heads.getLastSteps(i)));
+        onTaken(taken.getLast(), nowMs);
+      }
+    }
+    if (!taken.isEmpty()) {
+      log(Command.newBuilder().setTaken(logged), taken, List.of());
+    }
+  }
+
+  private static Unconfirmed recordAt(long leaf, Job job) {
+    int index = job.unconfirmed().size() - 1;
+    while (job.unconfirmed().get(index).getPlace().getCopy() != 0
+        || job.unconfirmed().get(index).getPlace().getIndex() != leaf) {
+      index--;
+    }
+    return job.unconfirmed().get(index);
+  }
+
+  private void onTaken(JobView.Taken taken, long nowMs) {
+    term.jobs().onTaken(taken);
+    listener.onTaken(taken.job(), taken.endedEpoch(), nowMs);
+  }
+
+  /** Only its holder extends a chain, so the log will have such a job as disputed. */
+  private static boolean isAheadOfItsHolder(Advanced answer, Job job) {
+    return job.standing() == JobRow.Standing.HELD
+        && answer.getHeadPosition() > job.head().getPosition();
   }
 
   private static boolean areSealAndVerdict(List<Unconfirmed> records) {
@@ -252,8 +319,8 @@ public final class Advancer {
   }
 
   /** Only this zone could follow an Abort, so a chain that has passed the verdict has an Admit. */
-  private void closeIfMovedOn(Advanced answer) {
-    for (Transfer lost : lostTransfersOf(answer.getJob())) {
+  private void closeIfMovedOn(Job job, Advanced answer) {
+    for (Transfer lost : lostTransfersOf(job)) {
       if (answer.getHeadPosition() > lost.getSeal().getPosition() + 1) {
         term.proposals().submit(Command.newBuilder().setCloseAsAdmitted(lost.getSeal()));
       }
@@ -264,26 +331,24 @@ public final class Advancer {
    * A relay may lie. It is not believed in what would dispute the job, close the zone to its later
    * epochs or make a worker skip steps. The worker learns the last step from the sink itself.
    */
-  private Advanced asHearsay(Advanced answer) {
-    long ownEpoch = term.state().jobs().get(answer.getJob()).getHead().getEpoch();
+  private static Advanced asHearsay(Advanced answer, Job job) {
     return answer.toBuilder()
         .clearHeadPosition()
         .clearLastStep()
-        .setEndedEpoch(Math.min(answer.getEndedEpoch(), ownEpoch))
+        .setEndedEpoch(Math.min(answer.getEndedEpoch(), job.head().getEpoch()))
         .build();
   }
 
-  private void log(AdvanceReply answers) {
-    term.proposals()
-        .submitUnhurried(
-            Command.newBuilder().setConfirm(answers),
-            _ -> {
-              for (Advanced answer : answers.getJobsList()) {
-                term.jobs().onLogged(answer);
-                if (isFinal(answer)) {
-                  listener.onRefused(answer.getJob());
-                }
-              }
-            });
+  private void log(Command.Builder command, List<JobView.Taken> taken, List<Job> refused) {
+    Consumer<Applied> applied =
+        _ -> {
+          taken.forEach(term.jobs()::onLogged);
+          refused.forEach(listener::onRefused);
+        };
+    if (refused.isEmpty()) {
+      term.proposals().submitUnhurried(command, applied);
+    } else {
+      term.proposals().submit(command, applied);
+    }
   }
 }

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /** Takes peers' runs into the log, and answers each with its verdicts or with a refusal. */
 public final class Arrivals {
@@ -156,7 +155,7 @@ public final class Arrivals {
   }
 
   private void onApplied(Call call, Applied applied) {
-    long[] leaves = LongStream.of(applied.leaves()).sorted().distinct().toArray();
+    long[] leaves = Places.ascending(applied.leaves(), applied.leaves().length);
     if (applied.isOutdated()) {
       take(call);
     } else if (leaves.length == 0) {

@@ -69,6 +69,16 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     return neighbours.get(zone).room().freeBytes(null);
   }
 
+  /**
+   * How many bytes of jobs may follow this one there unjudged, if they have its kind and labels and
+   * it may go.
+   */
+  long spareBytes(Head job, String to) {
+    return sink.all().stream().allMatch(shard -> shard.accepts(to))
+        ? neighbours.get(to).room().freeBytes(job.getKind()) - Footprint.of(Limits.STATE_BYTES)
+        : 0;
+  }
+
   private @Nullable Obstacle obstacle(Head job, String to, Policy own, long aheadBytes) {
     if (isWrittenOff(to)) {
       return new Obstacle(Outcome.DESTINATION_CLOSED, to + " is written off", false);
@@ -93,7 +103,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
         room.hasNoWorker()
             || freeBytes >= Footprint.of(Limits.STATE_BYTES)
             || freeBytes
-                >= Footprint.of(term.state().jobs().get(job.getJob()).getStay().getStateBytes());
+                >= Footprint.of(term.state().jobs().find(job.getJob()).stay().getStateBytes());
     return fits ? null : WorkerPool.fullMessage(to);
   }
 

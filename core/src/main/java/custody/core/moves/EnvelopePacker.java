@@ -46,7 +46,7 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     Archive archive = term.state().archive();
     envelopes
         .setSeals(archive.prove(certificate, leaves))
-        .addAllUnconfirmed(archive.prove(certificate, earlier.all));
+        .addAllUnconfirmed(earlier.prove(archive, certificate));
     // Verdicts are taken by what they say, whichever call they answer.
     return new Outbox.Letter<>(
         PeerCall.newBuilder().setEnvelopes(envelopes).build(),
@@ -87,7 +87,7 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
 
   /** R10: the records before the Seal that the sink has yet to confirm travel with it. */
   private void addUnconfirmed(Move move, Certificate certificate, Places earlier) {
-    for (Unconfirmed record : term.jobs().get(move.job).getUnconfirmedList()) {
+    for (Unconfirmed record : term.jobs().unconfirmed(move.job)) {
       if (record.getPosition() < transfer(move).getSeal().getPosition()
           && Archive.covers(certificate, record.getPlace())) {
         earlier.add(record.getPlace());

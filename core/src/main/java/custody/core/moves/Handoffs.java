@@ -51,7 +51,7 @@ public final class Handoffs {
           .note(
               "the move of %s to %s took %d ms: %s%s"
                   .formatted(
-                      move.job,
+                      move.job.id(),
                       move.run().to(),
                       tookMs,
                       describe(times(move)),

@@ -1,5 +1,7 @@
 package custody.core.moves;
 
+import custody.api.Footprint;
+import custody.api.Head;
 import custody.core.term.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,11 @@ public final class Loading {
   private final Route route;
   private final Cause cause;
   private final List<Run> filling = new ArrayList<>(2);
+
+  // What this turn has found: how many more jobs may go, and how many bytes of jobs like this one.
+  private int vacancies;
+  private long spareBytes;
+  private Head cleared = Head.getDefaultInstance();
 
   public Loading(Term term, Moves all, String to, Cause cause) {
     this.term = term;
@@ -29,18 +36,37 @@ public final class Loading {
     return all.destinations().room(route.zone());
   }
 
+  /** Whether the job may be sealed there, and could pay. Jobs that are alike are judged once. */
+  public boolean mayTake(Head job) {
+    if (spareBytes > 0
+        && job.getKind().equals(cleared.getKind())
+        && job.getLabels().equals(cleared.getLabels())) {
+      return true;
+    }
+    Destinations zones = all.destinations();
+    if (zones.objectionToDrain(job, route.zone()) != null
+        || zones.whyNotYet(job, route.zone()) != null) {
+      return false;
+    }
+    cleared = job;
+    spareBytes = zones.spareBytes(job, route.zone());
+    return true;
+  }
+
   /**
    * Returns false if there is no room for the move. A run that has begun is filled whatever the
    * window, or runs would shrink to the gaps that others leave.
    */
   public boolean offer(Move move) {
-    if (!route.isOpen()) {
-      return false;
+    if (vacancies <= 0 && route.isOpen()) {
+      vacancies = route.vacancies();
     }
-    Run run = runFor(move);
+    Run run = vacancies > 0 ? runFor(move) : null;
     if (run == null) {
       return false;
     }
+    vacancies--;
+    spareBytes -= Footprint.of(move.stateBytes);
     route.admit(run, move);
     all.remember(move);
     return true;
@@ -67,5 +93,7 @@ public final class Loading {
   public void dispatch() {
     filling.forEach(all::start);
     filling.clear();
+    vacancies = 0;
+    spareBytes = 0;
   }
 }

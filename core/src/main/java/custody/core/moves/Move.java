@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import custody.api.Head;
 import custody.api.MoveReply;
 import custody.api.RecordType;
-import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
+import custody.core.zone.Job;
 import org.jspecify.annotations.Nullable;
 
 /** One job's place in a {@link Run}. */
@@ -19,9 +19,14 @@ public final class Move {
   public interface Listener {
     /** The outcome is null if the move ended with no Seal. */
     void onEnd(Move move, @Nullable MoveReply outcome);
+
+    /** The usual end, for a listener that can spare the reply. */
+    default void onDone(Move move) {
+      onEnd(move, Outcomes.done(move.run().to(), move.epoch));
+    }
   }
 
-  final String job;
+  final Job job;
   final long epoch;
   final String requestId;
   final long askedMs;
@@ -62,14 +67,14 @@ public final class Move {
   private @Nullable Run run;
 
   /** A request's move may wait unsealed until its deadline. */
-  public Move(JobRow row, String requestId, long askedMs, long deadlineMs, Listener listener) {
-    this(row.getHead(), row.getStay().getStateBytes(), requestId, askedMs, deadlineMs);
+  public Move(Job job, String requestId, long askedMs, long deadlineMs, Listener listener) {
+    this(job, job.head(), job.stay().getStateBytes(), requestId, askedMs, deadlineMs);
     this.listener = listener;
-    this.followsUnconfirmed = row.getUnconfirmedCount() > 0;
+    this.followsUnconfirmed = !job.unconfirmed().isEmpty();
   }
 
-  Move(Head head, int stateBytes, String requestId, long askedMs, long deadlineMs) {
-    this.job = head.getJob();
+  Move(Job job, Head head, int stateBytes, String requestId, long askedMs, long deadlineMs) {
+    this.job = job;
     this.epoch = head.getEpoch();
     this.requestId = requestId;
     this.askedMs = askedMs;
@@ -82,15 +87,24 @@ public final class Move {
     return BYTES_BESIDE_STATE + job.getLabels().length() + stateBytes;
   }
 
-  public String job() {
+  public Job job() {
     return job;
+  }
+
+  public long epoch() {
+    return epoch;
   }
 
   public int stateBytes() {
     return stateBytes;
   }
 
-  /** Of its Seal, if this leader made that. */
+  /** When the later of its two answers came. */
+  public long doneMs() {
+    return Math.max(verdictMs, fencedMs);
+  }
+
+  /** Of its Seal, or 0 if an earlier leader made that. */
   public long leaf() {
     return leaf;
   }

@@ -18,8 +18,8 @@ import custody.core.log.Command;
 import custody.core.log.RefuseMove;
 import custody.core.peers.Neighbour;
 import custody.core.rows.JobRow;
-import custody.core.term.JobView;
 import custody.core.term.Term;
+import custody.core.zone.Job;
 import custody.core.zone.Obstacle;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -158,14 +158,14 @@ public final class MoveRequests {
               List<Call> waiting = calls(job).filter(Call::isWaiting).toList();
               waiting.forEach(this::callOff);
               boolean ended = endedOne || !waiting.isEmpty();
-              boolean reclaiming = moves.reclaim(job);
-              JobRow row = term.state().jobs().get(job);
-              if (moves.isLeaving(job)) {
-                abort(job, row.getHead().getEpoch(), ended, answer);
+              Job found = term.state().jobs().find(job);
+              boolean reclaiming = moves.reclaim(found);
+              if (moves.isLeaving(found)) {
+                abort(job, found.head().getEpoch(), ended, answer);
               } else if (calls(job).anyMatch(call -> call.refused)) {
                 abort(job, caughtEpoch, ended, answer);
               } else {
-                boolean calledOff = ended || JobView.holds(row, caughtEpoch);
+                boolean calledOff = ended || found.holds(caughtEpoch);
                 answer.send(
                     Reply.newBuilder()
                         .setAbort(
@@ -185,8 +185,8 @@ public final class MoveRequests {
   }
 
   private MoveReply calledOff(Call call) {
-    JobRow row = term.state().jobs().get(call.identity.job());
-    return here(row, Outcome.GAVE_UP, "an operator aborted the move; the job has not moved");
+    Job job = term.state().jobs().find(call.identity.job());
+    return here(job, Outcome.GAVE_UP, "an operator aborted the move; the job has not moved");
   }
 
   /**
@@ -269,7 +269,7 @@ public final class MoveRequests {
 
   /** Looks in memory first, since a refusal must cost far less than a move. */
   private boolean hasEnded(Identity move) {
-    return !JobView.holds(term.state().jobs().get(move.job()), move.epoch())
+    return !term.state().jobs().find(move.job()).holds(move.epoch())
         && outcomes.endOf(move.job(), move.epoch()) != null;
   }
 
@@ -279,9 +279,9 @@ public final class MoveRequests {
     }
     call.refreshing = false;
     Identity move = call.identity;
-    JobRow row = term.state().jobs().get(move.job());
-    if (JobView.holds(row, move.epoch())) {
-      decideHeld(call, row, hasFreshAdvert);
+    Job job = term.state().jobs().find(move.job());
+    if (job.holds(move.epoch())) {
+      decideHeld(call, job, hasFreshAdvert);
       return;
     }
     CustodyRecord end = outcomes.endOf(move.job(), move.epoch());
@@ -291,44 +291,44 @@ public final class MoveRequests {
         && end.getPeer().equals(move.to())
         && end.getReason().equals(move.reason())) {
       moves.follow(move.job(), move.epoch(), move.to(), call);
-    } else if (row.getStanding() == JobRow.Standing.RETIRED) {
-      awaitRetirement(call);
+    } else if (job.standing() == JobRow.Standing.RETIRED) {
+      awaitRetirement(call, job);
     } else {
-      refuse(call, whyNotHeld(row));
+      refuse(call, whyNotHeld(job));
     }
   }
 
-  private void decideHeld(Call call, JobRow row, boolean hasFreshAdvert) {
+  private void decideHeld(Call call, Job job, boolean hasFreshAdvert) {
     Identity move = call.identity;
-    Obstacle obstacle = destinations.obstacle(row.getHead(), move.to());
-    if (moves.isLeaving(move.job())) {
-      refuse(call, here(row, Outcome.IN_ANOTHER_MOVE, "another move of the job is under way"));
+    Obstacle obstacle = destinations.obstacle(job.head(), move.to());
+    if (moves.isLeaving(job)) {
+      refuse(call, here(job, Outcome.IN_ANOTHER_MOVE, "another move of the job is under way"));
     } else if (obstacle != null && obstacle.byAdvert() && !hasFreshAdvert) {
       refreshAdvert(call);
     } else if (obstacle != null) {
-      refuse(call, here(row, obstacle.outcome(), obstacle.detail()));
+      refuse(call, here(job, obstacle.outcome(), obstacle.detail()));
     } else if (term.nowMs() >= call.deadlineMs) {
-      refuse(call, gaveUp(move, row));
+      refuse(call, gaveUp(move, job));
     } else {
-      call.move = new Move(row, move.requestId(), call.askedMs, call.deadlineMs, call);
+      call.move = new Move(job, move.requestId(), call.askedMs, call.deadlineMs, call);
       moves.request(move.to(), new Cause(call.caller.toString(), move.reason(), ""), call.move);
     }
   }
 
   /** Running out of patience is noted at once, since a drain may take the job the next moment. */
   private void onUnsealed(Call call, Move move) {
-    JobRow row = term.state().jobs().get(move.job);
-    if (JobView.holds(row, move.epoch) && (move.reclaiming || term.nowMs() >= call.deadlineMs)) {
-      refuse(call, move.reclaiming ? calledOff(call) : gaveUp(call.identity, row));
+    Job job = move.job;
+    if (job.holds(move.epoch) && (move.reclaiming || term.nowMs() >= call.deadlineMs)) {
+      refuse(call, move.reclaiming ? calledOff(call) : gaveUp(call.identity, job));
     } else {
       // Not at once, since its line is being looked over.
       term.barriers().after(() -> decide(call, /* hasFreshAdvert= */ false));
     }
   }
 
-  private MoveReply gaveUp(Identity move, JobRow row) {
-    String awaited = moves.route(move.to()).waiting().reason(move.job());
-    return here(row, Outcome.GAVE_UP, "it was waiting for " + awaited + "; the job has not moved");
+  private MoveReply gaveUp(Identity move, Job job) {
+    String awaited = moves.route(move.to()).waiting().reason(job);
+    return here(job, Outcome.GAVE_UP, "it was waiting for " + awaited + "; the job has not moved");
   }
 
   /** The destination may have reopened or changed its policy, so only its own word refuses. */
@@ -340,31 +340,29 @@ public final class MoveRequests {
         term.barriers()
             .after(() -> {
               boolean isFresh = neighbour.isFreshSince(askedMs);
-              JobRow row = term.state().jobs().get(call.identity.job());
-              if (isFresh
-                  || term.nowMs() < call.deadlineMs
-                  || !JobView.holds(row, call.identity.epoch())) {
+              Job job = term.state().jobs().find(call.identity.job());
+              if (isFresh || term.nowMs() < call.deadlineMs || !job.holds(call.identity.epoch())) {
                 decide(call, isFresh);
               } else {
                 refuse(
                     call,
                     here(
-                        row,
+                        job,
                         Outcome.GAVE_UP,
                         neighbour.zone() + " is silent; the job has not moved"));
               }
             }));
   }
 
-  private MoveReply whyNotHeld(JobRow row) {
-    Head head = row.getHead();
+  private MoveReply whyNotHeld(Job job) {
+    Head head = job.head();
     var elsewhere = MoveReply.newBuilder().setZone(head.getPeer()).setEpoch(head.getEpoch() + 1);
-    return switch (row.getStanding()) {
-      case HELD -> here(row, Outcome.EPOCH_NOT_HELD, "the job is at epoch " + head.getEpoch());
+    return switch (job.standing()) {
+      case HELD -> here(job, Outcome.EPOCH_NOT_HELD, "the job is at epoch " + head.getEpoch());
       case SEALED ->
           moves.isAdmitted(head)
               ? elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build()
-              : here(row, Outcome.IN_ANOTHER_MOVE, "the job is sealed to " + head.getPeer());
+              : here(job, Outcome.IN_ANOTHER_MOVE, "the job is sealed to " + head.getPeer());
       case DEPARTED -> elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build();
       case DISPUTED -> Outcomes.disputed();
       case STRANDED -> Outcomes.stranded();
@@ -373,24 +371,24 @@ public final class MoveRequests {
     };
   }
 
-  private MoveReply here(JobRow row, Outcome outcome, String detail) {
+  private MoveReply here(Job job, Outcome outcome, String detail) {
     return MoveReply.newBuilder()
         .setOutcome(outcome)
         .setZone(term.state().name())
-        .setEpoch(row.getHead().getEpoch())
+        .setEpoch(job.head().getEpoch())
         .setDetail(detail)
         .build();
   }
 
-  private void awaitRetirement(Call call) {
+  private void awaitRetirement(Call call, Job job) {
     term.jobs()
         .awaitEnd(
             call.identity.job(),
-            row ->
+            ended ->
                 answer(
                     call,
-                    row.getStanding() == JobRow.Standing.RETIRED
-                        ? here(row, Outcome.RETIRED, "")
+                    ended.getStanding() == JobRow.Standing.RETIRED
+                        ? here(job, Outcome.RETIRED, "")
                         : Outcomes.disputed()));
   }
 

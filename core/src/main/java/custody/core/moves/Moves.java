@@ -2,7 +2,6 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
-import custody.api.Advanced;
 import custody.api.Certificate;
 import custody.api.DrainInfo;
 import custody.api.Head;
@@ -15,13 +14,14 @@ import custody.core.rows.Transfer;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
+import custody.core.zone.Job;
+import custody.core.zone.Notes;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * for, the destination's and the sink's, and says "done" when both are in (R6).
  */
 public final class Moves {
+  private record Settled(Job job, Transfer transfer) {}
+
   /** The moves between their Stop and their Seal. */
   final Load stopped = new Load();
 
@@ -49,10 +51,12 @@ public final class Moves {
   private final Set<Route> busy = new LinkedHashSet<>();
 
   /** Each job's latest move, until it has been answered and settled. */
-  private final Map<String, Move> byJob = new HashMap<>();
+  private final Notes.Column<Move> byJob;
 
   /** The Seals in the entry that is being applied, until their runs have taken them. */
   private final Queue<Transfer> sealed = new ArrayDeque<>();
+
+  private final List<Settled> settled = new ArrayList<>();
 
   /** The moves whose verdicts are in that entry. */
   private final List<Move> settling = new ArrayList<>();
@@ -62,6 +66,7 @@ public final class Moves {
     this.neighbours = neighbours;
     this.destinations = destinations;
     this.workers = workers;
+    this.byJob = term.notes().newColumn();
     this.outcomes = new Outcomes(term);
     this.handoffs = new Handoffs(term);
     term.state()
@@ -76,15 +81,20 @@ public final class Moves {
     Head seal = transfer.getSeal();
     Cause cause = Cause.inherited(transfer.getDrain());
     long sealedMs = term.nowMs() - Math.max(0, term.host().wallMs() - transfer.getSealedMs());
-    Move move = inherit(seal, transfer, cause, sealedMs);
+    Move move = inherit(find(seal.getJob()), seal, transfer, cause, sealedMs);
     move.reclaiming = transfer.getReclaim() || isCancelled(cause);
     move.run().route.resume(move.run());
     busy.add(move.run().route);
   }
 
-  private Move inherit(Head seal, @Nullable Transfer transfer, Cause cause, long sealedMs) {
+  private Job find(String id) {
+    return term.state().jobs().find(id);
+  }
+
+  private Move inherit(
+      Job job, Head seal, @Nullable Transfer transfer, Cause cause, long sealedMs) {
     int stateBytes = transfer == null ? 0 : transfer.getStay().getStateBytes();
-    var move = new Move(seal, stateBytes, "", sealedMs, sealedMs);
+    var move = new Move(job, seal, stateBytes, "", sealedMs, sealedMs);
     move.transfer = transfer;
     Traffic traffic = cause.isDrain() ? Traffic.BACKLOG : Traffic.of(stateBytes);
     var run = new Run(term, route(seal.getPeer()), cause, traffic, Traffic.isSmall(stateBytes));
@@ -124,7 +134,8 @@ public final class Moves {
   }
 
   void remember(Move move) {
-    move.earlier = byJob.put(move.job, move);
+    move.earlier = byJob.get(move.job);
+    byJob.set(move.job, move);
   }
 
   void start(Run run) {
@@ -135,7 +146,7 @@ public final class Moves {
   }
 
   /** Whether a move of the job is under way that has no Seal yet. */
-  public boolean isLeaving(String job) {
+  public boolean isLeaving(Job job) {
     Move move = byJob.get(job);
     while (move != null && move.run().isSealed()) {
       move = move.earlier;
@@ -144,7 +155,7 @@ public final class Moves {
   }
 
   /** The move that this zone's Seal of that epoch began, if it is still under way. */
-  private @Nullable Move sealed(String job, long epoch) {
+  private @Nullable Move sealed(Job job, long epoch) {
     Move move = byJob.get(job);
     while (move != null
         && (move.epoch != epoch || (move.transfer == null && !move.run().isSealed()))) {
@@ -155,7 +166,11 @@ public final class Moves {
 
   /** By the Seal's hash, since a peer that lies can make this zone seal one epoch twice. */
   private @Nullable Move carrying(Head seal) {
-    Move move = byJob.get(seal.getJob());
+    return carrying(term.state().jobs().findActive(seal.getJob()), seal);
+  }
+
+  private @Nullable Move carrying(@Nullable Job job, Head seal) {
+    Move move = byJob.get(job);
     while (move != null
         && (move.transfer == null || !move.transfer.getSeal().getHash().equals(seal.getHash()))) {
       move = move.earlier;
@@ -164,14 +179,15 @@ public final class Moves {
   }
 
   /** Tells the listener, now or later, the outcome of this zone's Seal of that epoch. */
-  public void follow(String job, long epoch, String to, Move.Listener listener) {
+  public void follow(String id, long epoch, String to, Move.Listener listener) {
+    Job job = find(id);
     Move move = sealed(job, epoch);
     if (move == null) {
-      Head seal = Head.newBuilder().setJob(job).setEpoch(epoch).setPeer(to).build();
-      move = inherit(seal, null, Cause.inherited(""), term.nowMs());
+      Head seal = Head.newBuilder().setJob(id).setEpoch(epoch).setPeer(to).build();
+      move = inherit(job, seal, null, Cause.inherited(""), term.nowMs());
     }
     move.addListener(listener);
-    move.fenced |= term.jobs().endedEpoch(job, term.state().jobs().get(job)) >= epoch;
+    move.fenced |= term.jobs().endedEpoch(job) >= epoch;
     review(move);
   }
 
@@ -196,7 +212,7 @@ public final class Moves {
   }
 
   /** Asks for the job back from wherever it is going. Returns whether it is going anywhere. */
-  boolean reclaim(String job) {
+  boolean reclaim(Job job) {
     boolean any = false;
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
       if (move.transfer != null) {
@@ -260,12 +276,13 @@ public final class Moves {
     }
     if (!decided.isEmpty()) {
       settle(verdicts, decided);
-      decided.forEach(this::endIfDone);
+      decided.forEach(move -> endIfDone(move, nowMs));
     }
   }
 
   private @Nullable Move decidedBy(HashedRecord verdict) {
-    for (Move move = byJob.get(verdict.record().getJob()); move != null; move = move.earlier) {
+    Job job = term.state().jobs().findActive(verdict.record().getJob());
+    for (Move move = byJob.get(job); move != null; move = move.earlier) {
       if (move.transfer != null
           && move.verdict == null
           && Succession.objection(move.transfer.getSeal(), verdict) == null) {
@@ -295,12 +312,12 @@ public final class Moves {
   }
 
   /** The sink has taken some of the job's records. */
-  public void onTaken(Advanced answer) {
-    for (Move move = byJob.get(answer.getJob()); move != null; move = move.earlier) {
-      if (!move.fenced && answer.getEndedEpoch() >= move.epoch) {
+  public void onTaken(Job job, long endedEpoch, long nowMs) {
+    for (Move move = byJob.get(job); move != null; move = move.earlier) {
+      if (!move.fenced && endedEpoch >= move.epoch) {
         move.fenced = true;
-        move.fencedMs = term.nowMs();
-        if (!endIfDone(move) && move.transfer == null) {
+        move.fencedMs = nowMs;
+        if (!endIfDone(move, nowMs) && move.transfer == null) {
           review(move);
         }
       }
@@ -308,21 +325,27 @@ public final class Moves {
   }
 
   /** The log has the sink's word that the job is forked or stranded. */
-  public void onRefused(String job) {
+  public void onRefused(Job job) {
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
       review(move);
     }
   }
 
+  /** Call it while the entry is being applied. */
+  public void onSettled(Job job, Transfer transfer) {
+    settled.add(new Settled(job, transfer));
+  }
+
   /** Call it once an entry's proposers have had their results. */
-  public void onApplied(List<Transfer> settled) {
-    settled.forEach(this::onSettled);
+  public void onApplied() {
+    settled.forEach(
+        each -> onSettled(requireNonNull(carrying(each.job(), each.transfer().getSeal()))));
+    settled.clear();
     settling.forEach(this::askAgainIfUnsettled);
     settling.clear();
   }
 
-  private void onSettled(Transfer transfer) {
-    Move move = requireNonNull(carrying(transfer.getSeal()));
+  private void onSettled(Move move) {
     move.transfer = null;
     move.state = null;
     move.run().route.release(move);
@@ -335,10 +358,10 @@ public final class Moves {
   }
 
   /** The usual end, which needs no row. */
-  private boolean endIfDone(Move move) {
+  private boolean endIfDone(Move move, long nowMs) {
     boolean done = move.listener != null && move.fenced && move.verdict == RecordType.ADMIT;
     if (done) {
-      end(move, Outcomes.done(move.run().to(), move.epoch));
+      finish(move, true, nowMs).onDone(move);
     }
     return done;
   }
@@ -355,6 +378,12 @@ public final class Moves {
 
   /** With no outcome, the move has ended unsealed. */
   void end(Move move, @Nullable MoveReply outcome) {
+    boolean isDone = outcome != null && outcome.getOutcome() == MoveReply.Outcome.DONE;
+    finish(move, isDone, term.nowMs()).onEnd(move, outcome);
+  }
+
+  /** Returns who is to be told. */
+  private Move.Listener finish(Move move, boolean isDone, long nowMs) {
     Move.Listener listener = requireNonNull(move.listener);
     move.listener = null;
     if (move.transfer == null) {
@@ -364,24 +393,19 @@ public final class Moves {
     if (!move.answered) {
       move.answered = true;
       move.run().onAnswered();
-      if (outcome != null
-          && outcome.getOutcome() == MoveReply.Outcome.DONE
-          && move.run().isTimed()) {
-        handoffs.onDone(move, term.nowMs());
+      if (isDone && move.run().isTimed()) {
+        handoffs.onDone(move, nowMs);
       }
     }
-    listener.onEnd(move, outcome);
+    return listener;
   }
 
   private void forget(Move move) {
-    Move later = requireNonNull(byJob.remove(move.job));
+    Move later = requireNonNull(byJob.get(move.job));
     if (later.equals(move)) {
-      if (move.earlier != null) {
-        byJob.put(move.job, move.earlier);
-      }
+      byJob.set(move.job, move.earlier);
       return;
     }
-    byJob.put(move.job, later);
     while (!move.equals(later.earlier)) {
       later = requireNonNull(later.earlier);
     }

@@ -9,29 +9,27 @@ import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
 import custody.core.term.Term;
+import custody.core.zone.Job;
 import org.jspecify.annotations.Nullable;
 
 /** Says how a sealed move ended, but not before the sink has ended the old epoch (R6). */
 public record Outcomes(Term term) {
   /** The outcome of this zone's Seal of that epoch, or null if it has none yet. */
-  @Nullable MoveReply of(String job, long epoch, String to, boolean admitHeard) {
-    JobRow row = term.state().jobs().get(job);
-    if (row.getStanding() == JobRow.Standing.STRANDED && row.getHead().getEpoch() == epoch) {
+  @Nullable MoveReply of(Job job, long epoch, String to, boolean admitHeard) {
+    if (job.standing() == JobRow.Standing.STRANDED && job.head().getEpoch() == epoch) {
       return stranded();
     }
-    boolean ended = term.jobs().endedEpoch(job, row) >= epoch;
-    if (row.getStanding() == JobRow.Standing.DISPUTED
-        && (!ended || row.getHead().getEpoch() == epoch)) {
+    boolean ended = term.jobs().endedEpoch(job) >= epoch;
+    if (job.standing() == JobRow.Standing.DISPUTED && (!ended || job.head().getEpoch() == epoch)) {
       return disputed();
     }
     if (!ended) {
       return null;
     }
-    Transfer transfer = term.state().transfers().get(job, epoch);
-    if (transfer != null) {
+    if (job.transfer(epoch) != null) {
       return admitHeard ? done(to, epoch) : null;
     }
-    Episode ending = requireNonNull(term.state().ending(job, epoch));
+    Episode ending = requireNonNull(term.state().ending(job.id(), epoch));
     return switch (ending.getOutcome()) {
       case ADMIT -> done(to, epoch);
       case RETURN ->

@@ -152,7 +152,7 @@ public final class Run {
       SealJobs.Builder command = shared.toBuilder();
       for (int size = 0; next < moves.size() && size < MAX_BYTES; next++) {
         Move move = moves.get(next);
-        command.addJobs(move.job).addEpochs(move.epoch).addCheckpoints(checkpoints.get(next));
+        command.addJobs(move.job.id()).addEpochs(move.epoch).addCheckpoints(checkpoints.get(next));
         if (!cause.isDrain()) {
           command.addRequestIds(move.requestId);
         }
@@ -184,7 +184,7 @@ public final class Run {
     for (int i = 0, next = 0; next < transfers.size(); i++) {
       Move move = part.get(i);
       Transfer transfer = transfers.get(next);
-      if (transfer.getSeal().getJob().equals(move.job)) {
+      if (transfer.getSeal().getJob().equals(move.job.id())) {
         next++;
         unsettled++;
         move.transfer = transfer;

@@ -1,9 +1,8 @@
 package custody.core.moves;
 
-import custody.core.rows.JobRow;
-import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.zone.Confirmations;
+import custody.core.zone.Job;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -90,12 +89,12 @@ final class Waiting {
   }
 
   /** What a waiting move waits for. */
-  String reason(String job) {
+  String reason(Job job) {
     String zone = route.zone();
     if (route.neighbour().isSilent()) {
       return zone + ", which is silent";
     }
-    String sink = awaitedToPay(job, term.state().jobs().get(job));
+    String sink = awaitedToPay(job);
     if (sink != null) {
       return sink;
     } else if (all.destinations().sink().isBehind()) {
@@ -106,11 +105,11 @@ final class Waiting {
     return "earlier moves to " + zone;
   }
 
-  private @Nullable String awaitedToPay(String job, JobRow row) {
-    if (!Confirmations.hasRoom(row) && !Confirmations.hasRoom(term.jobs().get(job))) {
+  private @Nullable String awaitedToPay(Job job) {
+    if (!job.hasRoom() && !Confirmations.hasRoom(term.jobs().row(job))) {
       return "the sink, which has not confirmed the job's last records";
     }
-    String notYet = all.destinations().whyNotYet(row.getHead(), route.zone());
+    String notYet = all.destinations().whyNotYet(job.head(), route.zone());
     return notYet == null ? null : route.zone() + " to be able to pay: " + notYet;
   }
 
@@ -128,11 +127,10 @@ final class Waiting {
     var rest = new Run(term, route, run.cause, run.traffic, run.hasSmallStates);
     int vacancies = route.vacancies();
     for (Move move : run.takeAll()) {
-      JobRow row = term.state().jobs().get(move.job);
-      if (hasEnded(move, row)) {
+      if (hasEnded(move)) {
         continue;
       }
-      if (awaitedToPay(move.job, row) != null) {
+      if (awaitedToPay(move.job) != null) {
         append(forSink, run.cause, run.traffic, move);
       } else if (vacancies-- > 0) {
         count(move, -1);
@@ -148,11 +146,11 @@ final class Waiting {
   }
 
   /** Ends the move if it has run out of time, or could no longer be sealed. */
-  private boolean hasEnded(Move move, JobRow row) {
+  private boolean hasEnded(Move move) {
     if (move.listener != null
-        && (!JobView.holds(row, move.epoch)
+        && (!move.job.holds(move.epoch)
             || term.nowMs() >= move.deadlineMs
-            || all.destinations().obstacle(row.getHead(), route.zone()) != null)) {
+            || all.destinations().obstacle(move.job.head(), route.zone()) != null)) {
       drop(move);
     }
     return move.listener == null;
@@ -172,9 +170,7 @@ final class Waiting {
       Run run = toLookAt.remove();
       if (run.phase() == Run.Phase.WAITING) {
         left -= run.moves.size();
-        run.takeAll().stream()
-            .filter(move -> !hasEnded(move, term.state().jobs().get(move.job)))
-            .forEach(run::add);
+        run.takeAll().stream().filter(move -> !hasEnded(move)).forEach(run::add);
       }
     }
     for (int left = Run.MAX_JOBS; left > 0 && hasRested(forSink.peek()); ) {

@@ -42,7 +42,10 @@ final class MarkKeeper {
   void onReply(Reply reply) {
     newest.hear(reply.getMark());
     Mark mark = newest.get();
-    boolean causesEntry = reply.hasReserve() || reply.getAdvance().getJobsCount() > 0;
+    boolean causesEntry =
+        reply.hasReserve()
+            || reply.getAdvance().hasHeads()
+            || reply.getAdvance().getJobsCount() > 0;
     if (mark.getPosition() > loggedPosition
         && (causesEntry || term.nowMs() - loggedMs >= IDLE_MS)) {
       loggedPosition = mark.getPosition();

@@ -1,6 +1,7 @@
 package custody.core.term;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
@@ -54,26 +55,41 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             .setIfOtherBranch("this zone has another branch of the job's chain")
             .setIfWrongState("the state does not match its seal");
     try {
-      envelopes.getSeals().getRecordsList().forEach(seal -> judge(seal, run));
-    } catch (LineageException _) {
+      judge(envelopes, run);
+    } catch (LineageException | InvalidProtocolBufferException _) {
       return null;
     }
     return Command.newBuilder().setReceive(run);
   }
 
-  private void judge(ByteString seal, ReceiveJobs.Builder run) {
-    int offset = run.getRefusalsCount();
-    Head job = Succession.headAfter(null, HashedRecord.parse(seal));
-    Parcel parcel = run.getEnvelopesOrBuilder().getParcels(offset);
-    String refusal = zone.routing().objectionToArrival(job, job.getZone(), !parcel.hasState());
-    if (refusal == null && workers.isFull(job, parcel.getState().size())) {
-      refusal = WorkerPool.fullMessage(zone.name());
+  /** Rules see only a job's kind, labels and sender, which neighbours in a run mostly share. */
+  private void judge(Envelopes envelopes, ReceiveJobs.Builder run)
+      throws InvalidProtocolBufferException {
+    Head like = null;
+    String byRule = null;
+    for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
+      ByteString bytes = envelopes.getSeals().getRecords(offset);
+      Parcel parcel = envelopes.getParcels(offset);
+      if (like == null
+          || parcel.hasState() != envelopes.getParcels(offset - 1).hasState()
+          || !areAlike(like, CustodyRecord.parseFrom(bytes))) {
+        like = Succession.headAfter(null, HashedRecord.parse(bytes));
+        byRule = zone.routing().objectionToArrival(like, like.getZone(), !parcel.hasState());
+      }
+      String worker = byRule == null ? workers.choose(like, parcel.getState().size()) : "";
+      boolean isFull = byRule == null && worker.isEmpty() && workers.has(like.getKind());
+      String refusal = isFull ? WorkerPool.fullMessage(zone.name()) : byRule;
+      run.addRefusals(Objects.requireNonNullElse(refusal, "")).addWorkers(worker);
+      if (refusal != null) {
+        run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
+      }
     }
-    run.addRefusals(Objects.requireNonNullElse(refusal, ""))
-        .addWorkers(refusal == null ? workers.choose(job, parcel.getState().size()) : "");
-    if (refusal != null) {
-      run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
-    }
+  }
+
+  private static boolean areAlike(Head one, CustodyRecord other) {
+    return one.getKind().equals(other.getKind())
+        && one.getLabels().equals(other.getLabels())
+        && one.getZone().equals(other.getZone());
   }
 
   public Command.Builder settle(OpenBundle verdicts) {

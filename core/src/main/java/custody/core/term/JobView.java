@@ -1,9 +1,11 @@
 package custody.core.term;
 
-import custody.api.Advanced;
+import com.google.protobuf.ByteString;
 import custody.core.rows.JobRow;
-import custody.core.zone.Confirmations;
+import custody.core.rows.Unconfirmed;
+import custody.core.zone.Job;
 import custody.core.zone.Jobs;
+import custody.core.zone.Notes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,43 +18,67 @@ import java.util.function.LongSupplier;
 public final class JobView {
   private static final int MAX_WATCHED = 250_000;
 
+  /** The sink's word that it has a job's record, and so all before it. */
+  public record Taken(Job job, long position, ByteString hash, long endedEpoch, long lastStep) {}
+
   private final Jobs jobs;
   private final ConfirmationWatch confirmations;
-  private final Map<String, Advanced> unlogged = new HashMap<>();
+  private final Notes.Column<Taken> unlogged;
   private final Map<String, List<BooleanSupplier>> watches = new HashMap<>();
 
-  JobView(Jobs jobs, LongSupplier clock) {
+  JobView(Jobs jobs, Notes notes, LongSupplier clock) {
     this.jobs = jobs;
+    this.unlogged = notes.newColumn();
     this.confirmations = new ConfirmationWatch(jobs, clock);
   }
 
-  public JobRow get(String job) {
-    return confirmed(job, jobs.get(job));
+  public JobRow get(String id) {
+    return row(jobs.find(id));
   }
 
   /** The job's logged row, with what the sink has confirmed since. */
-  public JobRow confirmed(String job, JobRow logged) {
-    Advanced answer = unlogged.get(job);
-    return answer == null ? logged : Confirmations.after(logged, answer);
+  public JobRow row(Job job) {
+    JobRow.Builder row =
+        job.row().toBuilder().clearUnconfirmed().addAllUnconfirmed(unconfirmed(job));
+    return row.setEndedEpoch(endedEpoch(job)).setLastStep(lastStep(job)).build();
   }
 
-  /** The highest epoch that the sink is known to have ended, given the job's logged row. */
-  public long endedEpoch(String job, JobRow logged) {
-    return Math.max(
-        logged.getEndedEpoch(),
-        unlogged.getOrDefault(job, Advanced.getDefaultInstance()).getEndedEpoch());
+  /** The records that the sink is not known to have. */
+  public List<Unconfirmed> unconfirmed(Job job) {
+    List<Unconfirmed> records = job.unconfirmed();
+    Taken taken = unlogged.get(job);
+    for (int i = records.size() - 1; taken != null && i >= 0; i--) {
+      if (records.get(i).getHash().equals(taken.hash())) {
+        return i == records.size() - 1 ? List.of() : records.subList(i + 1, records.size());
+      }
+    }
+    return records;
+  }
+
+  /** The highest epoch that the sink is known to have ended. */
+  public long endedEpoch(Job job) {
+    Taken taken = unlogged.get(job);
+    return Math.max(job.endedEpoch(), taken == null ? 0 : taken.endedEpoch());
+  }
+
+  public long lastStep(Job job) {
+    Taken taken = unlogged.get(job);
+    return Math.max(job.lastStep(), taken == null ? 0 : taken.lastStep());
   }
 
   /** The sink never takes back a confirmation, so nothing need wait for the log to have it. */
-  public void onTaken(Advanced answer) {
-    unlogged.merge(
-        answer.getJob(),
-        answer,
-        (old, next) -> next.getPosition() >= old.getPosition() ? next : old);
+  public void onTaken(Taken taken) {
+    Taken old = unlogged.get(taken.job());
+    if (old == null || taken.position() >= old.position()) {
+      unlogged.set(taken.job(), taken);
+    }
   }
 
-  public void onLogged(Advanced answer) {
-    unlogged.remove(answer.getJob(), answer);
+  @SuppressWarnings("ReferenceEquality") // An equal one may have yet to be logged.
+  public void onLogged(Taken taken) {
+    if (unlogged.get(taken.job()) == taken) {
+      unlogged.set(taken.job(), null);
+    }
   }
 
   /** Runs the check now, and after each change to the job, until it returns true. */
@@ -85,16 +111,12 @@ public final class JobView {
     return confirmations.waitedMs();
   }
 
-  public void onChanged(String job) {
+  public void onChanged(Job job) {
     confirmations.onChanged(job);
-    List<BooleanSupplier> checks = watches.remove(job);
+    List<BooleanSupplier> checks = watches.remove(job.id());
     if (checks != null) {
-      checks.forEach(check -> watch(job, check));
+      checks.forEach(check -> watch(job.id(), check));
     }
-  }
-
-  public static boolean holds(JobRow row, long epoch) {
-    return row.getStanding() == JobRow.Standing.HELD && row.getHead().getEpoch() == epoch;
   }
 
   /** R6: whether the sink has ended the epoch of the job's last record here. */

@@ -9,6 +9,7 @@ import custody.core.Setting;
 import custody.core.log.Command;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Applied;
+import custody.core.zone.Notes;
 import custody.core.zone.ZoneState;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -22,11 +23,12 @@ public record Term(
     Proposals<Applied> proposals,
     Barriers barriers,
     Certifier certifier,
+    Notes notes,
     JobView jobs,
     WorkerPool pool) {
 
   public Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
-    this(number, state, host, settings, new Proposals<>(host));
+    this(number, state, host, settings, new Proposals<>(host), new Notes());
   }
 
   private Term(
@@ -34,7 +36,8 @@ public record Term(
       ZoneState state,
       ZoneHost host,
       Map<Setting, Integer> settings,
-      Proposals<Applied> proposals) {
+      Proposals<Applied> proposals,
+      Notes notes) {
     this(
         number,
         state,
@@ -43,7 +46,8 @@ public record Term(
         proposals,
         new Barriers(host),
         new Certifier(state, host),
-        new JobView(state.jobs(), host::monotonicMs),
+        notes,
+        new JobView(state.jobs(), notes, host::monotonicMs),
         new WorkerPool(state, host, proposals, Setting.WORKER_TIMEOUT_MS.in(settings)));
   }
 

@@ -4,7 +4,7 @@ import custody.api.Footprint;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
-import custody.core.zone.Confirmations;
+import custody.core.zone.Job;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,11 +49,11 @@ final class Handovers {
   /** One pass over a worker's jobs. */
   private static final class Pass {
     final Cause cause;
-    final Queue<String> jobs;
+    final Queue<Job> jobs;
     int runs;
     long nextRunMs = Long.MIN_VALUE;
 
-    Pass(Cause cause, Queue<String> jobs) {
+    Pass(Cause cause, Queue<Job> jobs) {
       this.cause = cause;
       this.jobs = jobs;
     }
@@ -167,18 +167,18 @@ final class Handovers {
   }
 
   private void startRun(WorkerLink from, Pass pass) {
-    var jobs = new ArrayList<String>();
+    var jobs = new ArrayList<Job>();
     var rows = new ArrayList<JobRow>();
     var heirs = new ArrayList<String>();
     long bytes = 0;
     for (int seen = 0; seen < RUN_JOBS && bytes < RUN_BYTES && !pass.jobs.isEmpty(); seen++) {
-      String job = pass.jobs.remove();
+      Job job = pass.jobs.remove();
       Placement placement = scheduler.placements.get(job);
       if (placement == null || !placement.worker.equals(from) || scheduler.isBusy(job)) {
         continue;
       }
-      JobRow row = scheduler.row(job);
-      WorkerLink heir = Confirmations.hasRoom(row) ? heir(row, placement, pass.cause, bytes) : null;
+      JobRow row = job.row();
+      WorkerLink heir = scheduler.hasRoom(job) ? heir(row, placement, pass.cause, bytes) : null;
       // With no heir, a leaving worker's state is still stored, which spares the next a replay.
       if (heir != null || pass.cause == Cause.LEAVING) {
         jobs.add(job);

@@ -1,43 +1,50 @@
 package custody.core.workers;
 
 import custody.api.Footprint;
-import custody.core.rows.JobRow;
+import custody.core.zone.Job;
+import custody.core.zone.Jobs;
+import custody.core.zone.Notes;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Which job is on which worker. It keeps each worker's counts. */
 final class Placements {
-  private final Map<String, Placement> byJob = new HashMap<>();
+  private final Jobs jobs;
+  private final Notes.Column<Placement> byJob;
 
-  @Nullable Placement get(String job) {
+  Placements(Jobs jobs, Notes notes) {
+    this.jobs = jobs;
+    this.byJob = notes.newColumn();
+  }
+
+  @Nullable Placement get(@Nullable Job job) {
     return byJob.get(job);
   }
 
   /** The job's placement, if this worker has started that epoch of it. */
-  @Nullable Placement startedAt(String job, WorkerLink worker, long epoch) {
+  @Nullable Placement startedAt(Job job, WorkerLink worker, long epoch) {
     Placement at = byJob.get(job);
     return at != null && at.started && at.worker.equals(worker) && at.epoch == epoch ? at : null;
   }
 
   /** By its id, since a worker that was forgotten comes back as a new link. */
-  Queue<String> jobsOf(WorkerLink worker) {
-    var jobs = new ArrayDeque<String>();
-    byJob.forEach((job, placement) -> {
-      if (placement.worker.id.equals(worker.id)) {
-        jobs.add(job);
+  Queue<Job> jobsOf(WorkerLink worker) {
+    var found = new ArrayDeque<Job>();
+    for (Job job : jobs.activeJobs()) {
+      Placement placement = byJob.get(job);
+      if (placement != null && placement.worker.id.equals(worker.id)) {
+        found.add(job);
       }
-    });
-    return jobs;
+    }
+    return found;
   }
 
-  Placement add(String job, JobRow row, WorkerLink worker) {
+  Placement add(Job job, WorkerLink worker) {
     var placement =
-        new Placement(
-            worker, row.getHead().getEpoch(), Footprint.of(row.getStay().getStateBytes()));
-    uncount(byJob.put(job, placement));
+        new Placement(worker, job.head().getEpoch(), Footprint.of(job.stay().getStateBytes()));
+    uncount(byJob.get(job));
+    byJob.set(job, placement);
     worker.load.onPlaced(placement.bytes);
     return placement;
   }
@@ -54,8 +61,9 @@ final class Placements {
     placement.publicProblem = publicProblem;
   }
 
-  @Nullable Placement remove(String job) {
-    Placement placement = byJob.remove(job);
+  @Nullable Placement remove(Job job) {
+    Placement placement = byJob.get(job);
+    byJob.set(job, null);
     uncount(placement);
     return placement;
   }

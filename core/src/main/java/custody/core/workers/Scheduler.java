@@ -13,6 +13,8 @@ import custody.core.log.SaltJob;
 import custody.core.rows.JobRow;
 import custody.core.rows.Stay;
 import custody.core.zone.Confirmations;
+import custody.core.zone.Job;
+import custody.core.zone.Notes;
 import custody.core.zone.ZoneState;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
@@ -30,8 +32,8 @@ final class Scheduler {
   private static final int LOOK_FOR_ROOM_MS = 500;
   private static final int LOOK_FOR_ROOM_JOBS = 1024;
 
-  final Placements placements = new Placements();
-  final Stops stops = new Stops();
+  final Placements placements;
+  final Stops stops;
   final Trials trials = new Trials();
 
   private final long term;
@@ -44,7 +46,7 @@ final class Scheduler {
   /**
    * Jobs are first reviewed when a worker reports or is dropped: until then nothing can be done.
    */
-  private final Queue<String> toReview = new ArrayDeque<>();
+  private final Queue<Job> toReview = new ArrayDeque<>();
 
   /** Jobs to leave alone until a command about them has been applied. */
   private final Set<String> setAside = new HashSet<>();
@@ -54,51 +56,54 @@ final class Scheduler {
   private long runs;
   private long lookForRoomMs;
 
-  Scheduler(long term, WorkerPool pool, SinkView sink, IntFunction<ByteString> randomBytes) {
+  Scheduler(
+      long term, WorkerPool pool, Notes notes, SinkView sink, IntFunction<ByteString> randomBytes) {
     this.term = term;
     this.pool = pool;
     this.state = pool.state;
     this.sink = sink;
     this.randomBytes = randomBytes;
     this.notDue = new HeldStarts(sink);
-    toReview.addAll(state.workers().quarantined().keySet());
+    this.placements = new Placements(state.jobs(), notes);
+    this.stops = new Stops(notes);
+    state.workers().quarantined().keySet().forEach(this::review);
   }
 
-  void review(String job) {
+  void review(Job job) {
     toReview.add(job);
+  }
+
+  void review(String id) {
+    review(state.jobs().find(id));
   }
 
   int countWithoutWorker() {
     return withoutKind.size() + withoutRoom.size();
   }
 
-  /** The job's row, with what the sink has confirmed since it was logged. */
-  JobRow row(String job) {
-    JobRow logged = state.jobs().getActive(job);
-    return logged.getStanding() == JobRow.Standing.HELD ? sink.confirmed(job, logged) : logged;
+  static boolean isRightful(Job job, WorkerLink worker, long epoch) {
+    return job.holds(epoch) && job.worker().equals(worker.id);
   }
 
-  static boolean isRightful(JobRow row, WorkerLink worker, long epoch) {
-    return row.getStanding() == JobRow.Standing.HELD
-        && row.getHead().getEpoch() == epoch
-        && row.getWorker().equals(worker.id);
+  /** R10, by what the sink has confirmed. */
+  boolean hasRoom(Job job) {
+    return job.hasRoom() || Confirmations.hasRoom(sink.row(job));
   }
 
-  boolean isBusy(String job) {
-    return stops.has(job) || setAside.contains(job);
+  boolean isBusy(Job job) {
+    return stops.has(job) || setAside.contains(job.id());
   }
 
-  StoppedRun stop(List<String> jobs, Consumer<StoppedRun> onStopped) {
+  StoppedRun stop(List<Job> jobs, Consumer<StoppedRun> onStopped) {
     ByteString token = ByteString.copyFromUtf8(term + "." + ++runs);
     var run = new StoppedRun(jobs, token, pool.host.monotonicMs() + STOP_TIMEOUT_MS, onStopped);
     for (int i = 0; i < jobs.size(); i++) {
-      String job = jobs.get(i);
-      JobRow row = row(job);
-      if (row.getStay().getSalt().isEmpty()) {
+      Job job = jobs.get(i);
+      if (job.stay().getSalt().isEmpty()) {
         run.unsalted++;
-        pool.proposals.submit(salting(job, row), _ -> stops.onSalted(run));
+        pool.proposals.submit(salting(job), _ -> stops.onSalted(run));
       }
-      stops.add(run, i, row, takeAway(job, token));
+      stops.add(run, i, takeAway(job, token), sink.hasAllOf(job));
     }
     stops.await(run);
     return run;
@@ -106,26 +111,30 @@ final class Scheduler {
 
   void release(StoppedRun run) {
     stops.remove(run);
-    toReview.addAll(run.jobs());
+    for (Job job : run.jobs()) {
+      if (job.standing() == JobRow.Standing.HELD) {
+        review(job);
+      }
+    }
   }
 
   /** Returns whether a worker was told. One that is not ready is told when its inventory comes. */
-  boolean takeAway(String job, ByteString token) {
+  boolean takeAway(Job job, ByteString token) {
     Placement placement = placements.remove(job);
     boolean told = placement != null && placement.started && placement.worker.isReady();
     if (placement != null && told) {
-      placement.worker.stop(job, placement.epoch, token);
+      placement.worker.stop(job.id(), placement.epoch, token);
     }
     return told;
   }
 
   /** Opens a new epoch on the best worker, if any can have the job. */
-  void reassign(String job, JobRow row, String why) {
-    String chosen = pool.choose(row.getHead(), row.getStay().getStateBytes());
+  void reassign(Job job, String why) {
+    String chosen = pool.choose(job.head(), job.stay().getStateBytes());
     if (chosen.isEmpty()) {
-      (pool.has(row.getHead().getKind()) ? withoutRoom : withoutKind).add(job);
-    } else if (Confirmations.hasRoom(row)) {
-      decide(job, assignment(row, chosen, why));
+      (pool.has(job.head().getKind()) ? withoutRoom : withoutKind).add(job.id());
+    } else if (hasRoom(job)) {
+      decide(job, assignment(job.row(), chosen, why));
     }
   }
 
@@ -152,9 +161,9 @@ final class Scheduler {
         });
   }
 
-  void decide(String job, Command.Builder command) {
-    if (!stops.has(job) && setAside.add(job)) {
-      pool.proposals.submit(command, _ -> onDecided(job));
+  void decide(Job job, Command.Builder command) {
+    if (!stops.has(job) && setAside.add(job.id())) {
+      pool.proposals.submit(command, _ -> onDecided(job.id()));
     }
   }
 
@@ -164,7 +173,7 @@ final class Scheduler {
     notDue.takeDue(this::review);
     if (nowMs >= lookForRoomMs) {
       lookForRoomMs = nowMs + LOOK_FOR_ROOM_MS;
-      withoutRoom.stream().limit(LOOK_FOR_ROOM_JOBS).forEach(toReview::add);
+      withoutRoom.stream().limit(LOOK_FOR_ROOM_JOBS).forEach(this::review);
     }
   }
 
@@ -174,7 +183,7 @@ final class Scheduler {
     }
     for (WorkerLink worker : pool.all()) {
       for (String job = trials.next(worker); job != null; job = trials.next(worker)) {
-        bringInLine(job);
+        bringInLine(state.jobs().find(job));
       }
     }
   }
@@ -183,10 +192,10 @@ final class Scheduler {
    * R5: either the sink has fenced every earlier epoch, or it has fenced all but the sender's,
    * whose worker has stopped. A worker that knows no due times would take "not yet" for "stale".
    */
-  private static boolean mayStart(JobRow row, WorkerLink worker) {
-    return Confirmations.mayRun(row)
-        || (row.getHead().getType() == RecordType.ADMIT
-            && row.getStay().getStoppedEpoch() == row.getHead().getEpoch() - 1
+  private boolean mayStart(Job job, WorkerLink worker) {
+    return sink.hasAllOf(job)
+        || (job.head().getType() == RecordType.ADMIT
+            && job.stay().getStoppedEpoch() == job.head().getEpoch() - 1
             && worker.knowsDueTimes());
   }
 
@@ -195,77 +204,78 @@ final class Scheduler {
     review(job);
   }
 
-  private void bringInLine(String job) {
-    JobRow row = row(job);
-    boolean quarantined = state.workers().quarantined().containsKey(job);
+  private void bringInLine(Job job) {
+    String id = job.id();
+    boolean quarantined = state.workers().quarantined().containsKey(id);
     Placement placement = placements.get(job);
-    withoutKind.remove(job);
-    withoutRoom.remove(job);
-    if (placement != null && (quarantined || !isRightful(row, placement.worker, placement.epoch))) {
+    withoutKind.remove(id);
+    withoutRoom.remove(id);
+    if (placement != null && (quarantined || !isRightful(job, placement.worker, placement.epoch))) {
       takeAway(job, ByteString.EMPTY);
     }
-    if (row.getStanding() != JobRow.Standing.HELD) {
-      trials.acquit(job);
-      if (quarantined && !setAside.contains(job)) {
-        quarantine(job, "", () -> {});
+    if (job.standing() != JobRow.Standing.HELD) {
+      trials.acquit(id);
+      if (quarantined && !setAside.contains(id)) {
+        quarantine(id, "", () -> {});
       }
     } else if (!quarantined && !isBusy(job)) {
-      place(job, row);
+      place(job);
     }
   }
 
-  private void place(String job, JobRow row) {
-    WorkerLink worker = pool.get(row.getWorker());
+  private void place(Job job) {
     Placement placement = placements.get(job);
     if (placement != null && placement.started && pool.isLive(placement.worker)) {
       return;
     }
+    WorkerLink worker = pool.get(job.worker());
     if (worker == null || !pool.isLive(worker)) {
-      boolean died = !row.getWorker().isEmpty() && (worker == null || !worker.leaving);
+      boolean died = !job.worker().isEmpty() && (worker == null || !worker.leaving);
       if (died) {
-        trials.suspect(job);
+        trials.suspect(job.id());
       }
-      reassign(job, row, died ? "went silent" : "left");
+      reassign(job, died ? "went silent" : "left");
     } else if (worker.leaving) {
       placements.remove(job);
-      reassign(job, row, "left");
+      reassign(job, "left");
     } else if (placement != null) {
-      start(job, row, placement);
-    } else if (worker.load.canPlace(Footprint.of(row.getStay().getStateBytes()))) {
-      start(job, row, placements.add(job, row, worker));
+      start(job, placement);
+    } else if (worker.load.canPlace(Footprint.of(job.stay().getStateBytes()))) {
+      start(job, placements.add(job, worker));
     } else {
-      reassign(job, row, "had no room");
+      reassign(job, "had no room");
     }
   }
 
-  private void start(String job, JobRow row, Placement placement) {
+  private void start(Job job, Placement placement) {
     WorkerLink worker = placement.worker;
-    if (!worker.isReady() || !mayStart(row, worker)) {
+    if (!worker.isReady() || !mayStart(job, worker)) {
       return;
     }
-    Stay stay = row.getStay();
-    long waitMs = sink.waitMs(job, stay.getDueMs());
-    boolean trial = trials.isSuspect(job) && worker.answersTrials();
+    String id = job.id();
+    Stay stay = job.stay();
+    long waitMs = sink.waitMs(id, stay.getDueMs());
+    boolean trial = trials.isSuspect(id) && worker.answersTrials();
     if (stay.getSalt().isEmpty()) {
-      decide(job, salting(job, row));
+      decide(job, salting(job));
     } else if (waitMs > 0 && !worker.knowsDueTimes()) {
-      notDue.add(job, stay.getDueMs());
+      notDue.add(id, stay.getDueMs());
     } else if (worker.isBehind()) {
-      worker.deferred.add(job);
-    } else if (!trial || trials.begin(job, worker)) {
-      Head head = row.getHead();
+      worker.deferred.add(id);
+    } else if (!trial || trials.begin(id, worker)) {
+      Head head = job.head();
       placements.start(placement);
       worker.order(
           Order.newBuilder()
               .setStart(
                   Start.newBuilder()
-                      .setJob(job)
+                      .setJob(id)
                       .setKind(head.getKind())
                       .setEpoch(head.getEpoch())
                       .setOpening(head.getHash())
                       .setState(state.jobs().state(stay))
                       .setStep(stay.getStep())
-                      .setLastStep(row.getLastStep())
+                      .setLastStep(sink.lastStep(job))
                       .setSalt(stay.getSalt())
                       .setWaitMs(waitMs)
                       .setTrial(trial)));
@@ -273,12 +283,12 @@ final class Scheduler {
   }
 
   /** A job from 0.2.0 has no salt. It gets one before another hash of its state leaves the zone. */
-  private Command.Builder salting(String job, JobRow row) {
+  private Command.Builder salting(Job job) {
     return Command.newBuilder()
         .setSalt(
             SaltJob.newBuilder()
-                .setJob(job)
-                .setEpoch(row.getHead().getEpoch())
+                .setJob(job.id())
+                .setEpoch(job.head().getEpoch())
                 .setSalt(randomBytes.apply(Hashes.SALT_BYTES)));
   }
 }

@@ -3,6 +3,7 @@ package custody.core.workers;
 import custody.api.Mark;
 import custody.api.SinkJob;
 import custody.core.rows.JobRow;
+import custody.core.zone.Job;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,7 +11,12 @@ import java.util.function.Consumer;
 /** What the leader knows of the sink, as far as workers need it. */
 public interface SinkView {
   /** The job's logged row, with what the sink has confirmed since. */
-  JobRow confirmed(String job, JobRow logged);
+  JobRow row(Job job);
+
+  /** Whether the sink is known to have all of the job's records. */
+  boolean hasAllOf(Job job);
+
+  long lastStep(Job job);
 
   /** R12: how long until a due time of this job. */
   long waitMs(String job, long dueMs);

@@ -2,6 +2,7 @@ package custody.core.workers;
 
 import com.google.protobuf.ByteString;
 import custody.core.log.Checkpoint;
+import custody.core.zone.Job;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,9 +23,9 @@ public final class StoppedRun {
 
   boolean told;
 
-  private final List<String> jobs;
+  private final List<Job> jobs;
 
-  StoppedRun(List<String> jobs, ByteString token, long deadlineMs, Consumer<StoppedRun> onStopped) {
+  StoppedRun(List<Job> jobs, ByteString token, long deadlineMs, Consumer<StoppedRun> onStopped) {
     this.jobs = List.copyOf(jobs);
     this.token = token;
     this.deadlineMs = deadlineMs;
@@ -33,7 +34,7 @@ public final class StoppedRun {
     Arrays.fill(checkpoints, Checkpoint.getDefaultInstance());
   }
 
-  public List<String> jobs() {
+  public List<Job> jobs() {
     return jobs;
   }
 

@@ -7,12 +7,11 @@ import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.StoreCheckpoint;
 import custody.core.rows.JobRow;
-import custody.core.zone.Confirmations;
+import custody.core.zone.Job;
+import custody.core.zone.Notes;
 import custody.lineage.Hashes;
 import custody.lineage.Receipts;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Queue;
 
 /** The runs that have been told to stop: it takes their workers' answers, and ends their waits. */
@@ -32,29 +31,38 @@ final class Stops {
     }
   }
 
-  private final Map<String, Slot> slots = new HashMap<>();
+  private final Notes.Column<Slot> slots;
   private final Queue<StoppedRun> byDeadline = new ArrayDeque<>();
   private final Queue<StoppedRun> over = new ArrayDeque<>();
 
-  boolean has(String job) {
-    return slots.containsKey(job);
+  Stops(Notes notes) {
+    slots = notes.newColumn();
   }
 
-  boolean isIn(String job, StoppedRun run) {
+  boolean has(Job job) {
+    return slots.get(job) != null;
+  }
+
+  boolean isIn(Job job, StoppedRun run) {
     Slot slot = slots.get(job);
     return slot != null && slot.run.equals(run);
   }
 
-  /** Adds a job of the run. If its worker was asked to stop it, the run waits for the answer. */
-  void add(StoppedRun run, int index, JobRow row, boolean asked) {
+  /**
+   * Adds a job of the run. If its worker was asked to stop it, the run waits for the answer.
+   *
+   * @param opened whether the sink has its opening record
+   */
+  void add(StoppedRun run, int index, boolean asked, boolean opened) {
+    Job job = run.jobs().get(index);
     var slot = new Slot(run, index);
-    slots.put(run.jobs().get(index), slot);
+    slots.set(job, slot);
     if (asked) {
       run.unanswered++;
-      slot.worker = row.getWorker();
-      slot.epoch = row.getHead().getEpoch();
-      slot.salt = row.getStay().getSalt();
-      slot.opened = Confirmations.mayRun(row);
+      slot.worker = job.worker();
+      slot.epoch = job.head().getEpoch();
+      slot.salt = job.stay().getSalt();
+      slot.opened = opened;
     }
   }
 
@@ -62,8 +70,8 @@ final class Stops {
     (run.unanswered == 0 ? over : byDeadline).add(run);
   }
 
-  void onAnswer(WorkerLink from, JobReport report) {
-    Slot slot = slots.get(report.getJob());
+  void onAnswer(WorkerLink from, Job job, JobReport report) {
+    Slot slot = slots.get(job);
     if (slot == null
         || slot.run.told
         || !slot.worker.equals(from.id)
@@ -138,10 +146,9 @@ final class Stops {
 
   void remove(StoppedRun run) {
     run.told = true;
-    for (String job : run.jobs()) {
-      Slot slot = slots.remove(job);
-      if (slot != null && !slot.run.equals(run)) {
-        slots.put(job, slot);
+    for (Job job : run.jobs()) {
+      if (isIn(job, run)) {
+        slots.set(job, null);
       }
     }
   }

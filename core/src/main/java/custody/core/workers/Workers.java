@@ -18,6 +18,8 @@ import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.RetireJob;
 import custody.core.rows.JobRow;
+import custody.core.zone.Job;
+import custody.core.zone.Notes;
 import custody.core.zone.ZoneState;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,19 +45,20 @@ public final class Workers {
   private long sequence;
   private long checkpointBytes;
 
-  public Workers(long term, WorkerPool pool, SinkView sink, IntFunction<ByteString> randomBytes) {
+  public Workers(
+      long term, WorkerPool pool, Notes notes, SinkView sink, IntFunction<ByteString> randomBytes) {
     this.term = term;
     this.pool = pool;
     this.state = pool.state;
     this.sink = sink;
-    this.scheduler = new Scheduler(term, pool, sink, randomBytes);
+    this.scheduler = new Scheduler(term, pool, notes, sink, randomBytes);
     this.placements = scheduler.placements;
     this.handovers = new Handovers(pool, scheduler);
     this.finishes = new Finishes(sink, this::onFinished);
   }
 
   /** Call this when the job's row changes, and when the sink confirms a record of it. */
-  public void review(String job) {
+  public void review(Job job) {
     scheduler.review(job);
   }
 
@@ -63,7 +66,7 @@ public final class Workers {
    * Keeps these held jobs from running until {@link #release}, and asks their workers for their
    * states. {@code onStopped} is called once, from a later {@link #flush}, when they may be sealed.
    */
-  public StoppedRun stop(List<String> jobs, Consumer<StoppedRun> onStopped) {
+  public StoppedRun stop(List<Job> jobs, Consumer<StoppedRun> onStopped) {
     return scheduler.stop(jobs, onStopped);
   }
 
@@ -74,13 +77,13 @@ public final class Workers {
 
   /** Starts a failed job again from its stored state. */
   public void retry(RetryJobRequest request, Answer answer) {
-    String job = Inputs.name("the job's id", request.getJob());
+    Job job = state.jobs().find(Inputs.name("the job's id", request.getJob()));
     Placement placement = placements.get(job);
-    boolean quarantined = state.workers().quarantined().containsKey(job);
+    boolean quarantined = state.workers().quarantined().containsKey(job.id());
     boolean failed = quarantined || (placement != null && placement.hasFailed());
     var reply = Reply.newBuilder().setRetryJob(RetryJobReply.newBuilder().setRetried(failed));
     if (quarantined) {
-      scheduler.quarantine(job, "", () -> answer.send(reply));
+      scheduler.quarantine(job.id(), "", () -> answer.send(reply));
       return;
     }
     if (failed) {
@@ -120,7 +123,7 @@ public final class Workers {
     List<WorkerLink> changed = pool.takeChanged();
     changed.forEach(this::onJoinedOrDropped);
     if (!changed.isEmpty()) {
-      state.jobs().activeIds().forEach(scheduler::review);
+      state.jobs().activeJobs().forEach(this::review);
     }
     handovers.flush();
     scheduler.stops.tellThoseOver();
@@ -134,7 +137,7 @@ public final class Workers {
   /** Adds the status of a held job. R16: other sites are told less of why it failed. */
   public JobInfo.Builder describe(JobRow row, JobInfo.Builder info, boolean ownSite) {
     String quarantine = state.workers().quarantined().get(info.getJob());
-    Placement placement = placements.get(info.getJob());
+    Placement placement = placements.get(state.jobs().findActive(info.getJob()));
     if (quarantine != null) {
       return info.setStatus(JobInfo.Status.FAILED).setProblem(quarantine);
     }
@@ -192,25 +195,27 @@ public final class Workers {
       placements.jobsOf(worker).forEach(placements::remove);
       inventory.getJobsList().forEach(held -> adopt(worker, held));
       worker.load.setUsed(inventory);
-      state.jobs().activeIds().filter(job -> placements.get(job) == null).forEach(this::review);
+      state.jobs().activeJobs().stream()
+          .filter(job -> placements.get(job) == null)
+          .forEach(this::review);
     } else {
       worker.onCount(stream, inventory, term);
     }
     scheduler.trials.onInventory(worker);
-    worker.deferred.forEach(this::review);
+    worker.deferred.forEach(scheduler::review);
     worker.deferred.clear();
   }
 
   private void adopt(WorkerLink worker, HeldJob held) {
-    String job = held.getJob();
-    JobRow row = state.jobs().getActive(job);
-    if (!Scheduler.isRightful(row, worker, held.getEpoch())
+    Job job = state.jobs().findActive(held.getJob());
+    if (job == null
+        || !Scheduler.isRightful(job, worker, held.getEpoch())
         || scheduler.stops.has(job)
-        || state.workers().quarantined().containsKey(job)) {
-      worker.stop(job, held.getEpoch(), ByteString.EMPTY);
+        || state.workers().quarantined().containsKey(job.id())) {
+      worker.stop(held.getJob(), held.getEpoch(), ByteString.EMPTY);
       return;
     }
-    Placement placement = placements.add(job, row, worker);
+    Placement placement = placements.add(job, worker);
     placements.start(placement);
     if (!held.getProblem().isEmpty()) {
       placements.fail(placement, held.getProblem(), held.getPublicProblem());
@@ -218,34 +223,34 @@ public final class Workers {
   }
 
   private void onReport(WorkerLink worker, JobReport report) {
-    switch (report.getEvent()) {
-      case STOPPED -> scheduler.stops.onAnswer(worker, report);
-      case TRIED -> scheduler.trials.onTried(report.getJob(), worker);
-      default -> {
-        Placement placement = placements.startedAt(report.getJob(), worker, report.getEpoch());
-        JobRow row = scheduler.row(report.getJob());
-        if (placement != null && Scheduler.isRightful(row, worker, report.getEpoch())) {
-          onReport(placement, row, report);
-        }
+    Job job = state.jobs().findActive(report.getJob());
+    if (report.getEvent() == JobReport.Event.TRIED) {
+      scheduler.trials.onTried(report.getJob(), worker);
+    } else if (job != null && report.getEvent() == JobReport.Event.STOPPED) {
+      scheduler.stops.onAnswer(worker, job, report);
+    } else if (job != null && Scheduler.isRightful(job, worker, report.getEpoch())) {
+      Placement placement = placements.startedAt(job, worker, report.getEpoch());
+      if (placement != null) {
+        onReport(placement, job, report);
       }
     }
   }
 
-  private void onReport(Placement placement, JobRow row, JobReport report) {
-    String job = report.getJob();
+  private void onReport(Placement placement, Job job, JobReport report) {
     switch (report.getEvent()) {
-      case CHECKPOINT -> store(row, report);
+      case CHECKPOINT -> store(job.row(), report);
       case FENCED -> {
         placements.remove(job);
-        scheduler.reassign(job, row, "was fenced");
+        scheduler.reassign(job, "was fenced");
       }
       case FAILED -> {
         placements.fail(placement, report.getProblem(), report.getPublicProblem());
         if (report.getFatal()) {
-          scheduler.quarantine(job, "its step ended its worker's process" + QUARANTINED, () -> {});
+          scheduler.quarantine(
+              job.id(), "its step ended its worker's process" + QUARANTINED, () -> {});
         }
       }
-      case FINISHED -> finishes.ask(job, placement);
+      case FINISHED -> finishes.ask(job.id(), placement);
       case STOPPED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
@@ -262,14 +267,14 @@ public final class Workers {
     }
   }
 
-  private void onFinished(String job, Placement claimed, boolean finished) {
+  private void onFinished(String id, Placement claimed, boolean finished) {
+    Job job = state.jobs().find(id);
     if (!finished && claimed.equals(placements.get(job))) {
       placements.fail(claimed, NOT_FINISHED, NOT_FINISHED);
-    } else if (finished
-        && Scheduler.isRightful(scheduler.row(job), claimed.worker, claimed.epoch)) {
+    } else if (finished && Scheduler.isRightful(job, claimed.worker, claimed.epoch)) {
       var retire =
           RetireJob.newBuilder()
-              .setJob(job)
+              .setJob(id)
               .setRequestedBy(state.name() + "/worker/" + claimed.worker.id)
               .setReason("finished");
       scheduler.decide(job, Command.newBuilder().setRetire(retire));
