@@ -29,8 +29,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * Measures what reads and big states add to 500 small moves a second between z01 and z02, on real
- * processes whose jobs pay once a minute. The arguments are the numbers of zones, jobs and runs.
+ * Measures what reads and big states add to small moves between z01 and z02, on real
+ * processes whose jobs pay once a minute. The arguments are the numbers of zones, jobs, runs and moves a second.
  */
 final class QueriesBenchmark {
   private static final int ROVERS = 50;
@@ -41,12 +41,14 @@ final class QueriesBenchmark {
 
   private final Cluster cluster;
   private final CustodyClient client;
+  private final int perSecond;
   private int moves;
   private int bigMoves;
 
   private record Handoff(long ms, MoveTimes times) {}
 
-  private QueriesBenchmark(Cluster cluster, CustodyClient client) {
+  private QueriesBenchmark(Cluster cluster, CustodyClient client, int perSecond) {
+    this.perSecond = perSecond;
     this.cluster = cluster;
     this.client = client;
   }
@@ -56,7 +58,7 @@ final class QueriesBenchmark {
     try (Cluster cluster = Cluster.up("--zones", zones);
         CustodyClient operator = cluster.client();
         CustodyClient reader = cluster.client()) {
-      var benchmark = new QueriesBenchmark(cluster, operator);
+      var benchmark = new QueriesBenchmark(cluster, operator, Integer.parseInt(args[3]));
       benchmark.populate(zones, Integer.parseInt(args[1]));
       benchmark.beside("warm-up", QueriesBenchmark::idle);
       for (int run = 0; run < Integer.parseInt(args[2]); run++) {
@@ -92,7 +94,7 @@ final class QueriesBenchmark {
     long beganNanos = System.nanoTime();
     var read = CompletableFuture.supplyAsync(reads, Thread::startVirtualThread);
     var handoffs = new ArrayList<CompletableFuture<Handoff>>();
-    for (long due = beganNanos; !read.isDone(); due += MILLISECONDS.toNanos(2)) {
+    for (long due = beganNanos; !read.isDone(); due += SECONDS.toNanos(1) / perSecond) {
       LockSupport.parkNanos(due - System.nanoTime());
       handoffs.add(move("shuttle-", moves++, SHUTTLES, due));
     }
