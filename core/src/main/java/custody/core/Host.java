@@ -1,5 +1,6 @@
 package custody.core;
 
+import java.util.function.Supplier;
 import custody.core.log.Entry;
 
 /** What a leader needs from the process that runs it. Nothing here calls back before returning. */
@@ -20,4 +21,13 @@ public interface Host {
 
   /** Has the leader flushed again soon, after any input that waits, and before the next tick. */
   default void askForTurn() {}
+
+  /**
+   * Runs slow work on another thread, and then what it returns on this one, unless the leader has
+   * been deposed. A host that has no other thread does both at once.
+   */
+  default void aside(Supplier<Runnable> work) {
+    work.get().run();
+    askForTurn();
+  }
 }

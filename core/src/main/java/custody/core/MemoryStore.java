@@ -44,6 +44,24 @@ public final class MemoryStore implements Store {
     rows.put(key, ByteString.copyFrom(encoded));
   }
 
+  /** For hosts that have only one thread. */
+  @Override
+  public Shared share() {
+    writeHeldBack();
+    return new ReadOnlyStore() {
+      @Override
+      public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
+        return MemoryStore.this.get(key, parser);
+      }
+
+      @Override
+      public <V extends MessageLite> void scan(
+          ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+        MemoryStore.this.scan(prefix, from, parser, visitor);
+      }
+    }.share();
+  }
+
   @Override
   public void delete(ByteString key) {
     rows.remove(key);

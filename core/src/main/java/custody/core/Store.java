@@ -1,5 +1,7 @@
 package custody.core;
 
+import custody.api.Reply;
+import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -45,6 +47,18 @@ public interface Store {
 
   /** Runs those writers now, so that a scan sees their rows. */
   void writeHeldBack();
+
+  /**
+   * A view for another thread, with all that has been applied, and perhaps in time with more. Null
+   * if that would keep this thread waiting. Only between entries.
+   */
+  @Nullable Shared share();
+
+  /** Rows that any thread may read. */
+  interface Shared {
+    /** The rows stand still, between two entries, until the function returns. */
+    Reply.Builder read(Function<Store, Reply.Builder> query);
+  }
 
   /** Visits the rows with the prefix, from a key on, until the visitor returns false. */
   <V extends MessageLite> void scan(

@@ -176,9 +176,8 @@ public final class Trust {
     return !writtenOff.isEmpty() && Succession.involves(head, writtenOff);
   }
 
-  /** That zone, for a job that is stranded. */
-  public String strandedBy(Head head) {
-    return writtenOff.contains(head.getZone()) ? head.getZone() : Succession.nextWriter(head);
+  public Set<String> writtenOff() {
+    return Set.copyOf(writtenOff);
   }
 
   /** Takes a roster that the zone's root key signed, if it is newer, and says whether it was. */

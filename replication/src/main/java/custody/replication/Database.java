@@ -10,9 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The state machine's sorted rows, for use on the loop. Writes are stored behind it; the log makes
  * them durable. Keys that begin with a zero byte are reserved.
  */
-public interface Database {
-  <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);
-
+public interface Database extends RowReader {
   /** Only while applying an entry. */
   void put(ByteString key, byte[] encoded);
 
@@ -39,9 +37,8 @@ public interface Database {
   void writeHeldBack();
 
   /**
-   * Visits in order the rows whose key has the prefix and is not below {@code from}, until the
-   * visitor returns false.
+   * Starts to store all that has been applied, and returns the stored rows, for other threads. They
+   * may come to show later entries too. Null while an earlier batch is being stored.
    */
-  <V extends MessageLite> void scan(
-      ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor);
+  RowReader.@Nullable Shared share();
 }

@@ -1,5 +1,9 @@
 package custody.server;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
@@ -15,6 +19,9 @@ import java.util.function.Consumer;
 
 /** One term in which this replica leads, with the calls that it is serving. Used on the loop. */
 final class Reign implements Host, Loop.Chores {
+  private static final Executor READER =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("reader").factory());
+
   private final long term;
   private final Replica replica;
   private final Membership membership;
@@ -118,6 +125,17 @@ final class Reign implements Host, Loop.Chores {
   @Override
   public void afterBarrier(Runnable action) {
     replica.afterBarrier(term, action);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The loop gets its outcome.
+  public void aside(Supplier<Runnable> work) {
+    var done = CompletableFuture.supplyAsync(work, READER);
+    done.whenComplete((_, _) -> loop.execute(() -> {
+      if (!over) {
+        done.join().run();
+      }
+    }));
   }
 
   @Override

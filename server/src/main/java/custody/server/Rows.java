@@ -1,5 +1,7 @@
 package custody.server;
 
+import custody.replication.RowReader;
+import custody.core.ReadOnlyStore;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -23,6 +25,27 @@ record Rows(Database database) implements Store {
   @Override
   public void put(ByteString key, MessageLite value) {
     database.put(key, value);
+  }
+
+  @Override
+  public @Nullable Shared share() {
+    RowReader.Shared shared = database.share();
+    return shared == null ? null : query -> shared.read(stored -> query.apply(readOnly(stored)));
+  }
+
+  private static Store readOnly(RowReader stored) {
+    return new ReadOnlyStore() {
+      @Override
+      public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
+        return stored.get(key, parser);
+      }
+
+      @Override
+      public <V extends MessageLite> void scan(
+          ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+        stored.scan(prefix, from, parser, visitor);
+      }
+    };
   }
 
   @Override

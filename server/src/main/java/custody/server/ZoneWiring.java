@@ -1,5 +1,6 @@
 package custody.server;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.Member;
@@ -130,6 +131,11 @@ final class ZoneWiring implements ZoneHost {
   @Override
   public void afterBarrier(Runnable action) {
     host.afterBarrier(action);
+  }
+
+  @Override
+  public void aside(Supplier<Runnable> work) {
+    host.aside(work);
   }
 
   @Override

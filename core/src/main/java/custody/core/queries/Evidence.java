@@ -1,5 +1,9 @@
 package custody.core.queries;
 
+import custody.core.zone.Dates;
+import custody.core.zone.Archive;
+import java.util.function.Function;
+import custody.core.Store;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.Certificate;
@@ -16,38 +20,28 @@ import java.util.ArrayList;
 
 /** Gives auditors and peers the zone's tree: its leaves in order, and proof that it only grows. */
 record Evidence(ZoneState state) {
-  private static final int LEAVES_PER_STEP = 128;
-
-  Work list(ListRecordsRequest request, Certificate certificate, Answer answer) {
+  /** Returns the part that may run on any thread. */
+  Function<Store, Reply.Builder> list(ListRecordsRequest request, Certificate certificate) {
     long size = certificate.getSize();
     long from =
         Long.compareUnsigned(request.getFromIndex(), size) < 0 ? request.getFromIndex() : size;
     long end = Math.min(size, from + Inputs.pageSize(request.getLimit()));
-    var page = new ProvenRecords(state, certificate);
-    return new Work() {
-      private long leaf = from;
-
-      @Override
-      public boolean step() {
-        var places = new ArrayList<Place>();
-        for (long stop = Math.min(end, leaf + LEAVES_PER_STEP); leaf < stop; leaf++) {
-          if (state.archive().leaf(leaf) == null) {
-            page.addRosterAt(leaf);
-          } else {
-            places.add(Place.newBuilder().setIndex(leaf).build());
-          }
+    return rows -> {
+      var archive = new Archive(rows, certificate);
+      var page = new ProvenRecords(archive, certificate);
+      long leaf = from;
+      for (; leaf < end && !page.isFull(); leaf++) {
+        if (archive.leaf(leaf) == null) {
+          page.addRosterAt(leaf);
+        } else {
+          page.add(Place.newBuilder().setIndex(leaf).build());
         }
-        page.add(places);
-        if (leaf < end && !page.isFull()) {
-          return true;
-        }
-        RecordsReply.Builder reply = page.finish().setNextIndex(leaf);
-        if (request.hasPeriod()) {
-          reply.setPeriodLeaves(state.dates().leavesOf(request.getPeriod(), size));
-        }
-        answer.send(Reply.newBuilder().setListRecords(reply));
-        return false;
       }
+      RecordsReply.Builder reply = page.finish().setNextIndex(leaf);
+      if (request.hasPeriod()) {
+        reply.setPeriodLeaves(new Dates(rows).leavesOf(request.getPeriod(), size));
+      }
+      return Reply.newBuilder().setListRecords(reply);
     };
   }
 

@@ -1,53 +1,71 @@
 package custody.core.queries;
 
+import java.util.stream.Stream;
 import custody.api.Bundle;
 import custody.api.Certificate;
+import custody.api.Limits;
 import custody.api.RecordsReply;
 import custody.core.rows.Place;
-import custody.core.zone.ZoneState;
-import java.util.Collection;
+import custody.core.zone.Archive;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** A page of records with their proofs, and the rosters that it takes to check them. */
 final class ProvenRecords {
-  private final ZoneState state;
+  /** The page's size is known only as its records are proven. */
+  private static final int PROVEN_TOGETHER = 128;
+
+  private final Archive archive;
   private final Certificate certificate;
   private final RecordsReply.Builder page = RecordsReply.newBuilder();
-  private final Set<String> rosters = new LinkedHashSet<>();
+  private final Set<Certificate> certificates = new LinkedHashSet<>();
+  private final Set<Place> found = new HashSet<>();
+  private final List<Place> unproven = new ArrayList<>();
   private int bytes;
 
   /** The certificate is for the zone's own records. */
-  ProvenRecords(ZoneState state, Certificate certificate) {
-    this.state = state;
+  ProvenRecords(Archive archive, Certificate certificate) {
+    this.archive = archive;
     this.certificate = certificate;
   }
 
-  void add(Collection<Place> places) {
-    for (Bundle bundle : state.archive().prove(certificate, places)) {
-      page.addBundles(bundle);
-      bytes += bundle.getSerializedSize();
-      addRoster(bundle.getCertificate());
+  /** A record that the certificate does not cover was written after the call, and is left out. */
+  void add(Place place) {
+    if (Archive.covers(certificate, place) && found.add(place)) {
+      unproven.add(place);
+      if (unproven.size() == PROVEN_TOGETHER) {
+        prove();
+      }
     }
   }
 
   void addRosterAt(long leaf) {
-    page.addRosterLeaves(state.archive().proveRoster(certificate, leaf));
-    addRoster(certificate);
+    page.addRosterLeaves(archive.proveRoster(certificate, leaf));
+    certificates.add(certificate);
   }
 
   boolean isFull() {
-    return bytes >= Work.PAGE_BYTES;
+    return found.size() >= Limits.PAGE_ITEMS || bytes >= Work.PAGE_BYTES;
   }
 
   RecordsReply.Builder finish() {
-    return page.addAllRosters(rosters).setSize(certificate.getSize());
+    prove();
+    certificates.stream()
+        .flatMap(signed -> Stream.ofNullable(archive.rosterOf(signed)))
+        .distinct()
+        .forEach(page::addRosters);
+    return page.setSize(certificate.getSize());
   }
 
-  private void addRoster(Certificate signed) {
-    String note = state.rosterOf(signed);
-    if (note != null) {
-      rosters.add(note);
+  private void prove() {
+    for (Bundle bundle : archive.prove(certificate, unproven)) {
+      page.addBundles(bundle);
+      bytes += bundle.getSerializedSize();
+      certificates.add(bundle.getCertificate());
     }
+    unproven.clear();
   }
 }

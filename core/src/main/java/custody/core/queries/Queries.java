@@ -41,7 +41,7 @@ public final class Queries {
     this.state = state;
     this.barriers = barriers;
     this.leader = leader;
-    this.turns = new Turns(host, barriers);
+    this.turns = new Turns(host, barriers, state.store());
     this.labels = new LabelIndex(state.jobs());
     this.previews = new Previews(state, leader);
     this.evidence = new Evidence(state);
@@ -98,17 +98,16 @@ public final class Queries {
               line,
               bytes,
               answer,
-              (by, to) -> new LineagePage(state, request.getGetRecords(), by, to));
+              (by, to) -> turns.addAside(line, to, new LineagePage(request.getGetRecords(), by)::read));
       case LIST_RECORDS ->
           certified(
-              line, bytes, answer, (by, to) -> evidence.list(request.getListRecords(), by, to));
+              line, bytes, answer, (by, to) -> turns.addAside(line, to, evidence.list(request.getListRecords(), by)));
       case GET_CONSISTENCY ->
           certified(
               line,
               bytes,
               answer,
-              (by, to) ->
-                  Work.answering(to, () -> evidence.consistency(request.getGetConsistency(), by)));
+              (by, to) -> turns.add(line, to, Work.answering(to, () -> evidence.consistency(request.getGetConsistency(), by))));
       case PREVIEW_DRAIN -> {
         DrainPlan plan = request.getPreviewDrain().getPlan();
         Previews.check(plan);
@@ -166,12 +165,12 @@ public final class Queries {
 
   /** The certificate covers everything that was committed before the call. */
   private void certified(
-      Line line, int bytes, Answer answer, BiFunction<Certificate, Answer, Work> work) {
+      Line line, int bytes, Answer answer, BiConsumer<Certificate, Answer> next) {
     turns.admit(
         line,
         bytes,
         answer,
         to ->
-            leader.whenCertified(by -> to.attempt(() -> turns.add(line, to, work.apply(by, to)))));
+            leader.whenCertified(by -> to.attempt(() -> next.accept(by, to))));
   }
 }

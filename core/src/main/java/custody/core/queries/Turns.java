@@ -1,5 +1,6 @@
 package custody.core.queries;
 
+import custody.core.Store;
 import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
@@ -33,10 +34,12 @@ public final class Turns {
   private final Host host;
   private final Barriers barriers;
   private final Allowance<Line> allowance = new Allowance<>(WAITING_BYTES, "reads are waiting");
-  private final SequencedMap<Line, Queue<Query>> lines = new LinkedHashMap<>();
+  private final Lines<Query> lines = new Lines<>();
+  private final Reader reader;
   private boolean hasJustWorked;
 
-  public Turns(Host host, Barriers barriers) {
+  public Turns(Host host, Barriers barriers, Store store) {
+    this.reader = new Reader(host, store);
     this.host = host;
     this.barriers = barriers;
   }
@@ -67,11 +70,23 @@ public final class Turns {
 
   /** The answer gets the work's refusal, if it has one. */
   void add(Line line, Answer answer, Work work) {
-    lines.computeIfAbsent(line, _ -> new ArrayDeque<>()).add(new Query(answer, work));
+    lines.add(line, new Query(answer, work));
+  }
+
+  /** Answers a query on another thread, so it may touch nothing but the rows that it is given. */
+  public void readAside(
+      Caller caller, Request request, Answer answer, Supplier<Function<Store, Reply.Builder>> read) {
+    var line = new Line(caller, request.getCallCase());
+    admit(line, request.getSerializedSize(), answer, to -> addAside(line, to, read.get()));
+  }
+
+  void addAside(Line line, Answer answer, Function<Store, Reply.Builder> read) {
+    reader.add(line, answer, read);
   }
 
   /** Works until the clock's next millisecond. Call it last in each flush. */
   public void runSlice() {
+    reader.flush();
     // What arrived during a slice is answered in the next turn, and must not wait for a second.
     boolean rests = hasJustWorked;
     hasJustWorked = !rests && !lines.isEmpty();
@@ -85,16 +100,7 @@ public final class Turns {
     }
     long beganMs = host.monotonicMs();
     do {
-      var next = lines.firstEntry();
-      Queue<Query> queries = next.getValue();
-      if (finish(queries.element(), beganMs)) {
-        queries.remove();
-      }
-      if (queries.isEmpty()) {
-        lines.remove(next.getKey());
-      } else {
-        lines.putLast(next.getKey(), queries);
-      }
+      lines.endTurn(finish(lines.next(), beganMs));
     } while (!lines.isEmpty() && host.monotonicMs() == beganMs);
   }
 

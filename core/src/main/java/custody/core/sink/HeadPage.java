@@ -1,5 +1,9 @@
 package custody.core.sink;
 
+import custody.api.SinkJob;
+import java.util.function.Predicate;
+import java.util.Set;
+import custody.core.Store;
 import custody.api.HeadsReply;
 import custody.api.Limits;
 import custody.api.ListHeadsRequest;
@@ -8,38 +12,30 @@ import custody.core.Answer;
 import custody.core.queries.Work;
 
 /** One page of a shard's heads. It can be long, since an audit waits a round trip for each. */
-final class HeadPage implements Work {
-  private static final int HEADS_PER_STEP = 250;
-
-  private final SinkState state;
-  private final Answer answer;
-  private final int limit;
-  private final HeadsReply.Builder page = HeadsReply.newBuilder();
-  private int bytes;
-
-  HeadPage(SinkState state, ListHeadsRequest request, Answer answer) {
-    this.state = state;
-    this.answer = answer;
-    this.limit =
+record HeadPage(ListHeadsRequest request, Set<String> writtenOff) {
+  /** On any thread. */
+  Reply.Builder read(Store rows) {
+    int limit =
         request.getLimit() <= 0
             ? Limits.PAGE_ITEMS
             : Math.min(request.getLimit(), Limits.PAGE_HEADS);
-    page.setNext(request.getAfter());
-  }
+    var page = HeadsReply.newBuilder();
+    var visitor =
+        new Predicate<SinkJob>() {
+          int bytes;
 
-  @Override
-  public boolean step() {
-    var request =
-        ListHeadsRequest.newBuilder()
-            .setAfter(page.getNext())
-            .setLimit(Math.min(HEADS_PER_STEP, limit - page.getJobsCount()));
-    HeadsReply part = Listings.heads(state.ledger(), state.trust(), request.build()).build();
-    page.addAllJobs(part.getJobsList()).setNext(part.getNext());
-    bytes += part.getSerializedSize();
-    if (!part.getNext().isEmpty() && page.getJobsCount() < limit && bytes < PAGE_BYTES) {
-      return true;
-    }
-    answer.send(Reply.newBuilder().setListHeads(page));
-    return false;
+          @Override
+          public boolean test(SinkJob job) {
+            if (page.getJobsCount() == limit || bytes >= Work.PAGE_BYTES) {
+              page.setNext(page.getJobs(page.getJobsCount() - 1).getJob());
+              return false;
+            }
+            page.addJobs(Listings.shown(job, writtenOff));
+            bytes += job.getSerializedSize();
+            return true;
+          }
+        };
+    JobTable.visitAfter(rows, Listings.idOrEmpty("after", request.getAfter()), visitor);
+    return Reply.newBuilder().setListHeads(page);
   }
 }

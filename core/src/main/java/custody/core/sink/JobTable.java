@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.math.IntMath;
 import custody.api.SinkJob;
+import java.util.function.Predicate;
 import custody.core.Key;
 import custody.core.Store;
 import java.util.ArrayList;
@@ -92,12 +93,14 @@ final class JobTable {
     }
   }
 
-  List<SinkJob> after(String id, int limit) {
+  /** Visits the rows in the order of their ids' UTF-8 bytes, until the visitor returns false. */
+  static void visitAfter(Store store, String id, Predicate<SinkJob> visitor) {
     store.writeHeldBack();
-    var found = new ArrayList<SinkJob>();
-    store.page(
-        Key.of(TABLE), Key.of(TABLE, id), limit, SinkJob.parser(), (_, job) -> found.add(job));
-    return found;
+    store.scan(
+        Key.of(TABLE),
+        Key.of(TABLE, id),
+        SinkJob.parser(),
+        (_, job) -> job.getJob().equals(id) || visitor.test(job));
   }
 
   private void write(Job job) {

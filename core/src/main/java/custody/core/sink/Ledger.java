@@ -46,6 +46,10 @@ public class Ledger {
     history = new History(store);
   }
 
+  Store store() {
+    return store;
+  }
+
   public History history() {
     return history;
   }
@@ -114,8 +118,4 @@ public class Ledger {
     payments.add(payment);
   }
 
-  /** In the order of their ids' UTF-8 bytes. */
-  public List<SinkJob> jobsAfter(String id, int limit) {
-    return jobs.after(id, limit);
-  }
 }

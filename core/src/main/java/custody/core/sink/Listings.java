@@ -1,5 +1,8 @@
 package custody.core.sink;
 
+import custody.lineage.Succession;
+import custody.api.Head;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import custody.api.GetHeadsRequest;
 import custody.api.HeadsReply;
@@ -24,28 +27,18 @@ final class Listings {
     var reply = HeadsReply.newBuilder();
     for (String id : request.getJobsList()) {
       SinkJob job = ledger.job(id);
-      reply.addJobs(job == null ? SinkJob.newBuilder().setJob(id).build() : shown(job, trust));
+      reply.addJobs(job == null ? SinkJob.newBuilder().setJob(id).build() : shown(job, trust.writtenOff()));
     }
     return reply;
   }
 
-  static HeadsReply.Builder heads(Ledger ledger, Trust trust, ListHeadsRequest request) {
-    int limit = Inputs.pageSize(request.getLimit());
-    List<SinkJob> jobs =
-        Lists.transform(
-            ledger.jobsAfter(idOrEmpty("after", request.getAfter()), limit + 1),
-            job -> shown(job, trust));
-    return jobs.size() <= limit
-        ? HeadsReply.newBuilder().addAllJobs(jobs)
-        : HeadsReply.newBuilder()
-            .addAllJobs(jobs.subList(0, limit))
-            .setNext(jobs.get(limit - 1).getJob());
-  }
-
-  private static SinkJob shown(SinkJob job, Trust trust) {
-    return job.hasHead() && trust.isStranded(job.getHead())
-        ? job.toBuilder().setStrandedBy(trust.strandedBy(job.getHead())).build()
-        : job;
+  static SinkJob shown(SinkJob job, Set<String> writtenOff) {
+    Head head = job.getHead();
+    if (writtenOff.isEmpty() || !Succession.involves(head, writtenOff)) {
+      return job;
+    }
+    String lost = writtenOff.contains(head.getZone()) ? head.getZone() : head.getPeer();
+    return job.toBuilder().setStrandedBy(lost).build();
   }
 
   static ListPaymentsReply.Builder payments(Ledger ledger, ListPaymentsRequest request) {
@@ -93,7 +86,7 @@ final class Listings {
     }
   }
 
-  private static String idOrEmpty(String field, String text) {
+  static String idOrEmpty(String field, String text) {
     return text.isEmpty() ? text : Inputs.name(field, text);
   }
 }

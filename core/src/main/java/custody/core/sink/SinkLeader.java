@@ -46,7 +46,7 @@ public final class SinkLeader implements Leader {
     this.state = state;
     this.proposals = new Proposals<>(host);
     this.barriers = new Barriers(host);
-    this.turns = new Turns(host, barriers);
+    this.turns = new Turns(host, barriers, state.ledger().store());
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret);
     this.calendar = new Calendar(host, clocks);
     this.archive = new ArchiveReader(state.ledger(), files, host);
@@ -76,7 +76,8 @@ public final class SinkLeader implements Leader {
       SinkRequests.check(state.shard(), caller, marked);
       Request request = marks.admit(caller, marked);
       if (request.hasListHeads()) {
-        turns.work(caller, request, answer, to -> new HeadPage(state, request.getListHeads(), to));
+        turns.readAside(
+ caller, request, answer, () -> new HeadPage(request.getListHeads(), state.trust().writtenOff())::read);
       } else if (request.hasArchivePayments()) {
         archiver.start(request.getArchivePayments().getBeforeMs(), answer);
       } else if (request.hasListPayments()) {

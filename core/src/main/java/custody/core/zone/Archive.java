@@ -48,6 +48,20 @@ public final class Archive {
     store.holdBack(tree::flush);
   }
 
+  /** The history that a certificate covers, for reading from shared rows. */
+  public Archive(Store rows, Certificate certificate) {
+    this(rows, ZoneRow.newBuilder().setTreeSize(certificate.getSize()).build());
+  }
+
+  /** The roster that signed a certificate which this zone made or keeps. */
+  public @Nullable String rosterOf(Certificate certificate) {
+    StringValue note =
+        store.get(
+            Key.of(Keys.ROSTERS, certificate.getZone(), certificate.getRosterVersion()),
+            StringValue.parser());
+    return note == null ? null : note.getValue();
+  }
+
   public MerkleTree tree() {
     return tree;
   }

@@ -24,7 +24,7 @@ public final class Dates {
   private final Store store;
   private @Nullable DatesRow row;
 
-  Dates(Store store) {
+  public Dates(Store store) {
     this.store = store;
     this.row = store.get(Keys.DATES, DatesRow.parser());
   }

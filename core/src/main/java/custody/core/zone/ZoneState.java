@@ -281,11 +281,7 @@ public final class ZoneState {
 
   /** The roster that signed a certificate which this zone made or keeps. */
   public @Nullable String rosterOf(Certificate certificate) {
-    StringValue note =
-        store.get(
-            Key.of(Keys.ROSTERS, certificate.getZone(), certificate.getRosterVersion()),
-            StringValue.parser());
-    return note == null ? null : note.getValue();
+    return archive.rosterOf(certificate);
   }
 
   /** Whether the zone's first leader has logged its roster. */
@@ -363,7 +359,7 @@ public final class ZoneState {
     return states;
   }
 
-  Store store() {
+  public Store store() {
     return store;
   }
 

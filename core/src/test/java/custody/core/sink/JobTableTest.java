@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import java.util.ArrayList;
 import static custody.core.sink.PayingSink.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +35,9 @@ final class JobTableTest {
       }
     }
     store.writeHeldBack();
-    assertThat(new Ledger(store).jobsAfter("", 1000)).containsExactlyElementsOf(model.values());
+    var stored = new ArrayList<SinkJob>();
+    JobTable.visitAfter(store, "", stored::add);
+    assertThat(stored).containsExactlyElementsOf(model.values());
   }
 
   /** Those of one length all have the same hash code. */

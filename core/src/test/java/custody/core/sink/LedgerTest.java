@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import custody.api.ListHeadsRequest;
+import java.util.Set;
 import static custody.core.sink.PayingSink.hash;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,7 +56,8 @@ final class LedgerTest {
             .setJob("a")
             .setHead(Head.newBuilder().setJob("a").setType(RecordType.SEAL));
     ledger.putJob(sealed.build());
-    assertThat(ledger.jobsAfter("", 10)).containsExactly(sealed.build());
+    var listed = ListHeadsRequest.getDefaultInstance();
+    assertThat(new HeadPage(listed, Set.of()).read(ledger.store()).getListHeads().getJobsList()).containsExactly(sealed.build());
     ledger.putJob(sealed.setLastStep(1).build());
     assertThat(restart().job("a")).isEqualTo(sealed.build());
   }

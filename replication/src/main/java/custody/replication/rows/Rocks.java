@@ -1,5 +1,8 @@
 package custody.replication.rows;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import custody.replication.disk.CorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,6 +70,7 @@ final class Rocks implements AutoCloseable {
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final ReadWriteLock open = new ReentrantReadWriteLock();
+  private final Lock snapshotting = new ReentrantLock(true);
   private final Erasures erasures = new Erasures();
   private final Path directory;
   private final Consumer<CorruptionException> onDamage;
@@ -112,9 +116,48 @@ final class Rocks implements AutoCloseable {
 
   /** Visits the rows from one key up to, but not including, another, until told to stop. */
   void scan(byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
+    scan(null, from, limit, visitor);
+  }
+
+  /** The rows as they were at one moment. */
+  final class View {
+    private final ReadOptions options;
+
+    private View(ReadOptions options) {
+      this.options = options;
+    }
+
+    byte @Nullable [] get(byte[] key) {
+      return Rocks.this.<byte @Nullable []>call(() -> db.get(options, key));
+    }
+
+    void scan(byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
+      Rocks.this.scan(options, from, limit, visitor);
+    }
+  }
+
+  /** One at a time. The view is good until the function returns. */
+  <T> T atSnapshot(Function<View, T> reading) {
+    snapshotting.lock();
+    try {
+      return call(() -> {
+        var snapshot = db.getSnapshot();
+        try (var options = new ReadOptions().setSnapshot(snapshot)) {
+          return reading.apply(new View(options));
+        } finally {
+          db.releaseSnapshot(snapshot);
+        }
+      });
+    } finally {
+      snapshotting.unlock();
+    }
+  }
+
+  private void scan(
+      @Nullable ReadOptions like, byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
     run(() -> {
       try (var bound = limit == null ? null : new Slice(limit);
-          var options = new ReadOptions();
+          var options = like == null ? new ReadOptions() : new ReadOptions(like);
           var rows =
               db.newIterator(bound == null ? options : options.setIterateUpperBound(bound))) {
         rows.seek(from);
@@ -167,7 +210,10 @@ final class Rocks implements AutoCloseable {
 
   /** Rewrites the files that may hold values which have been deleted from those tables. */
   void purge() {
-    for (Erasures.Span span : erasures.take()) {
+    var spans = erasures.take();
+    // A snapshot from before those deletions would keep their values, so this waits for its end.
+    var _ = atSnapshot(_ -> true);
+    for (Erasures.Span span : spans) {
       run(() ->
           db.compactRange(db.getDefaultColumnFamily(), span.first(), span.last(), rewriteAll));
     }

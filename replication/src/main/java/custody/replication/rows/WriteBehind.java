@@ -1,5 +1,7 @@
 package custody.replication.rows;
 
+import java.util.function.Function;
+import custody.replication.RowReader;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -47,6 +49,7 @@ public final class WriteBehind implements Database {
   private final Snapshot.Builder applied;
   private final List<Runnable> heldBack = new ArrayList<>();
   private boolean applying;
+  private long handedOverIndex;
 
   WriteBehind(Rocks rocks, Executor writer) {
     this.rocks = rocks;
@@ -90,6 +93,39 @@ public final class WriteBehind implements Database {
       batch.join();
       rocks.flush();
     };
+  }
+
+  @Override
+  public RowReader.@Nullable Shared share() {
+    checkState(!applying, "an earlier entry failed half way");
+    if (handedOverIndex != appliedIndex()) {
+      if (!written.isDone()) {
+        return null;
+      }
+      handOver();
+    }
+    CompletableFuture<?> batch = written;
+    return new RowReader.Shared() {
+      @Override
+      public <T> T read(Function<RowReader, T> reading) {
+        batch.join();
+        return rocks.atSnapshot(view -> reading.apply(new Stored(view)));
+      }
+    };
+  }
+
+  private record Stored(Rocks.View rocks) implements RowReader {
+    @Override
+    public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
+      byte[] row = rocks.get(key.toByteArray());
+      return row == null ? null : parse(row, parser);
+    }
+
+    @Override
+    public <V extends MessageLite> void scan(
+        ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+      rocks.scan(start(prefix, from), firstKeyAfter(prefix.toByteArray()), parsing(parser, visitor));
+    }
   }
 
   @Override
@@ -137,15 +173,14 @@ public final class WriteBehind implements Database {
   @Override
   public <V extends MessageLite> void scan(
       ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
-    byte[] common = prefix.toByteArray();
-    byte[] start = higher(higher(common, from.toByteArray()), FIRST_KEY);
-    byte[] limit = firstKeyAfter(common);
+    byte[] start = start(prefix, from);
+    byte[] limit = firstKeyAfter(prefix.toByteArray());
     var merge =
         new Merge(
             Iterators.mergeSorted(
                 List.of(fresh.keysFrom(start, limit), writing.keysFrom(start, limit)),
                 Arrays::compareUnsigned),
-            (key, row) -> visitor.test(ByteString.copyFrom(key), parse(row, parser)));
+            parsing(parser, visitor));
     rocks.scan(start, limit, merge::visitStored);
     merge.visitRecentThrough(null);
   }
@@ -197,6 +232,7 @@ public final class WriteBehind implements Database {
     writeHeldBack();
     written.join();
     forgetWritten();
+    handedOverIndex = appliedIndex();
     Overlay batch = fresh;
     byte[] snapshot = applied.build().toByteArray();
     fresh = writing;
@@ -222,6 +258,15 @@ public final class WriteBehind implements Database {
   private void checkWritable(ByteString key) {
     checkState(applying, "rows change only while an entry is applied");
     checkArgument(!key.isEmpty() && key.byteAt(0) != 0, "a key must begin with a non-zero byte");
+  }
+
+  private static <V extends MessageLite> BiPredicate<byte[], byte[]> parsing(
+      Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+    return (key, row) -> visitor.test(ByteString.copyFrom(key), parse(row, parser));
+  }
+
+  private static byte[] start(ByteString prefix, ByteString from) {
+    return higher(higher(prefix.toByteArray(), from.toByteArray()), FIRST_KEY);
   }
 
   private static byte[] higher(byte[] a, byte[] b) {

@@ -1,5 +1,9 @@
 package custody.replication.rows;
 
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.FutureTask;
+import java.util.ArrayDeque;
+import custody.replication.RowReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +25,41 @@ class WriteBehindTest {
   private static final byte[] ALPHABET = {1, 0x7f, (byte) 0x80, (byte) 0xff};
 
   private final Random random = new Random(1);
+
+  @Test
+  void anotherThreadSeesAllThatWasAppliedAndTheLoopNeverWaits(@TempDir Path directory)
+      throws Exception {
+    var batches = new ArrayDeque<Runnable>();
+    var count = new AtomicInteger();
+    try (var store = new RowStore(directory, 1 << 20)) {
+      WriteBehind rows = store.view(batches::add);
+      rows.holdBack(() -> rows.put(ByteString.copyFromUtf8("k"), Int32Value.of(count.get())));
+      rows.apply(LogRecord.newBuilder().setIndex(1).build(), count::incrementAndGet);
+      RowReader.Shared shared = requireNonNull(rows.share());
+      var read =
+          new FutureTask<>(() -> shared.read(WriteBehindTest::valueOfK));
+      Thread.startVirtualThread(read);
+      rows.apply(LogRecord.newBuilder().setIndex(2).build(), count::incrementAndGet);
+      assertThat(rows.share()).isNull();
+
+      batches.remove().run();
+      assertThat(read.get()).isEqualTo(Int32Value.of(1));
+      assertThat(rows.share()).isNotNull();
+      assertThat(rows.share()).isNotNull();
+      assertThat(batches).hasSize(1);
+      Int32Value whileABatchIsWritten =
+          shared.read(still -> {
+            batches.remove().run();
+            return valueOfK(still);
+          });
+      assertThat(whileABatchIsWritten).isEqualTo(Int32Value.of(1));
+      assertThat(shared.read(WriteBehindTest::valueOfK)).isEqualTo(Int32Value.of(2));
+    }
+  }
+
+  private static Int32Value valueOfK(RowReader rows) {
+    return requireNonNull(rows.get(ByteString.copyFromUtf8("k"), Int32Value.parser()));
+  }
 
   @Test
   void behavesLikeASortedMapAndRestartsAtItsLastFlush(@TempDir Path directory) throws IOException {

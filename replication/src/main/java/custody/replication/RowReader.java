@@ -1,0 +1,26 @@
+package custody.replication;
+
+import java.util.function.Function;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads sorted rows. */
+public interface RowReader {
+  /** Rows that any thread may read. */
+  interface Shared {
+    /** The rows stand still, between two entries, until the function returns. */
+    <T> T read(Function<RowReader, T> reading);
+  }
+
+  <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);
+
+  /**
+   * Visits in order the rows whose key has the prefix and is not below {@code from}, until the
+   * visitor returns false.
+   */
+  <V extends MessageLite> void scan(
+      ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor);
+}
