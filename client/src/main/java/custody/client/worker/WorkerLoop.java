@@ -157,7 +157,7 @@ final class WorkerLoop {
       statusAtMs = nowMs + STATUS_EVERY_MS;
       federation.refresh();
     }
-    output.ready().forEach(ready -> Starts.log(ready.job(), ready.epoch()));
+    Starts.log(output.ready());
     unsent.addAll(output.toZone());
     while (!unsent.isEmpty() && zone.send(unsent.element())) {
       logFailures(unsent.remove());

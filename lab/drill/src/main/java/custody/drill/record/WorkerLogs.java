@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Reads what {@link Starts} wrote in the logs of a drill's workers. */
 public final class WorkerLogs {
-  private static final Pattern START = Pattern.compile("Job (.+) may step in epoch (\\d+)");
+  private static final Pattern START = Pattern.compile("\\t(\\d+) ([^\\t]+)");
 
   private WorkerLogs() {}
 
@@ -51,10 +51,10 @@ public final class WorkerLogs {
 
   private static void read(JsonObject entry, BiConsumer<String, Started> action) {
     Matcher start = START.matcher(entry.get("message").getAsString());
-    if (start.matches()) {
+    while (start.find()) {
       long timeUs = MICROS.between(Instant.EPOCH, Instant.parse(entry.get("time").getAsString()));
-      long epoch = Long.parseLong(start.group(2));
-      action.accept(start.group(1), Started.newBuilder().setEpoch(epoch).setTimeUs(timeUs).build());
+      long epoch = Long.parseLong(start.group(1));
+      action.accept(start.group(2), Started.newBuilder().setEpoch(epoch).setTimeUs(timeUs).build());
     }
   }
 }

@@ -219,8 +219,8 @@ final class Story {
   }
 
   private static String logLine(long epoch, long atMs) {
-    return "{\"time\":\"%s\",\"logger\":\"%s\",\"message\":\"Job %s may step in epoch %d\"}"
-        .formatted(Instant.ofEpochMilli(ms(atMs)), Starts.class.getName(), JOB, epoch);
+    return "{\"time\":\"%s\",\"logger\":\"%s\",\"message\":\"These epochs of jobs may step:\\t%d %s\"}"
+        .formatted(Instant.ofEpochMilli(ms(atMs)), Starts.class.getName(), epoch, JOB);
   }
 
   private Stream<Event.Builder> events() {
