@@ -1,5 +1,7 @@
 package custody.client.worker;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,22 +18,47 @@ final class Alarms {
    */
   static final long WIDE_SLOT_MS = 250;
 
-  private final TreeMap<Long, Set<Run>> slots = new TreeMap<>();
+  /** A list, and not a set, so that a sleep allocates nothing that lasts. */
+  static final class Slot {
+    private final long dueMs;
+    private final List<Run> runs = new ArrayList<>();
+
+    private Slot(long dueMs) {
+      this.dueMs = dueMs;
+    }
+  }
+
+  private final TreeMap<Long, Slot> slots = new TreeMap<>();
 
   void set(Run run, long nowMs, long waitMs) {
     long slotMs = waitMs >= 100 * WIDE_SLOT_MS ? WIDE_SLOT_MS : SLOT_MS;
-    run.alarmMs = Math.ceilDiv(nowMs + waitMs, slotMs) * slotMs;
-    slots.computeIfAbsent(run.alarmMs, _ -> new LinkedHashSet<>()).add(run);
+    Slot slot = slots.computeIfAbsent(Math.ceilDiv(nowMs + waitMs, slotMs) * slotMs, Slot::new);
+    run.alarm = slot;
+    run.alarmIndex = slot.runs.size();
+    slot.runs.add(run);
   }
 
   void cancel(Run run) {
-    slots.computeIfPresent(
-        run.alarmMs, (_, runs) -> runs.remove(run) && runs.isEmpty() ? null : runs);
+    Slot slot = run.alarm;
+    if (slot == null) {
+      return;
+    }
+    run.alarm = null;
+    Run last = slot.runs.removeLast();
+    if (run.alarmIndex < slot.runs.size()) {
+      last.alarmIndex = run.alarmIndex;
+      slot.runs.set(run.alarmIndex, last);
+    } else if (slot.runs.isEmpty()) {
+      slots.remove(slot.dueMs);
+    }
   }
 
   void ring(long nowMs, Consumer<Run> wake) {
     while (nextMs() <= nowMs) {
-      slots.pollFirstEntry().getValue().forEach(wake);
+      for (Run run : slots.pollFirstEntry().getValue().runs) {
+        run.alarm = null;
+        wake.accept(run);
+      }
     }
   }
 

@@ -16,7 +16,7 @@ final class Checkpoints {
   private long creditedMs;
 
   void onConfirmed(Run run) {
-    if (run.step - run.checkpointedStep >= EVERY_STEPS && !run.receipt.isEmpty()) {
+    if (run.step - run.checkpointedStep >= EVERY_STEPS && run.receipt.size() > 0) {
       due.add(run);
     }
   }

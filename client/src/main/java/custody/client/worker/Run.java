@@ -37,17 +37,17 @@ final class Run {
    * The state after {@link #step} steps, all confirmed by the sink. It never passes a job's final
    * step, so whoever is handed it replays that step and learns that the job is over.
    */
-  ByteString state;
+  final KeptBytes state = new KeptBytes();
 
   long step;
 
   /** The sink's receipt for that state, if it gave this run one, and the time that it covers. */
-  ByteString receipt = ByteString.EMPTY;
+  final KeptBytes receipt = new KeptBytes();
 
   long dueMs;
 
-  /** The delay after {@link #step}, if this run computed it. */
-  OptionalLong delayMs = OptionalLong.empty();
+  /** The delay after {@link #step}, if this run computed it, and otherwise negative. */
+  long delayMs = -1;
 
   long checkpointedStep;
 
@@ -90,8 +90,10 @@ final class Run {
   /** Whether it has caught up with the ledger since its Start. */
   boolean ready;
 
-  /** The slot that {@link Alarms} last put it in. */
-  long alarmMs;
+  /** The slot that {@link Alarms} has it in, if any, and its place there. */
+  Alarms.@Nullable Slot alarm;
+
+  int alarmIndex;
 
   String problem = "";
   String publicProblem = "";
@@ -103,7 +105,7 @@ final class Run {
     this.epoch = start.getEpoch();
     this.opening = start.getOpening();
     this.salt = start.getSalt();
-    this.state = start.getState();
+    this.state.set(start.getState());
     this.step = start.getStep();
     this.checkpointedStep = step;
     this.lastStep = start.getLastStep();
@@ -122,8 +124,8 @@ final class Run {
 
   /** With no receipt there is no state to offer: the zone keeps to the one that it stored. */
   JobReport.Builder reportWithState(JobReport.Event event) {
-    return receipt.isEmpty()
+    return receipt.size() == 0
         ? report(event)
-        : report(event).setState(state).setStep(step).setDueMs(dueMs).setReceipt(receipt);
+        : report(event).setState(state.get()).setStep(step).setDueMs(dueMs).setReceipt(receipt.get());
   }
 }

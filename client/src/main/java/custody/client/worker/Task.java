@@ -32,7 +32,7 @@ public final class Task {
   final boolean newcomer;
 
   private final Room room;
-  private final ByteString fromState;
+  final ByteString fromState;
   private final long fromStep;
   private final long toStep;
   private final boolean writesEachStep;
@@ -41,7 +41,7 @@ public final class Task {
   private final OptionalLong previousDelayMs;
 
   Task(Run run, Room room) {
-    this(run, room, run.state, run.step);
+    this(run, room, run.state.get(), run.step);
   }
 
   /** The run does not change while it has a task, but for being dropped. */
@@ -55,7 +55,7 @@ public final class Task {
     this.writesEachStep = run.comparesEachStep;
     this.computesTwice = !run.hasPaid && toStep > run.lastStep;
     this.triesNextStep = run.onTrial && toStep == run.lastStep;
-    this.previousDelayMs = toStep > run.lastStep ? run.delayMs : OptionalLong.empty();
+    this.previousDelayMs = toStep > run.lastStep && run.delayMs >= 0 ? OptionalLong.of(run.delayMs) : OptionalLong.empty();
   }
 
   public String job() {

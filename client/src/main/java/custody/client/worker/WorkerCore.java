@@ -370,11 +370,11 @@ public final class WorkerCore {
     }
     if (!write.getFinishes()) {
       room.resize(run, Footprint.of(state.size()));
-      run.state = state;
+      run.state.set(state);
       run.step = write.getStep();
-      run.receipt = written.getReceipt();
+      run.receipt.set(written.getReceipt());
       run.dueMs = written.getDueMs();
-      run.delayMs = OptionalLong.of(write.getDelayMs());
+      run.delayMs = write.getDelayMs();
       checkpoints.onConfirmed(run);
       goOn(run, written.getWaitMs(), nowMs);
     } else if (write.getStep() < run.lastStep) {
@@ -499,7 +499,7 @@ public final class WorkerCore {
     failedJobs -= run.phase == Phase.FAILED ? 1 : 0;
     run.phase = Phase.DROPPED;
     // A window or a batch may refer to it for a while yet.
-    run.state = ByteString.EMPTY;
+    run.state.set(ByteString.EMPTY);
   }
 
   private SinkWrites sinkOf(Run run) {

@@ -14,8 +14,8 @@ class AlarmsTest {
     var alarms = new Alarms();
     var run = new Run(Start.getDefaultInstance(), "kind", 0);
     var cancelled = new Run(Start.getDefaultInstance(), "kind", 0);
-    alarms.set(run, 0, dueMs);
     alarms.set(cancelled, 0, dueMs);
+    alarms.set(run, 0, dueMs);
     alarms.cancel(cancelled);
 
     var woken = new ArrayList<Run>();
