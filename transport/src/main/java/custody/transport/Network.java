@@ -53,6 +53,11 @@ public final class Network {
     LOOPS.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly(100, MILLISECONDS);
   }
 
+  /** One of the process's network threads. */
+  public static EventLoop sharedLoop() {
+    return LOOPS.next();
+  }
+
   /** A thread that can run sockets. The caller shuts it down. */
   public static EventLoop newLoop(String name) {
     return loops(1, name).next();

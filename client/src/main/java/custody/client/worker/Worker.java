@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import custody.transport.Network;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Caller;
 import custody.transport.Credentials;
@@ -61,7 +62,7 @@ public final class Worker implements AutoCloseable {
     }
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     LOG.info("Worker {} of {} runs {}", id, caller.site(), kinds.keySet());
-    var dialer = new Dialer(credentials, directory, config.route());
+    var dialer = new Dialer(credentials, directory, config.route(), Network.sharedLoop());
     return new Worker(id, caller.site(), new WorkerLoop(id, kinds, dialer, config));
   }
 

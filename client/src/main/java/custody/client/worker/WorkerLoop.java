@@ -1,5 +1,10 @@
 package custody.client.worker;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -29,7 +34,10 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The thread that owns a {@link WorkerCore}, and joins it to its streams, steps and clock. */
+/**
+ * Joins a {@link WorkerCore} to its streams, steps and clock. It runs on the thread of its sockets,
+ * since waking another costs more than answering a Stop.
+ */
 final class WorkerLoop {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final long RETRY_FULL_STREAM_MS = 2;
@@ -40,7 +48,9 @@ final class WorkerLoop {
   private static final long LEAVING_PATIENCE_MS = 1500;
 
   private final long startNanos = System.nanoTime();
-  private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean turnIsDue = new AtomicBoolean();
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final Map<String, StepRunner> runners = new HashMap<>();
   private final WorkerCore core;
   private final Dialer dialer;
@@ -52,19 +62,22 @@ final class WorkerLoop {
   private final Queue<WorkerReport> unsent = new ArrayDeque<>();
 
   private volatile WorkerStatus status;
+  private @Nullable Future<?> alarm;
+  private long alarmMs;
   private long statusAtMs;
   private long warnAtMs;
 
   /** Once it is leaving: when it stops waiting for the zone. */
   private long endAtMs = Long.MAX_VALUE;
 
+  /** The dialer must have just one thread. */
   WorkerLoop(String id, Map<String, Job> jobs, Dialer dialer, WorkerConfig config) {
     this.core = new WorkerCore(id, jobs.keySet(), dialer.directory().shards(), config.roomBytes());
     this.status = core.status(0);
     this.dialer = dialer;
     this.federation = new FederationWatch(config.federationFile(), dialer.directory(), _ -> true);
     jobs.forEach((kind, job) ->
-        runners.put(kind, new StepRunner(job, config.stepTimeout(), () -> inbox.add(() -> {}))));
+        runners.put(kind, new StepRunner(job, config.stepTimeout(), this::wake)));
     String site = dialer.credentials().caller().site();
     var fromZone = new Post<>(site, core::onZoneConnected, this::onOrders, this::onZoneLost);
     zone =
@@ -86,6 +99,7 @@ final class WorkerLoop {
     return new LeaderStream<>(dialer, site, SessionGrpc.getOpenMethod(), config.timing(), post);
   }
 
+  /** Returns once the worker has ended. */
   void run() {
     var streams = new ArrayList<LeaderStream<?, ?>>(shards);
     streams.addFirst(zone);
@@ -94,11 +108,8 @@ final class WorkerLoop {
         stream.keepStandbys(true);
         stream.start();
       }
-      while (!core.isDismissed() && nowMs() < endAtMs) {
-        takeInputs(Math.min(carryOut(), endAtMs));
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      wake();
+      ended.join();
     } catch (RuntimeException | Error e) {
       LOG.error("The worker broke down", e);
       throw e;
@@ -111,7 +122,7 @@ final class WorkerLoop {
 
   /** Hands its jobs back, if it can, and ends. May be called on any thread. */
   void end() {
-    inbox.add(() -> {
+    post(() -> {
       runners.values().forEach(StepRunner::findExits);
       core.leave();
       endAtMs = nowMs() + (core.status(nowMs()).reachesZone() ? LEAVING_PATIENCE_MS : 0);
@@ -123,13 +134,48 @@ final class WorkerLoop {
     return status;
   }
 
-  private void takeInputs(long untilMs) throws InterruptedException {
-    Runnable first = inbox.poll(untilMs - nowMs(), MILLISECONDS);
-    if (first != null) {
-      var inputs = new ArrayList<Runnable>();
-      inputs.add(first);
-      inbox.drainTo(inputs);
-      inputs.forEach(Runnable::run);
+  private void post(Runnable input) {
+    inbox.add(input);
+    wake();
+  }
+
+  private void wake() {
+    if (turnIsDue.compareAndSet(false, true)) {
+      dialer.scheduler().execute(this::turn);
+    }
+  }
+
+  private void turn() {
+    turnIsDue.set(false);
+    if (ended.isDone()) {
+      return;
+    }
+    try {
+      takeInputs();
+      if (core.isDismissed() || nowMs() >= endAtMs) {
+        ended.complete(true);
+      } else {
+        wakeAt(Math.min(carryOut(), endAtMs));
+      }
+    } catch (RuntimeException | Error e) {
+      ended.completeExceptionally(e);
+    }
+  }
+
+  /** An earlier alarm is left to ring: most turns then need not touch the timer. */
+  private void wakeAt(long timeMs) {
+    if (alarm == null || alarm.isDone() || timeMs < alarmMs) {
+      if (alarm != null) {
+        alarm.cancel(false);
+      }
+      alarmMs = timeMs;
+      alarm = dialer.scheduler().schedule(this::wake, timeMs - nowMs(), MILLISECONDS);
+    }
+  }
+
+  private void takeInputs() {
+    for (Runnable input = inbox.poll(); input != null; input = inbox.poll()) {
+      input.run();
     }
     long nowMs = nowMs();
     runners.values().forEach(runner -> runner.collect(computed -> onComputed(computed, nowMs)));
@@ -207,7 +253,7 @@ final class WorkerLoop {
     return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
-  /** Carries one stream's events from its network thread to the loop. */
+  /** Keeps one stream's events for the next turn. */
   private final class Post<I> implements LeaderStream.Handler<I> {
     private final String site;
     private final Runnable connected;
@@ -226,22 +272,22 @@ final class WorkerLoop {
     public void onConnected() {
       LOG.info("Connected to {}", site);
       logged.clear();
-      inbox.add(connected);
+      post(connected);
     }
 
     @Override
     public void onMessage(I received) {
-      inbox.add(() -> message.accept(received));
+      post(() -> message.accept(received));
     }
 
     @Override
     public void onDisconnected() {
-      inbox.add(disconnected);
+      post(disconnected);
     }
 
     @Override
     public void onAttemptFailed(String address, Status status) {
-      inbox.add(federation::refresh);
+      post(federation::refresh);
       if (logged.put(address, status.getCode()) != status.getCode()) {
         String cause = status.getCause() == null ? "" : ": " + status.getCause().getMessage();
         LOG.info("No stream to {} at {}: {}{}", site, address, status.getDescription(), cause);
