@@ -1,7 +1,7 @@
 package custody.core;
 
-import java.util.function.Supplier;
 import custody.core.log.Entry;
+import java.util.function.Supplier;
 
 /** What a leader needs from the process that runs it. Nothing here calls back before returning. */
 public interface Host {

@@ -56,7 +56,10 @@ public final class MemoryStore implements Store {
 
       @Override
       public <V extends MessageLite> void scan(
-          ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+          ByteString prefix,
+          ByteString from,
+          Parser<V> parser,
+          BiPredicate<ByteString, V> visitor) {
         MemoryStore.this.scan(prefix, from, parser, visitor);
       }
     }.share();

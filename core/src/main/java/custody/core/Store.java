@@ -1,14 +1,14 @@
 package custody.core;
 
-import custody.api.Reply;
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import custody.api.Reply;
 import java.util.ArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sorted rows. Only applying an entry changes them. */

@@ -2,8 +2,6 @@ package custody.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

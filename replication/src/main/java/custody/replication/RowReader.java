@@ -1,10 +1,10 @@
 package custody.replication;
 
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads sorted rows. */

@@ -1,9 +1,5 @@
 package custody.server;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
@@ -15,7 +11,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One term in which this replica leads, with the calls that it is serving. Used on the loop. */
 final class Reign implements Host, Loop.Chores {
@@ -131,11 +131,12 @@ final class Reign implements Host, Loop.Chores {
   @SuppressWarnings("FutureReturnValueIgnored") // The loop gets its outcome.
   public void aside(Supplier<Runnable> work) {
     var done = CompletableFuture.supplyAsync(work, READER);
-    done.whenComplete((_, _) -> loop.execute(() -> {
-      if (!over) {
-        done.join().run();
-      }
-    }));
+    done.whenComplete((_, _) ->
+        loop.execute(() -> {
+          if (!over) {
+            done.join().run();
+          }
+        }));
   }
 
   @Override

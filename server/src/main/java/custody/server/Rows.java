@@ -1,12 +1,12 @@
 package custody.server;
 
-import custody.replication.RowReader;
-import custody.core.ReadOnlyStore;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import custody.core.ReadOnlyStore;
 import custody.core.Store;
 import custody.replication.Database;
+import custody.replication.RowReader;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,10 @@ record Rows(Database database) implements Store {
 
       @Override
       public <V extends MessageLite> void scan(
-          ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
+          ByteString prefix,
+          ByteString from,
+          Parser<V> parser,
+          BiPredicate<ByteString, V> visitor) {
         stored.scan(prefix, from, parser, visitor);
       }
     };

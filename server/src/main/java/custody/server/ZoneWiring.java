@@ -1,6 +1,5 @@
 package custody.server;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.Member;
@@ -19,6 +18,7 @@ import custody.transport.Directory;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

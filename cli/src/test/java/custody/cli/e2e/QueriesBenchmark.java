@@ -29,8 +29,9 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * Measures what reads and big states add to small moves between z01 and z02, on real
- * processes whose jobs pay once a minute. The arguments are the numbers of zones, jobs, runs and moves a second.
+ * Measures what reads and big states add to small moves between z01 and z02, on real processes
+ * whose jobs pay once a minute. The arguments are the numbers of zones, jobs, runs and moves a
+ * second.
  */
 final class QueriesBenchmark {
   private static final int ROVERS = 50;

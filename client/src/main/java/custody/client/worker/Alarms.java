@@ -2,8 +2,6 @@ package custody.client.worker;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 

@@ -3,7 +3,6 @@ package custody.client.worker;
 import com.google.protobuf.ByteString;
 import custody.api.JobReport;
 import custody.api.Start;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +125,10 @@ final class Run {
   JobReport.Builder reportWithState(JobReport.Event event) {
     return receipt.size() == 0
         ? report(event)
-        : report(event).setState(state.get()).setStep(step).setDueMs(dueMs).setReceipt(receipt.get());
+        : report(event)
+            .setState(state.get())
+            .setStep(step)
+            .setDueMs(dueMs)
+            .setReceipt(receipt.get());
   }
 }

@@ -42,7 +42,8 @@ final class StepWindow {
 
   @SuppressWarnings("ReferenceEquality") // A state that a step hands on takes no more memory.
   void onStepped(Run run, Computed.Stepped stepped) {
-    long held = STEP_BYTES + (stepped.state() == stepped.task().fromState ? 0 : stepped.state().size());
+    long held =
+        STEP_BYTES + (stepped.state() == stepped.task().fromState ? 0 : stepped.state().size());
     for (Write write : stepped.writes()) {
       held += write.getSerializedSize();
     }

@@ -55,7 +55,10 @@ public final class Task {
     this.writesEachStep = run.comparesEachStep;
     this.computesTwice = !run.hasPaid && toStep > run.lastStep;
     this.triesNextStep = run.onTrial && toStep == run.lastStep;
-    this.previousDelayMs = toStep > run.lastStep && run.delayMs >= 0 ? OptionalLong.of(run.delayMs) : OptionalLong.empty();
+    this.previousDelayMs =
+        toStep > run.lastStep && run.delayMs >= 0
+            ? OptionalLong.of(run.delayMs)
+            : OptionalLong.empty();
   }
 
   public String job() {

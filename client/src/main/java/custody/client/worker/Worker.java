@@ -1,12 +1,12 @@
 package custody.client.worker;
 
-import custody.transport.Network;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Caller;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
+import custody.transport.Network;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.HexFormat;

@@ -1,10 +1,5 @@
 package custody.client.worker;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -27,10 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,8 +74,8 @@ final class WorkerLoop {
     this.status = core.status(0);
     this.dialer = dialer;
     this.federation = new FederationWatch(config.federationFile(), dialer.directory(), _ -> true);
-    jobs.forEach((kind, job) ->
-        runners.put(kind, new StepRunner(job, config.stepTimeout(), this::wake)));
+    jobs.forEach(
+        (kind, job) -> runners.put(kind, new StepRunner(job, config.stepTimeout(), this::wake)));
     String site = dialer.credentials().caller().site();
     var fromZone = new Post<>(site, core::onZoneConnected, this::onOrders, this::onZoneLost);
     zone =

@@ -32,6 +32,20 @@ class WorkerLimitsTest {
               }));
 
   @Test
+  void aStepThatFindsNoThreadIsOverdueUntilItFindsOne() {
+    bench.create("j");
+    for (int second = 0; second < 20; second++) {
+      bench.core.onComputed(new Computed.Stalled(bench.tasks.removeFirst(), 0), bench.nowMs);
+      bench.skip(Stalls.RETRY_MS);
+    }
+    assertThat(bench.core.status(bench.nowMs).overdueMs()).isEqualTo(20 * Stalls.RETRY_MS);
+
+    bench.runFor(0);
+    assertThat(bench.sink.lastStep("j")).isOne();
+    assertThat(bench.core.status(bench.nowMs).overdueMs()).isZero();
+  }
+
+  @Test
   void statesGrowOnlyAsFarAsThereIsRoomAndTheRestWaitUnpaid() {
     var small = new Bench(new ScriptedJob(Counter.KIND, (_, _) -> asleep(BIG)), 10 << 20);
     List<String> jobs = IntStream.range(0, 15).mapToObj(i -> "job-" + i).toList();

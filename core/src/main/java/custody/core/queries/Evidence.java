@@ -1,9 +1,5 @@
 package custody.core.queries;
 
-import custody.core.zone.Dates;
-import custody.core.zone.Archive;
-import java.util.function.Function;
-import custody.core.Store;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.Certificate;
@@ -12,11 +8,13 @@ import custody.api.GetConsistencyRequest;
 import custody.api.ListRecordsRequest;
 import custody.api.RecordsReply;
 import custody.api.Reply;
-import custody.core.Answer;
 import custody.core.Inputs;
+import custody.core.Store;
 import custody.core.rows.Place;
+import custody.core.zone.Archive;
+import custody.core.zone.Dates;
 import custody.core.zone.ZoneState;
-import java.util.ArrayList;
+import java.util.function.Function;
 
 /** Gives auditors and peers the zone's tree: its leaves in order, and proof that it only grows. */
 record Evidence(ZoneState state) {

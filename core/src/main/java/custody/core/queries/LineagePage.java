@@ -1,12 +1,5 @@
 package custody.core.queries;
 
-import java.util.LinkedHashSet;
-import custody.core.rows.JobRow;
-import custody.core.zone.Jobs;
-import custody.core.zone.History;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import custody.core.Store;
 import static com.google.common.collect.Comparators.max;
 
 import com.google.protobuf.ByteString;
@@ -15,20 +8,16 @@ import custody.api.GetRecordsRequest;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Span;
-import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
+import custody.core.Store;
+import custody.core.rows.JobRow;
 import custody.core.rows.Place;
-import custody.core.rows.Transfer;
 import custody.core.zone.Archive;
-import custody.core.zone.ZoneState;
-import java.util.ArrayList;
+import custody.core.zone.History;
+import custody.core.zone.Jobs;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One page of what the zone has of some jobs' lineages. */
@@ -66,7 +55,8 @@ final class LineagePage {
           if (page.isFull()) {
             return at;
           }
-          row.getTransfersList().forEach(it -> page.add(Place.newBuilder().setIndex(it.getLeaf()).build()));
+          row.getTransfersList()
+              .forEach(it -> page.add(Place.newBuilder().setIndex(it.getLeaf()).build()));
           at = readOn(id, row, at, page, rows);
         }
         after = ByteString.EMPTY;
@@ -83,15 +73,16 @@ final class LineagePage {
       String id, JobRow row, ByteString after, ProvenRecords page, Store rows) {
     Span epochs = request.getEpochsOrDefault(id, EVERY_EPOCH);
     ByteString more =
-        new History(rows).episodes(
-            id,
- row,
-            max(after, History.beforeEpoch(id, epochs.getFirst()), KEY_ORDER),
-            Math.clamp(epochs.getEnd() - epochs.getFirst(), 2, EPISODES_AT_ONCE),
-            episode ->
-                episode.getRecordsList().stream()
-                    .filter(place -> request.getWithCopies() || place.getCopy() == 0)
-                    .forEach(page::add));
+        new History(rows)
+            .episodes(
+                id,
+                row,
+                max(after, History.beforeEpoch(id, epochs.getFirst()), KEY_ORDER),
+                Math.clamp(epochs.getEnd() - epochs.getFirst(), 2, EPISODES_AT_ONCE),
+                episode ->
+                    episode.getRecordsList().stream()
+                        .filter(place -> request.getWithCopies() || place.getCopy() == 0)
+                        .forEach(page::add));
     return more == null || KEY_ORDER.compare(more, History.beforeEpoch(id, epochs.getEnd())) > 0
         ? null
         : more;

@@ -1,6 +1,5 @@
 package custody.core.queries;
 
-import java.util.stream.Stream;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.Limits;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A page of records with their proofs, and the rosters that it takes to check them. */
 final class ProvenRecords {

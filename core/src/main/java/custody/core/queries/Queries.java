@@ -18,7 +18,6 @@ import custody.core.queries.Turns.Line;
 import custody.core.zone.Drains;
 import custody.core.zone.ZoneState;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -98,16 +97,25 @@ public final class Queries {
               line,
               bytes,
               answer,
-              (by, to) -> turns.addAside(line, to, new LineagePage(request.getGetRecords(), by)::read));
+              (by, to) ->
+                  turns.addAside(line, to, new LineagePage(request.getGetRecords(), by)::read));
       case LIST_RECORDS ->
           certified(
-              line, bytes, answer, (by, to) -> turns.addAside(line, to, evidence.list(request.getListRecords(), by)));
+              line,
+              bytes,
+              answer,
+              (by, to) -> turns.addAside(line, to, evidence.list(request.getListRecords(), by)));
       case GET_CONSISTENCY ->
           certified(
               line,
               bytes,
               answer,
-              (by, to) -> turns.add(line, to, Work.answering(to, () -> evidence.consistency(request.getGetConsistency(), by))));
+              (by, to) ->
+                  turns.add(
+                      line,
+                      to,
+                      Work.answering(
+                          to, () -> evidence.consistency(request.getGetConsistency(), by))));
       case PREVIEW_DRAIN -> {
         DrainPlan plan = request.getPreviewDrain().getPlan();
         Previews.check(plan);
@@ -170,7 +178,6 @@ public final class Queries {
         line,
         bytes,
         answer,
-        to ->
-            leader.whenCertified(by -> to.attempt(() -> next.accept(by, to))));
+        to -> leader.whenCertified(by -> to.attempt(() -> next.accept(by, to))));
   }
 }

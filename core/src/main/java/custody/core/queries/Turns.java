@@ -1,6 +1,5 @@
 package custody.core.queries;
 
-import custody.core.Store;
 import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
@@ -10,10 +9,7 @@ import custody.core.Barriers;
 import custody.core.Host;
 import custody.core.Inputs;
 import custody.core.Refused;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Queue;
-import java.util.SequencedMap;
+import custody.core.Store;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -75,7 +71,10 @@ public final class Turns {
 
   /** Answers a query on another thread, so it may touch nothing but the rows that it is given. */
   public void readAside(
-      Caller caller, Request request, Answer answer, Supplier<Function<Store, Reply.Builder>> read) {
+      Caller caller,
+      Request request,
+      Answer answer,
+      Supplier<Function<Store, Reply.Builder>> read) {
     var line = new Line(caller, request.getCallCase());
     admit(line, request.getSerializedSize(), answer, to -> addAside(line, to, read.get()));
   }

@@ -1,15 +1,14 @@
 package custody.core.sink;
 
-import custody.api.SinkJob;
-import java.util.function.Predicate;
-import java.util.Set;
-import custody.core.Store;
 import custody.api.HeadsReply;
 import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.Reply;
-import custody.core.Answer;
+import custody.api.SinkJob;
+import custody.core.Store;
 import custody.core.queries.Work;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** One page of a shard's heads. It can be long, since an audit waits a round trip for each. */
 record HeadPage(ListHeadsRequest request, Set<String> writtenOff) {

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.math.IntMath;
 import custody.api.SinkJob;
-import java.util.function.Predicate;
 import custody.core.Key;
 import custody.core.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

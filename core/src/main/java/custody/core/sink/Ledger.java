@@ -117,5 +117,4 @@ public class Ledger {
   public void addPayment(Payment payment) {
     payments.add(payment);
   }
-
 }

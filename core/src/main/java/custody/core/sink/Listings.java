@@ -1,12 +1,8 @@
 package custody.core.sink;
 
-import custody.lineage.Succession;
-import custody.api.Head;
-import java.util.Set;
-import com.google.common.collect.Lists;
 import custody.api.GetHeadsRequest;
+import custody.api.Head;
 import custody.api.HeadsReply;
-import custody.api.ListHeadsRequest;
 import custody.api.ListPaymentsReply;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
@@ -14,7 +10,8 @@ import custody.api.SinkJob;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.Trust;
-import java.util.List;
+import custody.lineage.Succession;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Answers the calls that read a ledger, a page at a time. */
@@ -27,7 +24,8 @@ final class Listings {
     var reply = HeadsReply.newBuilder();
     for (String id : request.getJobsList()) {
       SinkJob job = ledger.job(id);
-      reply.addJobs(job == null ? SinkJob.newBuilder().setJob(id).build() : shown(job, trust.writtenOff()));
+      reply.addJobs(
+          job == null ? SinkJob.newBuilder().setJob(id).build() : shown(job, trust.writtenOff()));
     }
     return reply;
   }

@@ -77,7 +77,10 @@ public final class SinkLeader implements Leader {
       Request request = marks.admit(caller, marked);
       if (request.hasListHeads()) {
         turns.readAside(
- caller, request, answer, () -> new HeadPage(request.getListHeads(), state.trust().writtenOff())::read);
+            caller,
+            request,
+            answer,
+            () -> new HeadPage(request.getListHeads(), state.trust().writtenOff())::read);
       } else if (request.hasArchivePayments()) {
         archiver.start(request.getArchivePayments().getBeforeMs(), answer);
       } else if (request.hasListPayments()) {

@@ -1,6 +1,5 @@
 package custody.core.zone;
 
-import com.google.protobuf.StringValue;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Certificate;

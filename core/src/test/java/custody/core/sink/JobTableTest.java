@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import java.util.ArrayList;
 import static custody.core.sink.PayingSink.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import custody.api.Head;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.core.MemoryStore;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;

@@ -1,7 +1,5 @@
 package custody.core.sink;
 
-import custody.api.ListHeadsRequest;
-import java.util.Set;
 import static custody.core.sink.PayingSink.hash;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UInt64Value;
 import custody.api.Head;
+import custody.api.ListHeadsRequest;
 import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.SinkInfo;
@@ -17,6 +16,7 @@ import custody.core.Key;
 import custody.core.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,7 +57,8 @@ final class LedgerTest {
             .setHead(Head.newBuilder().setJob("a").setType(RecordType.SEAL));
     ledger.putJob(sealed.build());
     var listed = ListHeadsRequest.getDefaultInstance();
-    assertThat(new HeadPage(listed, Set.of()).read(ledger.store()).getListHeads().getJobsList()).containsExactly(sealed.build());
+    assertThat(new HeadPage(listed, Set.of()).read(ledger.store()).getListHeads().getJobsList())
+        .containsExactly(sealed.build());
     ledger.putJob(sealed.setLastStep(1).build());
     assertThat(restart().job("a")).isEqualTo(sealed.build());
   }

@@ -1,8 +1,5 @@
 package custody.replication.rows;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.util.function.Function;
 import custody.replication.disk.CorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,11 +8,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -154,7 +154,10 @@ final class Rocks implements AutoCloseable {
   }
 
   private void scan(
-      @Nullable ReadOptions like, byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
+      @Nullable ReadOptions like,
+      byte[] from,
+      byte @Nullable [] limit,
+      BiPredicate<byte[], byte[]> visitor) {
     run(() -> {
       try (var bound = limit == null ? null : new Slice(limit);
           var options = like == null ? new ReadOptions() : new ReadOptions(like);

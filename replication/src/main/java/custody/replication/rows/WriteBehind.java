@@ -1,7 +1,5 @@
 package custody.replication.rows;
 
-import java.util.function.Function;
-import custody.replication.RowReader;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -12,6 +10,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import custody.replication.Database;
+import custody.replication.RowReader;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Snapshot;
 import java.nio.ByteBuffer;
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +124,8 @@ public final class WriteBehind implements Database {
     @Override
     public <V extends MessageLite> void scan(
         ByteString prefix, ByteString from, Parser<V> parser, BiPredicate<ByteString, V> visitor) {
-      rocks.scan(start(prefix, from), firstKeyAfter(prefix.toByteArray()), parsing(parser, visitor));
+      rocks.scan(
+          start(prefix, from), firstKeyAfter(prefix.toByteArray()), parsing(parser, visitor));
     }
   }
 

@@ -1,22 +1,22 @@
 package custody.replication.rows;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.FutureTask;
-import java.util.ArrayDeque;
-import custody.replication.RowReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
+import custody.replication.RowReader;
 import custody.replication.proto.LogRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,8 +36,7 @@ class WriteBehindTest {
       rows.holdBack(() -> rows.put(ByteString.copyFromUtf8("k"), Int32Value.of(count.get())));
       rows.apply(LogRecord.newBuilder().setIndex(1).build(), count::incrementAndGet);
       RowReader.Shared shared = requireNonNull(rows.share());
-      var read =
-          new FutureTask<>(() -> shared.read(WriteBehindTest::valueOfK));
+      var read = new FutureTask<>(() -> shared.read(WriteBehindTest::valueOfK));
       Thread.startVirtualThread(read);
       rows.apply(LogRecord.newBuilder().setIndex(2).build(), count::incrementAndGet);
       assertThat(rows.share()).isNull();
