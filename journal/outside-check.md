@@ -117,9 +117,34 @@ All of these passed at d27f02e:
 - Scenes that went on after the run was cut short changed jobs while the evidence was read, and honest answers
   looked false. The client now sends nothing more.
 
+## Clocks
+
+**Problem.** On separate machines, with 1% loss, eight power cuts and a partition, five checks failed only because one leader's clock was 301 ms ahead of the
+client's. Many checks compare a site's time with the client's, or with another site's.
+
+| Option | Verdict |
+| --- | --- |
+| A tolerance on every comparison | It would have to exceed 301 ms, which is most of a move. A payment after "done" would pass |
+| Offsets worked out from the record | They matched that run. But a real fault, such as every "done" coming 100 ms early, would be taken for an offset |
+| A probe job, dated by the leader | It needs no new field, but takes a commit, and misses a leader that lasts a second |
+| **Ask each replica** | `/healthz` gives its role, term and clock. Chosen |
+
+The client asks each replica ten times a second. A replica's offset is the middle of what its quickest answers allow, as in NTP. Terms say whose
+clock dated a record: nobody else leads while a majority is still seen in the leader's term. So a time is known to 1 ms, except just as a leader changes, when it may be
+either replica's. Only those records get the benefit of the doubt, and `CLOCKS_ARE_KNOWN` fails if they are over a tenth. With one clock nothing is measured, and nothing is allowed.
+
+`--skew` now sets each replica's clock apart too, and no longer tells the checks by how much, so it tests the measurement.
+
+| Tried | Result |
+| --- | --- |
+| Three machines, with clocks set 301 ms ahead and 200 behind, and 48 replicas killed, stopped or paused | Passed. It read offsets of 291 and -205 ms, which include the machines' own. 213 of 14,545 records were dated less closely than 10 ms |
+| That record, with the offsets removed | Eight checks fail, 5,380 times |
+| That record, with every "done" heard 10 ms sooner | `DONE_MOVE_IS_KEPT` fails 602 times, so it is still strict |
+| `--skew` on 8 busy cores, with offsets from nearby readings only | A fifth of the records were loose, since no answer was quick. Readings from the whole run now count, less 100 ppm of drift, unless they contradict each other: 37 of 6,616 |
+
+The same pass added checks that a refusal is final, that a drain's feed and `job list` miss nothing, that a restored sink halts, and that no payment is seen early by the
+client's own clock. An upgrade now stops half way while the scenes and faults are played.
+
 ## Not covered
 
-Losing unsynced writes, full disks, PostgreSQL, lying quorums, more than three zones, the erasing of
-old state, imports and the console.
-Its checks compare times, and so need clocks that agree. On separate machines, with 1% loss, eight power cuts and a partition, five checks failed as recorded. One leader's clock was 301 ms
-ahead of the client's. Offsets worked out from the record alone matched those that we measured, and with them taken off nothing failed. The check should measure them itself.
+Full disks, zones without room, PostgreSQL, lying quorums, more than three zones, imports and the console. Unsynced writes are lost only on separate machines.

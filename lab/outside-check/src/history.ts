@@ -8,7 +8,7 @@ import type {
   Reply,
   SinkJob,
 } from './api.js';
-import type { Skews } from './cluster/clocks.js';
+import type { Stint } from './checks/time.js';
 
 export interface Plan {
   jobs: number;
@@ -60,6 +60,9 @@ export type Tried =
   | 'DIFFERING_REPLAY_PAYS_NOTHING'
   | 'ILL_LEADER_HANDS_OVER'
   | 'BLOCKED_UDP_FALLS_BACK'
+  | 'RESTORED_SINK_HALTS'
+  | 'LOSSY_LINK_CARRIES_ON'
+  | 'LIST_SHOWS_EACH_JOB_ONCE'
   | 'NO_SEAL_TO_AN_UNFIT_ZONE'
   | 'SUSPENDED_IS_NOT_AWAITED'
   | 'STATE_IS_ERASED'
@@ -106,8 +109,8 @@ export interface Evidence {
   held: JobInfo[];
   ledger: Listed<Payment>[];
   exported: string;
-  /** The lines of `custody lineage departures` for one zone, and of `where` for one time. */
-  departures: { zone: string; lines: string };
+  /** The lines of `custody lineage departures` for one zone, in all and in a period, and of `where` for one time. */
+  departures: { zone: string; from: number; until: number; lines: string }[];
   whereabouts: { at: number; jobs: string[]; lines: string };
 }
 
@@ -117,7 +120,10 @@ export interface History extends Evidence {
   calls: Call[];
   faults: Fault[];
   trials: Trial[];
-  skewsMs: Skews;
+  /** Empty if every process had the client's clock. */
+  stints: Stint[];
+  /** By process, how far ahead `--skew` set its clock. */
+  skewsMs: Record<string, number>;
   /** What each process wrote, line by line. */
   logLines: string[];
   /** Processes that ended by themselves, and waits that never ended. */

@@ -15,7 +15,7 @@ const USAGE = `Usage: lab/outside-check/run [OPTION]...
   --rate N      Moves a second during the faults (40)
   --shards N    How many shards the sink has (1: it is not divided)
   --peak N      First judge N s of 30,000 moves a minute. Needs a quiet machine, and 2,000 jobs
-  --skew LIB    Set two zones' clocks 23 hours apart, with this libfaketime.so.1
+  --skew LIB    Set zones' clocks 23 hours apart and replicas' 0.5 s, with this libfaketime.so.1
   --patient     Also wait for a replica's suspension and a state's erasure: five minutes more
   --custody CMD The custody command (this checkout's)
   --from CMD    Start with this other build's command, and upgrade under load

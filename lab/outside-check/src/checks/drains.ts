@@ -1,7 +1,8 @@
 import { ZONES } from '../cluster/cluster.js';
 import { ruleAgainst } from '../load/operator.js';
-import { must } from '../util.js';
+import { groupBy, must } from '../util.js';
 import { closures, mayBeClosed, mayForbid } from './rules.js';
+import type { Period } from './time.js';
 import { byTrials } from './trials.js';
 import { type Check, type Link, quote, rewrite, show, type View } from './view.js';
 
@@ -28,16 +29,17 @@ function drains(view: View) {
     const end = ends.find(({ site, asked }) => site === drain.site && asked.id === drain.id);
     const reason = end?.answer.drain?.plan?.reason;
     // An eviction that left jobs behind starts again, so only its first run is judged.
-    const { left, endedMs } = end?.answer.drain ?? {};
-    const until = left && drain.id?.startsWith('policy-') ? must(endedMs) : Infinity;
+    const { left, startedMs = 0, endedMs = 0 } = end?.answer.drain ?? {};
+    const [started, ended] = [startedMs, endedMs].map((ms) => view.when(drain.site, ms));
+    const until = left && drain.id?.startsWith('policy-') ? ended.to : Infinity;
     return {
       ...drain,
       to: drain.to ?? ZONES.filter((zone) => zone !== drain.site),
-      end: end && { ...end.answer, ...must(end.answer.drain) },
+      end: end && { ...end.answer, ...must(end.answer.drain), started, ended },
       seals: view
         .ofType('SEAL')
         .filter(
-          (seal) => seal.zone === drain.site && seal.reason === reason && seal.timeMs <= until,
+          (seal) => seal.zone === drain.site && seal.reason === reason && seal.at.from <= until,
         ),
     };
   });
@@ -46,12 +48,26 @@ function drains(view: View) {
 const finished = (view: View) =>
   drains(view).flatMap(({ end, ...drain }) => (end?.state === 'FINISHED' ? { ...drain, end } : []));
 
-/** The zone that answers for a job at a time. A sealed job is its sender's until it is admitted. */
-function keeperAt(chain: Link[], time: number): string | undefined {
-  const last = chain.filter((link) => link.timeMs <= time).at(-1);
-  if (last?.type === 'RETIRE') return undefined;
-  return last?.type === 'ABORT' ? last.peer : last?.zone;
+/** Whether a zone surely answered for a job then. A sealed job is its sender's until it is admitted. */
+function keeps(zone: string, chain: Link[], { from, to }: Period): boolean {
+  const last = chain.filter(({ at }) => at.to <= from).at(-1);
+  const maybe = chain.filter(({ at }) => from < at.to && at.from <= to);
+  return [last, ...maybe].every(
+    (link) => link?.type !== 'RETIRE' && (link?.type === 'ABORT' ? link.peer : link?.zone) === zone,
+  );
 }
+
+const asMove = ({ job, to, epoch }: { job: string; to: string; epoch: number }) =>
+  `${job} ${to} ${epoch}`;
+
+const movesOf = (view: View, seals: Link[]) =>
+  seals
+    .filter((seal) => view.after(seal)?.type === 'ADMIT')
+    .map(({ job, peer, epoch }) => asMove({ job, to: peer, epoch: epoch + 1 }));
+
+/** For doctors: the drains that moved jobs, and left none. */
+const fruitful = (view: View) =>
+  finished(view).filter(({ end, seals }) => seals.length && !end.left);
 
 /** A drain judges a silent zone by what it last heard, which is from before any faults between them. */
 function lastHeard(view: View, zones: string[], time: number): number {
@@ -69,7 +85,6 @@ function lastHeard(view: View, zones: string[], time: number): number {
 export const draining: Check[] = [
   {
     name: 'DRAIN_MOVES_OR_NAMES',
-    staged: true,
     *run(view) {
       for (const { site, id, end } of drains(view))
         if (!end) yield `drain ${id} of ${site} never ended`;
@@ -81,12 +96,11 @@ export const draining: Check[] = [
         }
         const named = new Set(end.leftJobs.filter(({ reason }) => reason).map(({ job }) => job));
         for (const [job, chain] of view.chains) {
-          if (end.next || !takes(job) || named.has(job) || keeperAt(chain, end.endedMs) !== site)
-            continue;
+          if (end.next || !takes(job) || named.has(job) || !keeps(site, chain, end.ended)) continue;
           const cameLater =
-            keeperAt(chain, sentAt - 1) !== site ||
+            !keeps(site, chain, { from: sentAt - 1, to: sentAt - 1 }) ||
             chain.some(
-              ({ type, timeMs }) => type === 'ADMIT' && sentAt <= timeMs && timeMs <= end.endedMs,
+              ({ type, at }) => type === 'ADMIT' && sentAt <= at.to && at.from <= end.ended.to,
             );
           if (keepsOut || !cameLater)
             yield `drain ${id} of ${site} finished, neither moving nor naming ${job}`;
@@ -94,8 +108,10 @@ export const draining: Check[] = [
       }
     },
     doctor(view) {
-      const { end, seals } = must(finished(view).find(({ id }) => id === 'held'));
-      must(end.drain).endedMs = seals[0].timeMs;
+      for (const { site, end, seals } of fruitful(view)) {
+        const lastAdmit = Math.max(...seals.map((seal) => must(view.endOf(seal)).at.from));
+        must(end.drain).endedMs = view.shown(site, 'before', lastAdmit);
+      }
     },
   },
   {
@@ -103,10 +119,10 @@ export const draining: Check[] = [
     staged: true,
     *run(view) {
       for (const { site, id, to, sentAt, end } of finished(view)) {
-        if (end.endedMs - sentAt >= PATIENCE_MS) continue;
+        if (end.ended.to - sentAt >= PATIENCE_MS) continue;
         for (const left of end.leftJobs) {
           const isBlocked = (zone: string) => {
-            const period = { from: lastHeard(view, [site, zone], sentAt), to: end.endedMs };
+            const period = { from: lastHeard(view, [site, zone], sentAt), to: end.ended.to };
             return (
               mayForbid(view, view.colourOf(left.job), site, zone, period) ||
               mayBeClosed(view, zone, period)
@@ -117,13 +133,12 @@ export const draining: Check[] = [
       }
     },
     doctor(view) {
-      const { end, seals } = must(finished(view).find(({ id }) => id === 'held'));
-      end.leftJobs.push({ job: seals[0].job, reason: 'tired', ruleFailed: false });
+      for (const { end, seals } of fruitful(view))
+        end.leftJobs.push({ job: seals[0].job, reason: 'tired', ruleFailed: false });
     },
   },
   {
     name: 'DRAIN_KEEPS_TO_ITS_PLAN',
-    staged: true,
     *run(view) {
       for (const { site, id, to, takes, end, seals } of drains(view)) {
         if (!end) continue;
@@ -134,24 +149,24 @@ export const draining: Check[] = [
           orders.find(({ answer }) => answer.state === 'PAUSED')?.answeredAt ?? Infinity;
         const resumed = orders.find(({ asked }) => asked.state === 'RUNNING')?.sentAt ?? Infinity;
         const ended =
-          orders.find(({ asked }) => asked.state === 'CANCELLED')?.answeredAt ?? end.endedMs;
+          orders.find(({ asked }) => asked.state === 'CANCELLED')?.answeredAt ?? end.ended.to;
         for (const seal of seals) {
           if (!takes(seal.job) || !to.includes(seal.peer))
             yield `${id} had no business with ${show(seal)}`;
-          if (paused < seal.timeMs && seal.timeMs < resumed)
+          if (paused < seal.at.from && seal.at.to < resumed)
             yield `${id} was paused at ${show(seal)}`;
-          if (ended < seal.timeMs) yield `${id} had ended before ${show(seal)}`;
+          if (ended < seal.at.from) yield `${id} had ended before ${show(seal)}`;
         }
         // No order lowers a pace, so the last is the highest. A second's worth may go at once.
-        const allowed = (must(end.plan).perMinute * (ended - end.startedMs + 1000)) / 60_000;
+        const allowed = (must(end.plan).perMinute * (ended - end.started.from + 1000)) / 60_000;
         const jobs = new Set(seals.map(({ job }) => job)).size;
         if (allowed && jobs > allowed + 1)
           yield `${id} sealed ${jobs} jobs in the time for ${allowed}`;
       }
     },
     doctor(view) {
-      const { seals } = must(drains(view).find(({ end }) => end?.state === 'CANCELLED'));
-      rewrite(seals[0], { timeMs: view.history.at });
+      const { site, end, seals } = fruitful(view)[0];
+      rewrite(seals[0], { timeMs: view.shown(site, 'after', end.ended.to) });
     },
   },
   {
@@ -161,12 +176,8 @@ export const draining: Check[] = [
       for (const { id, seals } of finished(view)) {
         const own = pages.filter(({ asked }) => asked.id === id);
         if (own.at(-1)?.answer.nextMoved !== 0) continue;
-        const listed = own
-          .flatMap(({ answer }) => answer.movedJobs)
-          .map(({ job, to, epoch }) => `${job} ${to} ${epoch}`);
-        const made = seals
-          .filter((seal) => view.after(seal)?.type === 'ADMIT')
-          .map(({ job, peer, epoch }) => `${job} ${peer} ${epoch + 1}`);
+        const listed = own.flatMap(({ answer }) => answer.movedJobs).map(asMove);
+        const made = movesOf(view, seals);
         if (listed.sort().join() !== made.sort().join())
           yield `drain ${id} lists [${listed}], and made [${made}]`;
       }
@@ -178,18 +189,34 @@ export const draining: Check[] = [
     },
   },
   {
+    name: 'DRAIN_FEED_MISSES_NOTHING',
+    *run(view) {
+      const feeds = groupBy(view.answered('watchDrain'), ({ asked }) => must(asked.id));
+      for (const { id = '', end, seals } of finished(view)) {
+        const feed = feeds.get(id)?.flatMap(({ answer }) => answer.done.map(asMove));
+        if (!feed) continue;
+        const made = movesOf(view, seals);
+        if (feed.sort().join() !== made.sort().join() || feed.length !== end.moved)
+          yield `drain ${id} counted ${end.moved}, fed [${feed}], and made [${made}]`;
+      }
+    },
+    doctor(view) {
+      must(view.answered('watchDrain').find(({ answer }) => answer.done.length)).answer.done.pop();
+    },
+  },
+  {
     name: 'CLOSED_ZONE_TAKES_NOTHING',
     *run(view) {
       for (const { site, from, to } of closures(view)) {
         const arrivals = [...view.ofType('ADMIT'), ...view.ofType('CREATE')];
         yield* arrivals
-          .filter(({ zone, timeMs }) => zone === site && from < timeMs && timeMs < to)
+          .filter(({ zone, at }) => zone === site && from < at.from && at.to < to)
           .map(show);
       }
     },
     doctor(view) {
       const { site, from } = closures(view)[0];
-      rewrite(view.ofType('ADMIT')[0], { zone: site, timeMs: from + 1 });
+      rewrite(view.ofType('ADMIT')[0], { zone: site, timeMs: view.shown(site, 'after', from) });
     },
   },
   byTrials('DRAIN_TAKES_ORDERS'),

@@ -15,7 +15,7 @@ import {
 function shownBy(view: View, { site, answer, answeredAt }: Answered<'getJob'>) {
   const own = view
     .chain(answer.job)
-    .filter((link) => link.zone === site && link.timeMs <= answeredAt);
+    .filter((link) => link.zone === site && link.at.from <= answeredAt);
   const seals = own.filter((link) => link.type === 'SEAL' && link.peer === answer.destination);
   switch (answer.status) {
     case 'WAITING':
@@ -88,7 +88,7 @@ export const durable: Check[] = [
           seal.requestedBy.startsWith(`${as}/`);
         const asAnswered =
           end?.type === (answer.outcome === 'DONE' ? 'ADMIT' : 'RETURN') &&
-          end.timeMs <= call.answeredAt &&
+          end.at.from <= call.answeredAt &&
           answer.epoch >= end.epoch &&
           view.opening(asked.job, answer.epoch)?.zone === answer.zone;
         if (!asAsked || !asAnswered) yield quote(call);
@@ -112,7 +112,7 @@ export const durable: Check[] = [
           if (read.site === split && from < read.sentAt && read.answeredAt < to) yield quote(read);
         }
         for (const move of view.moves('DONE', 'RETURNED')) {
-          const sealedAt = view.sealOf(move.asked)?.timeMs ?? 0;
+          const sealedAt = view.sealOf(move.asked)?.at.from ?? 0;
           const isNeeded = [move.site, move.asked.to, view.homeOf(move.asked.job)].includes(split);
           if (isNeeded && from < sealedAt && move.answeredAt < to)
             yield `while ${split} was split: ${quote(move)}`;
@@ -124,7 +124,9 @@ export const durable: Check[] = [
         view.answered('move').find(({ asked }) => asked.job === 'past-split-z02-0'),
       );
       move.answeredAt = splits(view)[0].to - 1;
-      rewrite(view.sealOf(move.asked), { timeMs: move.answeredAt });
+      rewrite(view.sealOf(move.asked), {
+        timeMs: view.shown(move.site, 'after', splits(view)[0].from),
+      });
     },
   },
   {
@@ -176,17 +178,12 @@ export const durable: Check[] = [
   {
     name: 'REFUSED_MOVE_IS_TRUE',
     *run(view) {
-      const copies = groupBy(view.answered('move'), (call) => must(call.asked.requestId));
-      for (const call of view.answered('move')) {
+      for (const call of view.requests) {
         const { site, asked, answer, answeredAt } = call;
         if (answer.outcome === 'DONE' || answer.outcome === 'RETURNED') continue;
-        const seal = view.sealOf(asked);
-        // A refusal is not logged, so another copy of the request may still seal after it.
-        const repeated =
-          must(copies.get(must(asked.requestId))).length > 1 || call.resentAt > call.sentAt + 1;
-        if (seal && (!repeated || seal.timeMs < call.resentAt)) yield `yet sealed: ${quote(call)}`;
+        if (view.sealOf(asked)) yield `yet sealed: ${quote(call)}`;
         const opening = view.opening(asked.job, asked.epoch);
-        const ended = (view.after(opening)?.timeMs ?? Infinity) <= answeredAt;
+        const ended = (view.after(opening)?.at.from ?? Infinity) <= answeredAt;
         const untrue: Record<string, boolean> = {
           EPOCH_NOT_HELD: opening?.zone === site && !ended,
           RETIRED: view.chain(asked.job).at(-1)?.type !== 'RETIRE',
@@ -203,9 +200,22 @@ export const durable: Check[] = [
       }
     },
     doctor(view) {
-      const { answer, answeredAt } = view.moves('DONE')[0];
-      const again = { ...view.moves('DONE')[0], resentAt: answeredAt + 1 };
-      view.history.calls.push({ ...again, answer: { ...answer, outcome: 'EPOCH_NOT_HELD' } });
+      for (const { answer } of view.moves('DONE')) answer.outcome = 'EPOCH_NOT_HELD';
+    },
+  },
+  {
+    name: 'REPEAT_HEARS_FIRST_OUTCOME',
+    *run(view) {
+      for (const [first, ...repeats] of view.copies) {
+        const other = repeats.find(({ answer }) => answer.outcome !== first.answer.outcome);
+        if (other) yield `${quote(first)} and ${quote(other)}`;
+      }
+    },
+    doctor(view) {
+      const isRefused = ({ answer }: Answered<'move'>) =>
+        !['DONE', 'RETURNED'].includes(answer.outcome);
+      must(view.copies.find(([first, second]) => second && isRefused(first)))[1].answer.outcome =
+        'DONE';
     },
   },
   {

@@ -157,29 +157,29 @@ export const lineage: Check[] = [
     name: 'HISTORY_IS_TOLD_TRULY',
     *run(view) {
       const { departures, whereabouts } = view.history;
-      const told = jsonLines<Record<string, unknown>>(departures.lines).map(
-        ({ job, epoch, to, outcome, requested_by, reason }) =>
-          quote([job, epoch, to, outcome, requested_by, reason]),
-      );
-      const due = view
-        .ofType('SEAL')
-        .filter(({ zone }) => zone === departures.zone)
-        .map((seal) => {
-          const outcome = view.after(seal)?.type === 'ADMIT' ? 'ADMITTED' : 'ABORTED';
-          return quote([seal.job, seal.epoch, seal.peer, outcome, seal.requestedBy, seal.reason]);
-        });
-      if (told.length !== due.length)
-        yield `${told.length} departures are listed, of ${due.length}`;
-      const listed = new Set(told);
-      yield* due.filter((line) => !listed.has(line)).map((line) => `not listed: ${line}`);
+      for (const { zone, from, until, lines } of departures) {
+        const told = jsonLines<Record<string, unknown>>(lines).map(
+          ({ job, epoch, to, outcome, requested_by, reason }) =>
+            quote([job, epoch, to, outcome, requested_by, reason]),
+        );
+        const due = view
+          .ofType('SEAL')
+          .filter((seal) => seal.zone === zone && from <= seal.timeMs && seal.timeMs < until)
+          .map((seal) => {
+            const outcome = view.after(seal)?.type === 'ADMIT' ? 'ADMITTED' : 'ABORTED';
+            return quote([seal.job, seal.epoch, seal.peer, outcome, seal.requestedBy, seal.reason]);
+          });
+        if (told.length !== due.length)
+          yield `${told.length} departures are listed, of ${due.length}`;
+        const listed = new Set(told);
+        yield* due.filter((line) => !listed.has(line)).map((line) => `not listed: ${line}`);
+      }
 
       const places = jsonLines<Record<string, string>>(whereabouts.lines);
       for (const job of whereabouts.jobs) {
         const place = places.find((line) => line.job === job);
         const chain = view.chain(job);
-        const later = chain.findIndex(
-          ({ timeMs, zone, skewsMs }) => timeMs + (skewsMs[zone] ?? 0) > whereabouts.at,
-        );
+        const later = chain.findIndex(({ timeMs }) => timeMs > whereabouts.at);
         const last = (later < 0 ? chain : chain.slice(0, later)).at(-1);
         const state = last ? (STATE_AFTER[last.type] ?? 'HELD') : 'NOT_CREATED';
         const zone = last?.type === 'ABORT' ? last.peer : (last?.zone ?? '');
@@ -188,7 +188,7 @@ export const lineage: Check[] = [
       }
     },
     doctor({ history: { departures } }) {
-      departures.lines = departures.lines.replace('ADMITTED', 'ABORTED');
+      departures[1].lines = departures[1].lines.replace('ADMITTED', 'ABORTED');
     },
   },
   {

@@ -41,6 +41,7 @@ export const oneRunner: Check[] = [
   byTrials('ONLY_THE_NEXT_STEP_PAYS'),
   byTrials('SINK_JUDGES_EACH_WRITE'),
   byTrials('DIFFERING_REPLAY_PAYS_NOTHING'),
+  byTrials('RESTORED_SINK_HALTS'),
   {
     name: 'NEVER_EARLY',
     *run(view) {
@@ -54,6 +55,23 @@ export const oneRunner: Check[] = [
     doctor(view) {
       const last = lastPayment(view);
       last.timeMs = must(view.payments.get(last.job))[0].timeMs + (last.step - 1) * STEP_MS - 1;
+    },
+  },
+  {
+    // The check above takes the sink's word for the time. This one uses the client's clock alone.
+    name: 'NEVER_SEEN_EARLY',
+    *run(view) {
+      const creates = groupBy(view.answered('createJob'), ({ asked }) => must(asked.job));
+      for (const { answer, answeredAt } of view.answered('listPayments')) {
+        for (const payment of answer.payments) {
+          const [{ asked, sentAt }] = must(creates.get(payment.job));
+          const isEarly = answeredAt < sentAt + (payment.step - 1) * STEP_MS;
+          if (isEarly && asked.kind !== 'paid-by-the-check') yield quote(payment);
+        }
+      }
+    },
+    doctor(view) {
+      for (const read of view.answered('listPayments')) read.answeredAt -= STEP_MS;
     },
   },
   {
@@ -149,7 +167,7 @@ export const oneRunner: Check[] = [
       for (const call of [...view.moves('DONE', 'RETURNED'), ...retired]) {
         const ended = 'epoch' in call.asked ? Number(call.asked.epoch) : Infinity;
         const paid = view.payments.get(must(call.asked.job)) ?? [];
-        const late = paid.find((p) => p.epoch <= ended && p.timeMs > call.answeredAt);
+        const late = paid.find((p) => p.epoch <= ended && view.paidAt(p).from > call.answeredAt);
         if (late) yield `${quote(late)} after ${quote(call)}`;
       }
     },
@@ -158,7 +176,7 @@ export const oneRunner: Check[] = [
       Object.assign(lastPayment(view), {
         job: asked.job,
         epoch: asked.epoch,
-        timeMs: answeredAt + 1,
+        timeMs: view.shown(view.homeOf(asked.job), 'after', answeredAt),
       });
     },
   },

@@ -4,7 +4,7 @@ import { ruleAgainst } from '../load/operator.js';
 import { must } from '../util.js';
 import { mayBeClosed, mayForbid } from './rules.js';
 import { byTrials } from './trials.js';
-import { type Answered, type Check, quote, rewrite, show, type View } from './view.js';
+import { type Check, quote, rewrite, show, type View } from './view.js';
 
 const RULES = { CREATE: ['stay'], SEAL: ['leave'], ADMIT: ['enter', 'stay'] } as const;
 
@@ -12,22 +12,6 @@ const policiesOf = (view: View, zone: string) =>
   view.answered('setPolicy').filter(({ site }) => site === zone);
 
 const periodOf = ({ sentAt, answeredAt = Infinity }: Call) => ({ from: sentAt, to: answeredAt });
-
-/** A copy that is sent while its request is unanswered shares that attempt, and so its outcome. */
-const firstAttempt = (view: View, copy: Answered<'move'>) =>
-  view
-    .moves(copy.answer.outcome)
-    .find(
-      ({ site, asked, sentAt, answeredAt }) =>
-        site === copy.site &&
-        asked.requestId === copy.asked.requestId &&
-        asked.job === copy.asked.job &&
-        asked.epoch === copy.asked.epoch &&
-        asked.to === copy.asked.to &&
-        Math.abs(answeredAt - copy.answeredAt) <= 50 &&
-        sentAt <= copy.sentAt &&
-        copy.sentAt < answeredAt,
-    ) ?? copy;
 
 /** Whether the manual gives a cause for refusing this well-formed call. */
 function mayBeRefused(view: View, call: Call): boolean {
@@ -40,7 +24,9 @@ function mayBeRefused(view: View, call: Call): boolean {
       .answered('getDrain')
       .some(
         ({ asked, answer: { drain } }) =>
-          asked.id === id && drain?.state === 'FINISHED' && drain.endedMs <= to,
+          asked.id === id &&
+          drain?.state === 'FINISHED' &&
+          view.when(call.site, drain.endedMs).from <= to,
       );
   }
   if (call.name !== 'createJob') return false;
@@ -70,7 +56,7 @@ export const operating: Check[] = [
           }
           const newer = sets.find(
             ({ answer, answeredAt }) =>
-              answeredAt < link.timeMs && must(answer.policy).version > link.policyVersion,
+              answeredAt < link.at.from && must(answer.policy).version > link.policyVersion,
           );
           if (newer) yield `${show(link)} ignores ${quote(newer)}`;
         }
@@ -90,13 +76,14 @@ export const operating: Check[] = [
   {
     name: 'ONLY_A_RULE_FORBIDS',
     *run(view) {
-      for (const move of view.moves('FORBIDDEN', 'DESTINATION_CLOSED')) {
+      for (const move of view.requests) {
         const {
           site,
           asked: { job = '', to = '' },
           answer,
         } = move;
-        const period = { from: firstAttempt(view, move).sentAt, to: move.answeredAt };
+        if (answer.outcome !== 'FORBIDDEN' && answer.outcome !== 'DESTINATION_CLOSED') continue;
+        const period = periodOf(move);
         const hasCause =
           answer.outcome === 'FORBIDDEN'
             ? mayForbid(view, view.colourOf(job), site, to, period)
@@ -141,17 +128,34 @@ export const operating: Check[] = [
   byTrials('NO_SEAL_TO_AN_UNFIT_ZONE'),
   byTrials('ILL_LEADER_HANDS_OVER'),
   byTrials('BLOCKED_UDP_FALLS_BACK'),
+  byTrials('LOSSY_LINK_CARRIES_ON'),
+  byTrials('LIST_SHOWS_EACH_JOB_ONCE'),
   byTrials('WORKER_IS_REPLACED'),
   byTrials('LOST_REPLICA_IS_REPLACED'),
   byTrials('NO_REPLICA_IS_LOCKED_OUT'),
   byTrials('WRITTEN_OFF_JOB_NEVER_PAYS'),
   byTrials('FAILING_JOB_IS_CONTAINED'),
   {
+    name: 'LOGS_NAME_THE_CALLER',
+    staged: true,
+    *run(view) {
+      const { logLines, plan } = view.history;
+      for (const call of plan.borrowed ? [] : view.answered('startDrain')) {
+        const id = must(call.asked.plan?.id);
+        if (!logLines.some((line) => line.includes(id) && line.includes(call.as)))
+          yield quote(call);
+      }
+    },
+    doctor({ history }) {
+      history.logLines = history.logLines.map((line) => line.replaceAll('operator', ''));
+    },
+  },
+  {
     name: 'LOGS_ARE_JSON',
     staged: true,
     run: ({ history }) => history.logLines.filter((line) => !isLogEntry(line)),
     doctor({ history }) {
-      history.logLines.push('{"level":"info"}');
+      history.logLines[0] = history.logLines[0].replace('"time"', '"when"');
     },
   },
 ];

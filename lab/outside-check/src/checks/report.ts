@@ -1,5 +1,6 @@
 import type { History } from '../history.js';
 import { groupBy } from '../util.js';
+import { clocksAreKnown, describeClocks } from './clocks.js';
 import { draining } from './drains.js';
 import { durable } from './durable.js';
 import { lineage } from './lineage.js';
@@ -10,11 +11,14 @@ import { ofEachShard, ofSeveralShards } from './shards.js';
 import { byTrials } from './trials.js';
 import { type Check, View } from './view.js';
 
+const UNTESTED = 'NOT TESTED: this run gave it nothing to judge';
+
 /** Prints each check's result, and says whether all passed. */
 export function report(history: History): boolean {
   const view = new View(history);
   const copy = copier(history);
   const promises = {
+    clocks: history.stints.length ? [clocksAreKnown] : [],
     1: oneRunner,
     2: durable,
     3: lineage,
@@ -35,12 +39,12 @@ export function report(history: History): boolean {
   for (const [promise, checks] of Object.entries(promises)) {
     for (const check of checks) {
       const found = violations(check, view);
-      if (!found.length && check.staged && history.plan.borrowed) continue;
       const result = found.length
         ? `BROKEN ${found.length} times`
         : canFail(check, copy())
           ? 'held'
-          : 'NOT TESTED: this run gave it nothing to judge';
+          : UNTESTED;
+      if (check.staged && history.plan.borrowed && result === UNTESTED) continue;
       console.log(`${promise.padEnd(7)} ${check.name.padEnd(30)} ${result}`);
       for (const violation of found.slice(0, 5)) console.log(`          ${violation}`);
       if (found.length) broken.push(check.name);
@@ -105,7 +109,11 @@ function printCounts(view: View): void {
   tally('records', view.links, ({ type }) => type);
   console.log(`${ledger.length} payments by ${view.chains.size} jobs`);
   const slowest = [...settleTimes(view).values()].reduce((a, b) => Math.max(a, b), 0);
-  console.log(`The slowest transfer took ${slowest} ms without a fault in its way`);
+  const longest = view
+    .ofType('SEAL')
+    .reduce((ms, seal) => Math.max(ms, (view.endOf(seal)?.at.to ?? Infinity) - seal.at.from), 0);
+  console.log(`The slowest transfer took ${longest} ms, or ${slowest} without a fault in its way`);
+  if (view.history.stints.length) console.log(describeClocks(view));
   console.log(
     peakHandoffsMs
       ? `p99 of ${peakHandoffsMs.length} handoffs at peak: ${Math.round(p99(peakHandoffsMs))} ms`

@@ -1,12 +1,8 @@
 // When each policy and closure was in force, as far as the times of the calls can tell.
 import type { Call } from '../history.js';
 import { ruleAgainst } from '../load/operator.js';
+import type { Period } from './time.js';
 import type { View } from './view.js';
-
-export interface Period {
-  from: number;
-  to: number;
-}
 
 function mayHold(sets: Call[], lifts: Call[], { from, to }: Period): boolean {
   return sets.some((set) => {

@@ -15,13 +15,13 @@ export function settleTimes(view: View): Map<Link, number> {
   }
   const byStart = [...view.history.faults].sort((a, b) => a.from - b.from);
   const timeOf = (seal: Link) => {
-    const end = Math.max(view.endOf(seal)?.timeMs ?? Infinity, heard.get(seal) ?? 0);
+    const end = Math.max(view.endOf(seal)?.at.to ?? Infinity, heard.get(seal) ?? 0);
     const involved = [seal.zone, seal.peer, view.homeOf(seal.job)];
     const faults = byStart.filter(
       ({ sites, from }) => from < end && sites.every((site) => involved.includes(site)),
     );
     let now = Math.max(
-      seal.timeMs,
+      seal.at.from,
       ...faults.filter(({ sites }) => sites.length === 2).map(({ to }) => to),
     );
     let healthy = 0;
@@ -78,13 +78,14 @@ export const settling: Check[] = [
       for (const [job, chain] of view.chains) {
         const last = must(chain.at(-1));
         const paid = view.payments.get(job)?.at(-1);
-        const pays = paid?.epoch === last.epoch && paid.timeMs > view.history.at;
+        const pays = paid?.epoch === last.epoch && view.paidAt(paid).from > view.history.at;
         if (last.type !== 'RETIRE' && !pays) yield show(last);
       }
     },
-    doctor({ history }) {
+    doctor(view) {
+      const { history } = view;
       history.ledger = history.ledger.filter(
-        ({ job, timeMs }) => job !== history.held[0].job || timeMs < history.at,
+        (paid) => paid.job !== history.held[0].job || view.paidAt(paid).from <= history.at,
       );
     },
   },

@@ -6,21 +6,21 @@ import {
   type CustodyRecord,
   type Payment,
 } from '../api.js';
-import type { Skews } from '../cluster/clocks.js';
 import type { Call, History } from '../history.js';
 import { OPENINGS } from '../load/jobs.js';
 import { homeOf } from '../shards.js';
 import { bytes, groupBy, must, once } from '../util.js';
 import { encodeRecord, leafHash } from './formats.js';
+import { type Period, whenShown } from './time.js';
 
-/** A record, its hash, and where in the history it came from. Its time is on the machine's clock. */
-export type Link = CustodyRecord & { hash: string; bundle: Bundle; slot: number; skewsMs: Skews };
+/** A record, its hash, where in the history it came from, and when it was written by the client's clock. */
+export type Link = CustodyRecord & { hash: string; bundle: Bundle; slot: number; at: Period };
 
 export type Answered<K extends CallName> = Call<K> & { answer: Answer<K>; answeredAt: number };
 
 export interface Check {
   name: string;
-  /** Its doctor needs a scene, a fault or a log, which a borrowed cluster does not give. */
+  /** Its doctor may need a scene, a fault or a log that a borrowed cluster does not give. */
   staged?: boolean;
   /** Yields what is wrong. Throwing counts too. */
   run(view: View): Iterable<string>;
@@ -30,7 +30,8 @@ export interface Check {
 
 /** A history, indexed as each part is first needed. It judges nothing. */
 export class View {
-  private readonly linksOnce = once(() => linksOf(this.history));
+  private readonly linksOnce = once(() => linksOf(this));
+  private readonly stints = once(() => groupBy(this.history.stints, ({ site }) => site));
   private readonly byJob = once(() => groupBy(this.links, (link) => link.job));
   private readonly byType = once(() => groupBy(this.links, (link) => link.type));
   private readonly byPayer = once(() => groupBy(this.history.ledger, (payment) => payment.job));
@@ -53,6 +54,26 @@ export class View {
     return this.byPayer();
   }
 
+  /** When a site's clock showed this time, by the client's. */
+  when(site: string, timeMs: number): Period {
+    return whenShown(this.stints().get(site), timeMs);
+  }
+
+  paidAt({ job, timeMs }: Payment): Period {
+    return this.when(this.homeOf(job), timeMs);
+  }
+
+  /** For doctors: what a site's clock showed just before or after a time, beyond doubt. */
+  shown(site: string, side: 'before' | 'after', time: number): number {
+    const stint = this.stints()
+      .get(site)
+      ?.find(({ from, to }) => from <= time && time <= to);
+    let timeMs = time + (stint?.offsetMs ?? 0);
+    if (side === 'before') while (this.when(site, timeMs).to >= time) timeMs--;
+    else while (this.when(site, timeMs).from <= time) timeMs++;
+    return timeMs;
+  }
+
   ledgerOf(shard: string): Payment[] {
     return this.byShard().get(shard) ?? [];
   }
@@ -63,6 +84,20 @@ export class View {
 
   answered<K extends CallName>(name: K): Answered<K>[] {
     return (this.byName().get(name) ?? []) as Answered<K>[];
+  }
+
+  /** The answered copies of each request to move. */
+  get copies(): Answered<'move'>[][] {
+    return [...groupBy(this.answered('move'), ({ asked }) => must(asked.requestId)).values()];
+  }
+
+  /** Each request to move, from when its first copy was sent until any was answered. */
+  get requests(): Answered<'move'>[] {
+    return this.copies.map((copies) => ({
+      ...copies[0],
+      sentAt: Math.min(...copies.map(({ sentAt }) => sentAt)),
+      answeredAt: Math.min(...copies.map(({ answeredAt }) => answeredAt)),
+    }));
   }
 
   moves(...outcomes: string[]): Answered<'move'>[] {
@@ -100,8 +135,8 @@ export class View {
   }
 }
 
-function linksOf({ pages, skewsMs }: History): Link[] {
-  return pages
+function linksOf(view: View): Link[] {
+  return view.history.pages
     .flatMap((page) => page.bundles)
     .flatMap((bundle) =>
       bundle.records.map(bytes).map((raw, slot) => ({
@@ -109,24 +144,22 @@ function linksOf({ pages, skewsMs }: History): Link[] {
         hash: leafHash(raw).toString('base64'),
         bundle,
         slot,
-        skewsMs,
       })),
     )
-    .map((link) => ({ ...link, timeMs: link.timeMs - (skewsMs[link.zone] ?? 0) }))
+    .map((link) => ({ ...link, at: view.when(link.zone, link.timeMs) }))
     .sort((a, b) => a.position - b.position);
 }
 
 /** For doctors: replaces a record in the history. */
 export function rewrite(link: Link | undefined, change: Partial<CustodyRecord>): void {
   const {
-    hash: _,
+    hash: _hash,
     bundle,
     slot,
-    skewsMs,
+    at: _at,
     ...record
   } = { ...must(link, 'a record to alter'), ...change };
-  const timeMs = record.timeMs + (skewsMs[record.zone] ?? 0);
-  bundle.records[slot] = encodeRecord({ ...record, timeMs }).toString('base64');
+  bundle.records[slot] = encodeRecord(record).toString('base64');
 }
 
 /** For doctors: takes a record out of the history. */

@@ -28,7 +28,6 @@ export class Client {
       call.resentAt = Date.now();
     });
     call.answeredAt = Date.now();
-    this.cluster.clocks.correct(site, reply.getDrain?.drain);
     call.answer = reply[name] as Answer<K>;
     call.refusal = reply.refusal;
     return call.answer;

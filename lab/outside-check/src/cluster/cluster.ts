@@ -21,6 +21,15 @@ const placeMs = (site: string) => PLACE_MS[site] ?? PLACE_MS.sink;
 /** Reclaims come as short cuts heal, and so race the envelopes that the cuts held up. */
 const NODE = ['node', '--set=reclaim_after_ms=4000'];
 
+/** Its times are the client's, just around the exchange. */
+interface HttpReply {
+  status?: number;
+  location?: string;
+  body: string;
+  sentAt: number;
+  answeredAt: number;
+}
+
 /** Three zones and a sink: on loopback, set up as docs/deploying.md says, or borrowed. */
 export class Cluster {
   readonly network = new Network((a, b) => Math.abs(placeMs(a) - placeMs(b)));
@@ -74,7 +83,9 @@ export class Cluster {
     for (const site of this.sites) {
       for (const { number, address } of this.site(site).replicas) {
         const name = `${site}/replica-${number}`;
-        this.replicas.push(new Process(site, name, '', '', [], '', '', {}, address));
+        const replica = new Process(site, name, '', '', [], '', '', {}, address);
+        this.replicas.push(replica);
+        void this.clocks.watch(this, replica);
       }
     }
     await this.ready(this.replicas);
@@ -125,13 +136,16 @@ export class Cluster {
       signal: AbortSignal.timeout(20_000),
       ...more,
     };
-    return new Promise<{ status?: number; location?: string; body: string } | undefined>((done) => {
-      request(httpUrl(replica, path), options, (reply) =>
+    return new Promise<HttpReply | undefined>((done) => {
+      const sentAt = Date.now();
+      request(httpUrl(replica, path), options, (reply) => {
+        const times = { sentAt, answeredAt: Date.now() };
+        const { statusCode: status, headers } = reply;
         text(reply).then(
-          (body) => done({ status: reply.statusCode, location: reply.headers.location, body }),
+          (body) => done({ status, location: headers.location, body, ...times }),
           () => done(undefined),
-        ),
-      )
+        );
+      })
         .on('error', () => done(undefined))
         .end(body);
     });
@@ -206,6 +220,7 @@ export class Cluster {
       this.replicas.push(replica);
       this.network.replicas.set(address, replica);
       replica.start();
+      if (this.clocks.areSkewed) void this.clocks.watch(this, replica);
     }
   }
 
@@ -234,7 +249,7 @@ export class Cluster {
       args,
       `${this.home}/federation.json`,
       log,
-      { ...this.clocks.environment(site), OUTSIDE_CHECK_SITE: site },
+      { ...this.clocks.environment(site, name), OUTSIDE_CHECK_SITE: site },
       address,
     );
     this.everyProcess.push(process);

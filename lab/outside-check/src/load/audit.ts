@@ -1,6 +1,7 @@
 import { existsSync, readFileSync, writeFileSync } from 'node:fs';
+import { leafHash } from '../checks/formats.js';
 import { ZONES } from '../cluster/cluster.js';
-import { jsonLines, pick } from '../util.js';
+import { bytes, jsonLines, pick } from '../util.js';
 import type { Stage } from './stage.js';
 
 const CHECK = 'AUDIT_AND_VERIFY_AGREE';
@@ -15,9 +16,20 @@ export async function exportAs(stage: Stage, name: string, jobs = busiest(stage)
   return existsSync(file) ? readFileSync(file, 'utf8') : '';
 }
 
-function verify(stage: Stage, name: string, expected: number, text?: string) {
+function verify(stage: Stage, name: string, expected: number, text?: string, ...options: string[]) {
   if (text !== undefined) writeFileSync(fileOf(stage, name), text);
-  return stage.client.expectExit(CHECK, expected, 'verify', fileOf(stage, name));
+  return stage.client.expectExit(CHECK, expected, 'verify', fileOf(stage, name), ...options);
+}
+
+/** The first lineage, as if its Create were all that there is. */
+function cutShort(exported: string): string {
+  const [header, ...lines] = jsonLines<Record<string, string>>(exported);
+  const create = lines.findIndex(({ record }) => record);
+  const hash = leafHash(bytes(lines[create]?.record ?? '')).toString('base64');
+  const mended = { ...header, head_position: 0, head_hash: hash };
+  return [mended, ...lines.slice(0, create + 1)]
+    .map((line) => `${JSON.stringify(line)}\n`)
+    .join('');
 }
 
 /** Runs an auditor's commands, on the cluster and on exports that are old, whole, altered and cut. */
@@ -26,14 +38,23 @@ export async function audit(stage: Stage) {
   const ask = (...args: string[]) => client.expectExit(CHECK, 0, 'lineage', ...args, '--json');
   const [zone, jobs, at] = [pick(ZONES), busiest(stage), pick([...faults.record, { to: 0 }]).to];
   const exported = await exportAs(stage, 'whole');
-  const [departed, where] = await Promise.all([
-    ask('departures', zone),
-    ask('where', ...jobs, '--at', new Date(at).toISOString()),
+  // The period's ends are the very times of two Seals, by the zone's own clock.
+  const all = await ask('departures', zone);
+  const times = jsonLines<{ time: string }>(all).map(({ time }) => Date.parse(time));
+  const [from = 0, until = 1] = [1, 2].map(
+    (third) => times[Math.floor((third * times.length) / 3)],
+  );
+  const iso = (ms: number) => new Date(ms).toISOString();
+  const [some, where] = await Promise.all([
+    ask('departures', zone, '--from', iso(from), '--until', iso(until)),
+    ask('where', ...jobs, '--at', iso(at)),
     client.expectExit(CHECK, 0, 'audit'),
   ]);
   await Promise.all([
     existsSync(fileOf(stage, 'early')) && verify(stage, 'early', 0),
-    verify(stage, 'whole', 0),
+    verify(stage, 'whole', 0, undefined, '--ask-sink'),
+    verify(stage, 'cut', 0, cutShort(exported)),
+    verify(stage, 'cut-and-asked', 1, cutShort(exported), '--ask-sink'),
     verify(
       stage,
       'misplaced',
@@ -50,7 +71,10 @@ export async function audit(stage: Stage) {
   ]);
   return {
     exported,
-    departures: { zone, lines: departed },
+    departures: [
+      { zone, from: 0, until: Number.MAX_SAFE_INTEGER, lines: all },
+      { zone, from, until, lines: some },
+    ],
     whereabouts: { at, jobs, lines: where },
   };
 }

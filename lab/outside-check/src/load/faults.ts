@@ -101,11 +101,15 @@ export class Faults {
     const somewhere = () => shuffled([...ZONES, pick(this.cluster.shards)]);
     const rough = { loss: 0.1, duplicate: 0.05, jitterMs: 40 };
     return [
-      () => this.spoil('lose bursts', somewhere(), { loss: 0.03, burst: 10 }, aWhile),
+      () => this.loseBursts(somewhere(), aWhile),
       () => this.spoil('lose, repeat and reorder', somewhere(), rough, aWhile),
       () => this.spoil('lose a third', somewhere(), { loss: 1 / 3 }, aWhile),
       () => this.blockUdp(somewhere(), aWhile),
     ];
+  }
+
+  loseBursts(sites: string[], lasting: Action): Promise<void> {
+    return this.spoil('lose bursts', sites, { loss: 0.03, burst: 10 }, lasting);
   }
 
   blockUdp(sites: string[], lasting: Action): Promise<void> {

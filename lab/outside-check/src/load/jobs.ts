@@ -58,8 +58,8 @@ export class Jobs {
     const { zone, move } = planned;
     const rival = this.rival(zone, move);
     const outcome = await this.send(zone, move);
+    this.pastMoves.push(planned);
     if (outcome === 'DONE' || outcome === 'RETURNED') {
-      this.pastMoves.push(planned);
       const { head, lastStep } = await before;
       await Promise.all([
         head?.epoch === move.epoch &&

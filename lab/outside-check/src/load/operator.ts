@@ -3,7 +3,7 @@ import { rm } from 'node:fs/promises';
 import type { Asked, CallName } from '../api.js';
 import type { Client } from '../cluster/client.js';
 import { type Cluster, ZONES } from '../cluster/cluster.js';
-import { must, pick, say, sleep, until } from '../util.js';
+import { groupBy, jsonLines, must, pick, say, sleep, until } from '../util.js';
 import { another, COLOURS } from './jobs.js';
 
 /** The only rule that the check sets, so that it needs no CEL of its own. */
@@ -45,6 +45,7 @@ export class Operator {
     const part = { labels: { colour }, to: [another(zone)] };
     const plan = { id, reason: id, perMinute: 3000, ...(whole ? {} : part) };
     await this.client.call(zone, 'startDrain', { plan });
+    const watched = this.watchDrain(zone, id);
     await this.client.call(zone, 'updateDrain', { id, state: 'PAUSED' });
     await this.client.call(zone, 'updateDrain', { id, state: 'RUNNING', perMinute: 6000 });
     await this.awaitDrain(zone, id);
@@ -52,6 +53,15 @@ export class Operator {
     let movedFrom = 0;
     do movedFrom = (await this.client.call(zone, 'getDrain', { id, movedFrom }))?.nextMoved ?? 0;
     while (movedFrom);
+    await watched;
+  }
+
+  private async watchDrain(zone: string, id: string): Promise<void> {
+    for (let cursor = 0; ; ) {
+      const reply = await this.client.call(zone, 'watchDrain', { id, cursor });
+      if (!reply || (reply.drain?.state === 'FINISHED' && reply.done.length === 0)) return;
+      cursor = reply.cursor;
+    }
   }
 
   async witness(zone: string): Promise<void> {
@@ -64,6 +74,16 @@ export class Operator {
     const shard = pick(this.cluster.shards);
     const { payments } = await this.client.read(shard, 'getSink', {});
     await this.client.call(shard, 'listPayments', { after: payments - 1, limit: 20 });
+  }
+
+  /** These jobs never end. Amid faults a list may say that it is incomplete, and then lack some. */
+  async listJobs(lasting: string[]): Promise<void> {
+    const { code, out } = await this.cluster.command('job', 'list', '--json');
+    const listed = groupBy(jsonLines<{ job: string }>(out), ({ job }) => job);
+    const doubled = [...listed.keys()].filter((job) => listed.get(job)?.length !== 1);
+    const missing = code === 3 ? [] : lasting.filter((job) => !listed.has(job));
+    const what = `the jobs that a list doubled and missed, when it exited with ${code}`;
+    this.client.expect('LIST_SHOWS_EACH_JOB_ONCE', what, [[], []], [doubled, missing]);
   }
 
   async archive(): Promise<void> {

@@ -1,6 +1,8 @@
 import { randomInt } from 'node:crypto';
+import { stintsOf } from '../checks/time.js';
 import { type Cluster, ZONES } from '../cluster/cluster.js';
 import type { History, Plan } from '../history.js';
+import { restoredSink } from '../scenes/restore.js';
 import { playScene, playScenes } from '../scenes/scenes.js';
 import { rollingUpgrade } from '../scenes/upgrade.js';
 import { writeOff } from '../scenes/write-off.js';
@@ -22,9 +24,11 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
       const limit = 2 * plan.peakSeconds + 150;
       peakHandoffsMs = await within(limit, 'the moves at peak', peak(jobs, plan.peakSeconds));
     }
-    if (plan.upgradeTo) await playScene(stage, rollingUpgrade(plan.upgradeTo, plan.movesPerSecond));
-    if (!plan.borrowed) await stage.unlessDisputed(playScenes(stage, plan.patient));
+    // The scenes and the faults meet a federation that is half upgraded.
+    if (plan.upgradeTo) await playScene(stage, rollingUpgrade(plan, 0.5));
+    await stage.unlessDisputed(playScenes(stage, plan));
     await storm(stage, plan);
+    if (plan.upgradeTo) await playScene(stage, rollingUpgrade(plan, 1));
   } catch (error) {
     say(`the run ends early: ${(error as Error).message}`);
     stalls.push(`the run ended early: ${(error as Error).message}`);
@@ -34,11 +38,16 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
   const evidence = await collect(stage, !plan.borrowed);
   const judged = { ...evidence, calls: [...client.calls], faults: [...faults.record] };
   // A scene that throws has recorded that itself.
-  if (stalls.length === 0 && !plan.borrowed) await playScene(stage, writeOff).catch(() => {});
+  if (stalls.length === 0 && !plan.borrowed) {
+    await playScene(stage, restoredSink)
+      .then(() => playScene(stage, writeOff))
+      .catch(() => {});
+  }
   return {
     ...judged,
     plan,
     trials: client.trials,
+    stints: stintsOf(cluster.clocks.readings),
     skewsMs: cluster.clocks.skewsMs,
     mishaps: [...cluster.everyProcess.flatMap((process) => process.crashes), ...stalls],
     logLines: cluster.everyProcess.flatMap((process) => process.logLines()),
@@ -87,6 +96,7 @@ async function storm(stage: Stage, plan: Plan): Promise<void> {
     offer(1, () => operator.witness(pick(ZONES))),
   ]);
   const operations = Promise.all([
+    inTurn(20_000, [() => operator.listJobs(jobs.ids.slice(0, plan.jobs >> 1))], true),
     inTurn(
       3000,
       rules.map((rule) => amidCreates((zone) => operator.restrict(zone, rule))),

@@ -7,6 +7,7 @@ import { must, say, sleep, until } from '../util.js';
 import type { Scene } from './scenes.js';
 
 const GET_JOB = '/custody.v1.Zone/GetJob';
+const EXCEPTION = 'on purpose';
 const JOB = '{"job": "job-1"}';
 
 export const httpStatuses: Scene = {
@@ -47,7 +48,7 @@ export const httpStatuses: Scene = {
 export const strangers: Scene = {
   check: 'STRANGER_GETS_NOTHING',
   async play({ cluster }, expect) {
-    const home = `${cluster.home}/../stranger`;
+    const home = `${cluster.dir}/stranger`;
     await cluster.succeed('init', 'z01', ...cluster.addresses('z01'), '--home', home);
     const [key, cert] = ['key', 'crt'].map((end) =>
       readFileSync(`${home}/z01/operator/tls.${end}`),
@@ -86,6 +87,34 @@ export const stateStaysHome: Scene = {
       expect(`${site} has the state`, site === 'z02', await holds(`${home}/${site}`, secret));
     }
     expect('the logs have the state', false, await holds(`${dir}/logs`, secret));
+  },
+};
+
+/** An exception may quote the state, so only the holder's own callers may read its text. */
+export const secretException: Scene = {
+  check: 'STATE_GOES_NOWHERE_ELSE',
+  async play(stage, expect) {
+    const job = await stage.create(
+      'z01',
+      'failing-aloud',
+      'failing',
+      'misbehaving',
+      Buffer.from('throw'),
+    );
+    await stage.awaitStatus('z01', job, 'FAILED');
+    for (const site of ['z01', 'z02']) {
+      const as = `${site}/auditor`;
+      const shown = await stage.client.read('z01', 'getJob', { job }, as);
+      const listed = await stage.client.read(
+        'z01',
+        'listJobs',
+        { labels: { colour: 'failing' } },
+        as,
+      );
+      const told = [shown, listed].map((answer) => JSON.stringify(answer).includes(EXCEPTION));
+      expect(`${as} is shown the text, and has it listed`, [site === 'z01', site === 'z01'], told);
+    }
+    await stage.client.call('z01', 'retireJob', { job });
   },
 };
 

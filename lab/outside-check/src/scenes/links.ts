@@ -1,19 +1,22 @@
+import { randomBytes } from 'node:crypto';
 import { credentials } from '@grpc/grpc-js';
 import type { ReplicaInfo__Output as ReplicaInfo } from '../../generated/custody/v1/ReplicaInfo.js';
 import { api } from '../api.js';
 import type { Cluster } from '../cluster/cluster.js';
-import { say, until } from '../util.js';
+import { range, say, until } from '../util.js';
 import type { Scene } from './scenes.js';
 
-/** Neither leader ever misses an election timeout, so each must give way by itself. */
+/** No such leader ever misses an election timeout, so each must give way by itself. */
 export const illLeaders: Scene = {
   check: 'ILL_LEADER_HANDS_OVER',
   async play(stage, expect) {
     const { cluster, faults } = stage;
-    const [first, second] = await stage.cast('z01', 'past-ill', 2);
+    const jobs = await stage.cast('z01', 'past-ill', 4);
     for (const [harm, site, job] of [
-      ['slow', 'z01', first],
-      ['maroon', cluster.homeOf(second), second],
+      ['slow', 'z01', jobs[0]],
+      ['maroon', cluster.homeOf(jobs[1]), jobs[1]],
+      ['maroon', 'z02', jobs[2]],
+      ['slow', cluster.homeOf(jobs[3]), jobs[3]],
     ] as const) {
       const ill = await cluster.leader(site);
       await faults[harm](ill, async () => {
@@ -39,7 +42,7 @@ export const blockedUdp: Scene = {
     const awaitCarrier = (carrier: string) =>
       until(
         `z01 to reach z03 by ${carrier}`,
-        async () => (await carrierOf(cluster, 'z01', 'z03')) === carrier,
+        async () => (await linkOf(cluster, 'z01', 'z03'))?.carrier === carrier,
         60,
       );
     await awaitCarrier('QUIC');
@@ -52,7 +55,41 @@ export const blockedUdp: Scene = {
   },
 };
 
-async function carrierOf(cluster: Cluster, zone: string, peer: string) {
+/** Small and big states cross the longest link while it loses 3% of its packets, ten at a time. */
+export const lossyLink: Scene = {
+  check: 'LOSSY_LINK_CARRIES_ON',
+  async play(stage, expect) {
+    const { cluster, faults } = stage;
+    const jobs = await Promise.all(
+      [256, 16 << 10, 256 << 10, 1 << 20].map((size) =>
+        stage.create('z01', `lossy-${size}`, 'lossy', 'hash-chain', randomBytes(size)),
+      ),
+    );
+    const link = () => linkOf(cluster, 'z01', 'z03');
+    await until('z01 to reach z03 by QUIC', async () => (await link())?.carrier === 'QUIC', 60);
+    await faults.loseBursts(['z01', 'z03'], async () => {
+      for (const hop of range(4)) {
+        const [from, to] = hop % 2 ? ['z03', 'z01'] : ['z01', 'z03'];
+        const outcomes = await Promise.all(jobs.map((job) => stage.move(from, job, to)));
+        expect(
+          `the moves of hop ${hop}`,
+          jobs.map(() => 'DONE'),
+          outcomes,
+        );
+      }
+      const { carrier, loss = 0 } = (await link()) ?? {};
+      expect(
+        `the carrier, and whether it reports loss (${loss})`,
+        ['QUIC', true],
+        [carrier, loss > 0],
+      );
+      await stage.awaitPayments(jobs);
+    });
+    await Promise.all(jobs.map((job) => stage.client.call('z01', 'retireJob', { job })));
+  },
+};
+
+async function linkOf(cluster: Cluster, zone: string, peer: string) {
   const { ca, key, cert, checkServerIdentity } = cluster.tls(zone, `${zone}/operator`);
   const replica = new api.Replica(
     (await cluster.leader(zone)).address,
@@ -64,5 +101,5 @@ async function carrierOf(cluster: Cluster, zone: string, peer: string) {
   );
   replica.close();
   const link = info?.carriers.find(({ site }) => site === peer);
-  return link && (link.whyGrpc ? 'gRPC' : 'QUIC');
+  return link && { carrier: link.whyGrpc ? 'gRPC' : 'QUIC', loss: link.loss };
 }

@@ -1,10 +1,10 @@
-import type { Tried } from '../history.js';
+import type { Plan, Tried } from '../history.js';
 import { exportAs } from '../load/audit.js';
 import type { Stage } from '../load/stage.js';
 import { say, within } from '../util.js';
 import { drainByOrders, drainThroughPeers } from './drains.js';
-import { erasure, httpStatuses, stateStaysHome, strangers } from './guards.js';
-import { blockedUdp, illLeaders } from './links.js';
+import { erasure, httpStatuses, secretException, stateStaysHome, strangers } from './guards.js';
+import { blockedUdp, illLeaders, lossyLink } from './links.js';
 import { clumsyWorker, differingReplay, hastyWorker } from './payments.js';
 import {
   failingJobs,
@@ -28,16 +28,21 @@ export interface Scene {
   play(stage: Stage, expect: Expect): Promise<void>;
 }
 
-/** The scenes of one act do not disturb each other, and run together. */
-const ACTS: Scene[][] = [
-  [httpStatuses, strangers, stateStaysHome],
+/** The scenes of one act do not disturb each other, and run together. These need only calls. */
+const HARMLESS_ACTS: Scene[][] = [
+  [httpStatuses, strangers, secretException],
   [clumsyWorker, hastyWorker, rehearsedPolicy],
+];
+
+const ACTS: Scene[][] = [
+  [stateStaysHome],
   [unfitZone],
   [stalledMoves, failingJobs],
   [silentZone],
   [drainThroughPeers, pausedWorker, differingReplay],
   [drainByOrders],
   [noMajority],
+  [lossyLink],
   [lostReplica, illLeaders],
   [missedAuthority, blockedUdp],
 ];
@@ -48,11 +53,12 @@ const ACTS_OF_SHARDS: Scene[][] = [[oneParty], [deadShard]];
  * Plays each scene on an otherwise calm cluster. Random faults reach these situations only by luck,
  * and each new leader that they bring gives a stuck move a second chance.
  */
-export async function playScenes(stage: Stage, patient: boolean): Promise<void> {
+export async function playScenes(stage: Stage, { borrowed, patient }: Plan): Promise<void> {
   await within(120, 'bad calls to be refused', stage.operator.blunder(stage.jobs.any()));
   const acts = [
-    ...ACTS,
-    ...(stage.cluster.shards.length > 1 ? ACTS_OF_SHARDS : []),
+    ...HARMLESS_ACTS,
+    ...(borrowed ? [] : ACTS),
+    ...(stage.cluster.shards.length > 1 && !borrowed ? ACTS_OF_SHARDS : []),
     ...(patient ? [[erasure, suspension]] : []),
   ];
   for (const act of acts) await Promise.all(act.map((scene) => playScene(stage, scene)));

@@ -1,12 +1,16 @@
+import type { Plan } from '../history.js';
 import { settle } from '../load/evidence.js';
-import { shuffled, sleep, steadily } from '../util.js';
+import { must, shuffled, sleep, steadily } from '../util.js';
 import type { Scene } from './scenes.js';
 
-/** Every process gets another build, one at a time and in any order, while jobs move and pay. */
-export const rollingUpgrade = (program: string, movesPerSecond: number): Scene => ({
+/** This share of the old processes get the other build, one at a time and in any order, while jobs move and pay. */
+export const rollingUpgrade = ({ upgradeTo, movesPerSecond }: Plan, share: number): Scene => ({
   check: 'UPGRADE_NEEDS_NO_STOP',
   seconds: 600,
   async play({ client, cluster, faults, jobs }, expect) {
+    const program = must(upgradeTo);
+    const old = shuffled(cluster.processes.filter((process) => process.program !== program));
+    expect('some processes have the old build', true, old.length > 0);
     let rolling = true;
     const traffic = steadily(
       movesPerSecond,
@@ -15,7 +19,7 @@ export const rollingUpgrade = (program: string, movesPerSecond: number): Scene =
     );
     cluster.program = program;
     try {
-      for (const process of shuffled(cluster.processes)) {
+      for (const process of old.slice(0, old.length * share)) {
         const began = Date.now();
         const isReplica = cluster.replicas.includes(process);
         process.program = program;
