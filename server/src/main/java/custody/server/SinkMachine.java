@@ -66,6 +66,11 @@ public final class SinkMachine implements Machine {
   }
 
   @Override
+  public void onApplied() {
+    requireNonNull(state).ledger().warmUp();
+  }
+
+  @Override
   public Trust trust() {
     return requireNonNull(state).trust();
   }

@@ -8,7 +8,7 @@ import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import custody.api.Head;
-import custody.api.Payment;
+import custody.core.log.LastPayment;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.api.Write;
@@ -19,20 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A job's row in memory. It is changed in place and shares its names with other jobs, so millions
- * of them leave the collector nothing to do. {@link Ledger#save} must follow each change.
+ * of them leave the collector nothing to do. {@link Ledger#save} must follow a change of its reservation or head.
  */
 public final class Job {
   private static final Interner<String> NAMES = Interners.newWeakInterner();
   private static final int OBJECT_BYTES = 136;
 
-  // The places in `bytes`.
-  private static final int HEAD_HASH = 0;
-  private static final int STATE_HASH = Hashes.BYTES;
-  private static final int ID = 2 * Hashes.BYTES;
+  private static final int ID = Hashes.BYTES;
 
+  /** The head's hash, and then the id. */
   private final byte[] bytes;
-  private byte headHashBytes;
-  private byte stateHashBytes;
+
+  private byte hashBytes;
   private boolean known;
 
   private String reservedBy = "";
@@ -75,7 +73,6 @@ public final class Job {
     lastSequence = row.getLastSequence();
     dueMs = row.getDueMs();
     finished = row.getFinished();
-    stateHashBytes = setHash(STATE_HASH, row.getStateHash());
   }
 
   public SinkJob row() {
@@ -88,7 +85,6 @@ public final class Job {
             .setReleased(released)
             .setLastStep(lastStep)
             .setLastSequence(lastSequence)
-            .setStateHash(ByteString.copyFrom(bytes, STATE_HASH, stateHashBytes))
             .setFinished(finished)
             .setDueMs(dueMs);
     Head head = head(id);
@@ -141,7 +137,9 @@ public final class Job {
     peer = shared(head.getPeer(), writer);
     kind = shared(head.getKind(), kind);
     labels = shared(head.getLabels(), labels);
-    headHashBytes = setHash(HEAD_HASH, head.getHash());
+    checkArgument(head.getHash().size() <= ID, "the head's hash is too long");
+    head.getHash().copyTo(bytes, 0);
+    hashBytes = (byte) head.getHash().size();
     headNumber = number;
     reserveSerial = 0;
   }
@@ -157,7 +155,7 @@ public final class Job {
             .setEpoch(epoch)
             .setZone(zone)
             .setPeer(peer)
-            .setHash(ByteString.copyFrom(bytes, HEAD_HASH, headHashBytes))
+            .setHash(ByteString.copyFrom(bytes, 0, hashBytes))
             .setKind(kind)
             .setLabels(labels)
             .build();
@@ -186,7 +184,7 @@ public final class Job {
 
   /** Whether its head is the record that the write names, and lets that zone write. */
   boolean isOpenTo(String writer, Write write) {
-    ByteString opening = UnsafeByteOperations.unsafeWrap(bytes, HEAD_HASH, headHashBytes);
+    ByteString opening = UnsafeByteOperations.unsafeWrap(bytes, 0, hashBytes);
     return type != null
         && Succession.opensEpoch(type)
         && epoch == write.getEpoch()
@@ -194,12 +192,11 @@ public final class Job {
         && zone.equals(writer);
   }
 
-  void setLastPayment(Payment payment) {
+  void setLastPayment(LastPayment payment) {
     lastStep = payment.getStep();
     lastSequence = payment.getSequence();
     dueMs = payment.getNextDueMs();
     finished = payment.getFinishes();
-    stateHashBytes = setHash(STATE_HASH, payment.getStateHash());
   }
 
   long lastStep() {
@@ -217,12 +214,6 @@ public final class Job {
 
   boolean isFinished() {
     return finished;
-  }
-
-  private byte setHash(int at, ByteString hash) {
-    checkArgument(hash.size() <= Hashes.BYTES, "a hash of %s bytes", hash.size());
-    hash.copyTo(bytes, at);
-    return (byte) hash.size();
   }
 
   private static String shared(String name, String likely) {

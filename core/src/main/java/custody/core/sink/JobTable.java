@@ -2,6 +2,12 @@ package custody.core.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Predicate;
+import java.util.LinkedHashMap;
+import custody.core.log.LastPayment;
+import custody.api.RecordType;
+import custody.api.Payment;
+import com.google.protobuf.ByteString;
 import com.google.common.math.IntMath;
 import custody.api.SinkJob;
 import custody.core.Key;
@@ -12,13 +18,16 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One row for each job, and as many of them in memory as fit. A row that is about to change again
- * is stored only if a batch catches it.
+ * The jobs' rows, and as many of them in memory as fit. A row that is about to change again is
+ * stored only if a batch catches it. A payment rewrites only a small row in a second table, since
+ * compactions rewrite the whole of a table whose rows all change.
  *
  * <p>The buckets are made once: a {@code HashMap} of millions would stop the loop as it grew.
  */
 final class JobTable {
   private static final char TABLE = 'j';
+  private static final char LAST_PAYMENTS = 'l';
+  private static final int SLICE_JOBS = 1000;
   private static final int BYTES_PER_BUCKET = 320;
 
   /** Only ids that were chosen to collide make a longer chain. */
@@ -38,6 +47,11 @@ final class JobTable {
   private long heldBackBytes;
   private int nextToForget;
 
+  /** Retired jobs can be without number, so warming up reads only so many rows. */
+  private long rowsToWarm;
+
+  private String warmedThrough = "";
+
   JobTable(Store store, long capacityBytes) {
     this.store = store;
     this.capacityBytes = capacityBytes;
@@ -45,6 +59,7 @@ final class JobTable {
         new Job
             [IntMath.ceilingPowerOfTwo(
                 Math.toIntExact(Math.ceilDiv(capacityBytes, BYTES_PER_BUCKET)))];
+    rowsToWarm = 4L * buckets.length;
     store.holdBack(() -> {
       heldBack.stream().filter(job -> job.heldBack).forEach(this::write);
       heldBack.clear();
@@ -53,8 +68,21 @@ final class JobTable {
 
   /** The result is good until the next call, which may forget it. */
   Job find(String id) {
+    Job job = cached(id);
+    if (job != null) {
+      return job;
+    }
+    SinkJob row = store.get(Key.of(TABLE, id), SinkJob.parser());
+    LastPayment paid =
+        row == null || !row.hasHead()
+            ? null
+            : store.get(Key.of(LAST_PAYMENTS, id), LastPayment.parser());
+    return cache(id, row == null ? null : merged(row, paid));
+  }
+
+  private @Nullable Job cached(String id) {
     byte[] name = id.getBytes(UTF_8);
-    int bucket = (int) ((id.hashCode() * 0x9e3779b97f4a7c15L) >>> 32) & (buckets.length - 1);
+    int bucket = bucketOf(id);
     int length = 0;
     for (Job job = buckets[bucket]; job != null; job = job.next, length++) {
       if (job.hasId(name)) {
@@ -64,22 +92,53 @@ final class JobTable {
     if (length >= LONGEST_CHAIN) {
       forget(bucket);
     }
-    return load(id, name, bucket);
+    return null;
   }
 
-  private Job load(String id, byte[] name, int bucket) {
+  private Job cache(String id, @Nullable SinkJob row) {
     for (int left = buckets.length; bytes > capacityBytes && left > 0; left--) {
       forget(nextToForget++ & (buckets.length - 1));
     }
-    var job = new Job(name);
-    SinkJob row = store.get(Key.of(TABLE, id), SinkJob.parser());
+    var job = new Job(id.getBytes(UTF_8));
     if (row != null) {
       job.load(row);
     }
+    int bucket = bucketOf(id);
     job.next = buckets[bucket];
     buckets[bucket] = job;
     charge(job);
     return job;
+  }
+
+  private int bucketOf(String id) {
+    return (int) ((id.hashCode() * 0x9e3779b97f4a7c15L) >>> 32) & (buckets.length - 1);
+  }
+
+  /** After a start, reading jobs in order is twenty times cheaper than finding each as it pays. */
+  void warmUp() {
+    if (rowsToWarm <= 0 || bytes >= capacityBytes) {
+      return;
+    }
+    List<SinkJob> rows = slice(store, warmedThrough);
+    rowsToWarm = rows.size() < SLICE_JOBS ? 0 : rowsToWarm - SLICE_JOBS;
+    for (SinkJob row : rows) {
+      warmedThrough = row.getJob();
+      if (row.getHead().getType() != RecordType.RETIRE && cached(warmedThrough) == null) {
+        var _ = cache(warmedThrough, row);
+      }
+    }
+  }
+
+  void savePayment(Job job, Payment payment) {
+    var paid =
+        LastPayment.newBuilder()
+            .setStep(payment.getStep())
+            .setSequence(payment.getSequence())
+            .setNextDueMs(payment.getNextDueMs())
+            .setFinishes(payment.getFinishes())
+            .build();
+    job.setLastPayment(paid);
+    store.put(Key.of(LAST_PAYMENTS, payment.getJob()), paid);
   }
 
   void save(Job job) {
@@ -96,11 +155,43 @@ final class JobTable {
   /** Visits the rows in the order of their ids' UTF-8 bytes, until the visitor returns false. */
   static void visitAfter(Store store, String id, Predicate<SinkJob> visitor) {
     store.writeHeldBack();
-    store.scan(
+    List<SinkJob> rows = slice(store, id);
+    while (rows.stream().allMatch(visitor) && rows.size() == SLICE_JOBS) {
+      rows = slice(store, rows.getLast().getJob());
+    }
+  }
+
+  private static List<SinkJob> slice(Store store, String after) {
+    var rows = new LinkedHashMap<String, SinkJob>();
+    store.page(
         Key.of(TABLE),
-        Key.of(TABLE, id),
+        Key.of(TABLE, after),
+        SLICE_JOBS,
         SinkJob.parser(),
-        (_, job) -> job.getJob().equals(id) || visitor.test(job));
+        (_, row) -> rows.put(row.getJob(), row));
+    if (!rows.isEmpty()) {
+      ByteString last = Key.of(LAST_PAYMENTS, rows.lastEntry().getKey());
+      store.scan(
+          Key.of(LAST_PAYMENTS),
+          Key.of(LAST_PAYMENTS, after),
+          LastPayment.parser(),
+          (key, paid) -> {
+            rows.computeIfPresent(Key.name(key), (_, row) -> merged(row, paid));
+            return ByteString.unsignedLexicographicalComparator().compare(key, last) < 0;
+          });
+    }
+    return List.copyOf(rows.values());
+  }
+
+  private static SinkJob merged(SinkJob row, @Nullable LastPayment paid) {
+    return paid == null || paid.getStep() <= row.getLastStep()
+        ? row
+        : row.toBuilder()
+            .setLastStep(paid.getStep())
+            .setLastSequence(paid.getSequence())
+            .setDueMs(paid.getNextDueMs())
+            .setFinished(paid.getFinishes())
+            .build();
   }
 
   private void write(Job job) {

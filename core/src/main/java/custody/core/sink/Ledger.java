@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
- * answered. It has the tables a, c, e, f, i, j, k, n, o, q, r and z. 0.2.0 also had h, m, p and s.
+ * answered. It has the tables a, c, e, f, i, j, k, l, n, o, q, r and z. 0.2.0 also had h, m, p and s.
  */
 public class Ledger {
   /** So small that any test makes it forget. */
@@ -112,6 +112,17 @@ public class Ledger {
 
   public Payments payments() {
     return payments;
+  }
+
+  void pay(Job job, Payment payment) {
+    jobs.savePayment(job, payment);
+    changes++;
+    addPayment(payment);
+  }
+
+  /** Reads some more jobs into memory, if there are any. It changes no decision. */
+  public void warmUp() {
+    jobs.warmUp();
   }
 
   public void addPayment(Payment payment) {

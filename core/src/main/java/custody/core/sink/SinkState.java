@@ -46,7 +46,7 @@ public final class SinkState {
     return shard;
   }
 
-  Ledger ledger() {
+  public Ledger ledger() {
     return ledger;
   }
 

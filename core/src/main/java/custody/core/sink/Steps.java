@@ -219,9 +219,7 @@ final class Steps {
             .setFinishes(finishes)
             .setNextDueMs(nextDueMs)
             .build();
-    job.setLastPayment(payment);
-    ledger.save(job);
-    ledger.addPayment(payment);
+    ledger.pay(job, payment);
   }
 
   private Payment payment(Job job, long step) {

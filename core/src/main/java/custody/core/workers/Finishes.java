@@ -42,8 +42,8 @@ final class Finishes {
         });
   }
 
-  /** A step that came with no hash does not say whether it is the last. */
+  /** A step that came with no hash sets no due time, and does not say whether it is the last. */
   private static boolean mayHaveFinished(SinkJob job) {
-    return job.getFinished() || (job.getLastStep() > 0 && job.getStateHash().isEmpty());
+    return job.getFinished() || (job.getLastStep() > 0 && job.getDueMs() == 0);
   }
 }

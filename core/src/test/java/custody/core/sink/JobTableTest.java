@@ -1,9 +1,13 @@
 package custody.core.sink;
 
 import static custody.core.sink.PayingSink.hash;
+import static custody.core.sink.PayingSink.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.api.SinkJob;
@@ -40,6 +44,29 @@ final class JobTableTest {
     assertThat(stored).containsExactlyElementsOf(model.values());
   }
 
+  @Test
+  void paymentsShowInListingsAndAfterARestartWhetherOrNotItHasWarmedUp() {
+    var sink = new PayingSink();
+    List<String> ids = IntStream.range(1000, 3500).mapToObj(i -> "j" + i).toList();
+    ids.forEach(sink::open);
+    for (int step = 1; step <= 2; step++) {
+      for (int i = 0; i < ids.size(); i += 2 * step) {
+        sink.write(step(ids.get(i), step, 0).setFinishes(step == 2));
+      }
+    }
+    List<SinkJob> expected = ids.stream().map(sink.ledger::job).toList();
+    assertThat(expected.stream().mapToLong(SinkJob::getLastStep).sum()).isEqualTo(1250 + 625);
+
+    var listed = new ArrayList<SinkJob>();
+    JobTable.visitAfter(sink.rows, "", listed::add);
+    assertThat(listed).isEqualTo(expected);
+    assertThat(ids.stream().map(new Ledger(sink.rows)::job)).isEqualTo(expected);
+    var warm = new Ledger(sink.rows, 1 << 20);
+    IntStream.range(0, 3).forEach(_ -> warm.warmUp());
+    sink.rows.rows().clear();
+    assertThat(ids.stream().map(warm::job)).isEqualTo(expected);
+  }
+
   /** Those of one length all have the same hash code. */
   private String anyId() {
     return "é" + Integer.toBinaryString(random.nextInt(256)).replace("0", "Aa").replace("1", "BB");
@@ -64,7 +91,6 @@ final class JobTableTest {
         .setHeadNumber(random.nextLong())
         .setLastStep(random.nextLong())
         .setLastSequence(random.nextLong())
-        .setStateHash(random.nextBoolean() ? ByteString.EMPTY : hash(any("state")))
         .setFinished(random.nextBoolean())
         .setDueMs(random.nextLong())
         .build();

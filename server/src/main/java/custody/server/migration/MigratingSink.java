@@ -61,7 +61,9 @@ public final class MigratingSink implements Machine {
 
   @Override
   public void onApplied() {
-    sink.onApplied();
+    if (!copy().isUnfinished()) {
+      sink.onApplied();
+    }
   }
 
   @Override
