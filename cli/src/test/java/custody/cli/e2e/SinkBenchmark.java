@@ -30,8 +30,9 @@ import java.util.stream.IntStream;
  * Loads a sink of three processes a shard, with the launcher's flags, from stand-ins for the zones.
  * Takes the launcher, an empty directory, the numbers of shards, zones and jobs, and then loads. A
  * number offers so many payments a second for 20 s, "archive" archives them all, and each "drain",
- * after those, moves the jobs of one more zone to the next. "outage" and "rebuild" recover a
- * follower beside 33,000 payments a second. With "database" among them, the sink feeds PostgreSQL.
+ * after those, moves the jobs of one more zone to the next. "due" is a drain in which each also
+ * pays its first step. "outage" and "rebuild" recover a follower beside 33,000 payments a second.
+ * With "database" among them, the sink feeds PostgreSQL.
  */
 final class SinkBenchmark {
   private static final int SECONDS = 20;
@@ -76,7 +77,7 @@ final class SinkBenchmark {
       for (String load : loads) {
         switch (load) {
           case "database" -> printLag();
-          case "drain" -> drain(jobs / plan.zones());
+          case "drain", "due" -> drain(jobs / plan.zones(), load.equals("due"));
           case "archive" -> archive();
           case "outage", "rebuild" -> recover(load.equals("rebuild"));
           default -> offer(Integer.parseInt(load));
@@ -170,8 +171,8 @@ final class SinkBenchmark {
   }
 
   /** CPU is read again after a pause, so that work which was put off counts. */
-  private void drain(int jobs) {
-    var runs = zones.get(drained++).prepareDrain(zones.get(drained % zones.size()));
+  private void drain(int jobs, boolean due) {
+    var runs = zones.get(drained++).prepareDrain(zones.get(drained % zones.size()), due);
     var window = new Semaphore(RUNS_IN_FLIGHT);
     var calls = new ArrayList<CompletableFuture<?>>();
     long cpuUsBefore = replicas.cpuUs();

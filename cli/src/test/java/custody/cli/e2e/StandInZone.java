@@ -171,22 +171,17 @@ final class StandInZone implements AutoCloseable {
     }
 
     private CompletableFuture<?> write(int count) {
-      var request = WriteRequest.newBuilder().setWorker("0123456789abcdef");
+      var request = WriteRequest.newBuilder();
       int jobs = indexes.length;
       for (int i = 0; i < count; i++, written++) {
         int index = indexes[(int) (written % jobs * STRIDE % jobs)];
-        long step = written / jobs + 1;
-        Step.Continue next = new SettlementJob().step(STATE, written + 1);
-        request.addWrites(
-            Write.newBuilder()
-                .setJob(job(index))
-                .setEpoch(1)
-                .setOpening(opening(index))
-                .setStep(step)
-                .setStateHash(Hashes.sha256(next.state()))
-                .addAllEffects(next.effects()));
+        request.addWrites(step(job(index), 1, opening(index), written / jobs + 1, written + 1));
       }
-      return call(worker, Request.newBuilder().setWrite(request))
+      return write(request);
+    }
+
+    CompletableFuture<?> write(WriteRequest.Builder request) {
+      return call(worker, Request.newBuilder().setWrite(request.setWorker("0123456789abcdef")))
           .thenAccept(reply ->
               reply
                   .getWrite()
@@ -213,9 +208,10 @@ final class StandInZone implements AutoCloseable {
 
   /**
    * The calls that would move every job to another zone: for each run, this zone's advance of the
-   * Seals, and then that zone's of the Admits. Each completes once both are answered.
+   * Seals, and then that zone's of the Admits, beside their first steps if they are due. Each
+   * completes once all are answered.
    */
-  List<Supplier<CompletableFuture<?>>> prepareDrain(StandInZone to) {
+  List<Supplier<CompletableFuture<?>>> prepareDrain(StandInZone to, boolean due) {
     var runs = new ArrayList<Supplier<CompletableFuture<?>>>();
     for (int shard = 0; shard < lanes.size(); shard++) {
       Lane sender = lanes.get(shard);
@@ -223,13 +219,31 @@ final class StandInZone implements AutoCloseable {
       for (List<Integer> run : Lists.partition(Ints.asList(sender.indexes), JOBS_PER_CALL)) {
         List<HashedRecord> seals = run.stream().map(index -> seal(index, to.name)).toList();
         var sealed = AdvanceRequest.newBuilder().addBundles(certified(seals));
-        var admitted =
-            AdvanceRequest.newBuilder()
-                .addBundles(to.certified(seals.stream().map(to::admit).toList()));
-        runs.add(() -> sender.advance(sealed).thenCompose(_ -> receiver.advance(admitted)));
+        List<HashedRecord> admits = seals.stream().map(to::admit).toList();
+        var admitted = AdvanceRequest.newBuilder().addBundles(to.certified(admits));
+        var arrivals = WriteRequest.newBuilder().setArrivals(true);
+        admits.forEach(it -> arrivals.addWrites(step(it.record().getJob(), 2, it.hash(), 1, 1)));
+        Supplier<CompletableFuture<?>> arrive =
+            due
+                ? () ->
+                    CompletableFuture.allOf(receiver.advance(admitted), receiver.write(arrivals))
+                : () -> receiver.advance(admitted);
+        runs.add(() -> sender.advance(sealed).thenCompose(_ -> arrive.get()));
       }
     }
     return runs;
+  }
+
+  private static Write.Builder step(
+      String job, long epoch, ByteString opening, long step, long seed) {
+    Step.Continue next = new SettlementJob().step(STATE, seed);
+    return Write.newBuilder()
+        .setJob(job)
+        .setEpoch(epoch)
+        .setOpening(opening)
+        .setStep(step)
+        .setStateHash(Hashes.sha256(next.state()))
+        .addAllEffects(next.effects());
   }
 
   private HashedRecord create(int index) {

@@ -8,10 +8,10 @@ import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import custody.api.Head;
-import custody.core.log.LastPayment;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.api.Write;
+import custody.core.log.LastPayment;
 import custody.lineage.Hashes;
 import custody.lineage.Succession;
 import java.util.Arrays;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A job's row in memory. It is changed in place and shares its names with other jobs, so millions
- * of them leave the collector nothing to do. {@link Ledger#save} must follow a change of its reservation or head.
+ * of them leave the collector nothing to do. {@link Ledger#save} must follow a change of its
+ * reservation or head.
  */
 public final class Job {
   private static final Interner<String> NAMES = Interners.newWeakInterner();

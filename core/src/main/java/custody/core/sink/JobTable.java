@@ -2,17 +2,16 @@ package custody.core.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.Predicate;
-import java.util.LinkedHashMap;
-import custody.core.log.LastPayment;
-import custody.api.RecordType;
-import custody.api.Payment;
-import com.google.protobuf.ByteString;
 import com.google.common.math.IntMath;
+import com.google.protobuf.ByteString;
+import custody.api.Payment;
+import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.core.Key;
 import custody.core.Store;
+import custody.core.log.LastPayment;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

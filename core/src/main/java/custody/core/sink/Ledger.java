@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
- * answered. It has the tables a, c, e, f, i, j, k, l, n, o, q, r and z. 0.2.0 also had h, m, p and s.
+ * answered. It has the tables a, c, e, f, i, j, k, l, n, o, q, r and z. 0.2.0 also had h, m, p and
+ * s.
  */
 public class Ledger {
   /** So small that any test makes it forget. */

@@ -4,18 +4,17 @@ import static custody.core.sink.PayingSink.hash;
 import static custody.core.sink.PayingSink.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.List;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.core.MemoryStore;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
