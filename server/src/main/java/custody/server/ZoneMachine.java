@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A zone: its state, its signing key and, while it leads, its streams to other sites. */
 final class ZoneMachine implements Machine {
-  /** Spares a job that comes back a read from the disk. It fills only as jobs leave. */
-  private static final long PAST_JOBS_CACHE_BYTES = 32 << 20;
-
   private static final long PREPARE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String name;
@@ -82,7 +79,7 @@ final class ZoneMachine implements Machine {
 
   @Override
   public void load(Store store) {
-    state = new ZoneState(name, store, PAST_JOBS_CACHE_BYTES);
+    state = new ZoneState(name, store);
     state.routing().fitInHeap(Runtime.getRuntime().maxMemory());
     rollCall = new RollCall(state);
   }

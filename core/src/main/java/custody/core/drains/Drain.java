@@ -183,15 +183,13 @@ final class Drain implements Move.Listener {
 
   private boolean takes(Job job) {
     boolean inTime =
-        job.hasStay()
-            ? job.stay().getArrival() < horizon
-            : job.standing() == JobRow.Standing.RETIRED;
+        job.hasStay() ? job.arrival() < horizon : job.standing() == JobRow.Standing.RETIRED;
     return inTime && selector.test(job.head());
   }
 
   /** A job that the drain does not take is named if that is only because its rule failed. */
   private void passOver(Job job) {
-    if (job.standing() == JobRow.Standing.HELD && job.stay().getArrival() < horizon) {
+    if (job.standing() == JobRow.Standing.HELD && job.arrival() < horizon) {
       Stream.ofNullable(failures.apply(job.head()))
           .forEach(left -> ruleFailed.put(left.getJob(), left));
     }
@@ -202,7 +200,7 @@ final class Drain implements Move.Listener {
     switch (job.standing()) {
       case SEALED, DEPARTED -> {
         underWay++;
-        moves.follow(job.id(), job.head().getEpoch(), job.head().getPeer(), this);
+        moves.follow(job.id(), job.epoch(), job.head().getPeer(), this);
       }
       case HELD -> {
         if (!moves.isLeaving(job) && job.hasRoom()) {

@@ -70,7 +70,7 @@ public final class Evictor {
     while (!unjudged.isEmpty() && term.nowMs() < turnEndsMs) {
       Job job = unjudged.remove();
       if (isHere(job) && (forbidden.test(job.head()) || failure.apply(job.head()) != null)) {
-        outOfPlace.add(job.head().getJob());
+        outOfPlace.add(job.id());
       }
     }
     if (!outOfPlace.isEmpty() && term.nowMs() >= lookAtMs) {

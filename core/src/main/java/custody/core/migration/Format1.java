@@ -23,6 +23,7 @@ import custody.core.log.SettleJobs;
 import custody.core.policy.Condition;
 import custody.core.rows.JobRow;
 import custody.core.rows.Transfer;
+import custody.core.zone.Job;
 import custody.core.zone.Parcels;
 import custody.core.zone.Routing;
 import custody.core.zone.ZoneState;
@@ -188,9 +189,9 @@ public final class Format1 {
     Predicate<Head> taken =
         Routing.labelled(drain.getPlan().getLabelsMap())
             .and(job -> unless.isEmpty() || !allows(unless, job, zone.name(), zone.name()));
-    Stream<JobRow> held =
-        zone.jobs().active().filter(row -> row.getStanding() == JobRow.Standing.HELD);
-    return drain.toBuilder().setTotal(held.map(JobRow::getHead).filter(taken).count());
+    Stream<Job> held =
+        zone.jobs().activeJobs().stream().filter(job -> job.standing() == JobRow.Standing.HELD);
+    return drain.toBuilder().setTotal(held.map(Job::head).filter(taken).count());
   }
 
   private String refusal(Policy policy, Head job, String from, String to) {

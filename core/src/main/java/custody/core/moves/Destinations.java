@@ -102,8 +102,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     boolean fits =
         room.hasNoWorker()
             || freeBytes >= Footprint.of(Limits.STATE_BYTES)
-            || freeBytes
-                >= Footprint.of(term.state().jobs().find(job.getJob()).stay().getStateBytes());
+            || freeBytes >= Footprint.of(term.state().jobs().find(job.getJob()).stateBytes());
     return fits ? null : WorkerPool.fullMessage(to);
   }
 

@@ -68,7 +68,7 @@ public final class Move {
 
   /** A request's move may wait unsealed until its deadline. */
   public Move(Job job, String requestId, long askedMs, long deadlineMs, Listener listener) {
-    this(job, job.head(), job.stay().getStateBytes(), requestId, askedMs, deadlineMs);
+    this(job, job.head(), job.stateBytes(), requestId, askedMs, deadlineMs);
     this.listener = listener;
     this.followsUnconfirmed = !job.unconfirmed().isEmpty();
   }

@@ -161,7 +161,7 @@ public final class MoveRequests {
               Job found = term.state().jobs().find(job);
               boolean reclaiming = moves.reclaim(found);
               if (moves.isLeaving(found)) {
-                abort(job, found.head().getEpoch(), ended, answer);
+                abort(job, found.epoch(), ended, answer);
               } else if (calls(job).anyMatch(call -> call.refused)) {
                 abort(job, caughtEpoch, ended, answer);
               } else {
@@ -375,7 +375,7 @@ public final class MoveRequests {
     return MoveReply.newBuilder()
         .setOutcome(outcome)
         .setZone(term.state().name())
-        .setEpoch(job.head().getEpoch())
+        .setEpoch(job.epoch())
         .setDetail(detail)
         .build();
   }

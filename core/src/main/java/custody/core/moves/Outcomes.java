@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 public record Outcomes(Term term) {
   /** The outcome of this zone's Seal of that epoch, or null if it has none yet. */
   @Nullable MoveReply of(Job job, long epoch, String to, boolean admitHeard) {
-    if (job.standing() == JobRow.Standing.STRANDED && job.head().getEpoch() == epoch) {
+    if (job.standing() == JobRow.Standing.STRANDED && job.epoch() == epoch) {
       return stranded();
     }
     boolean ended = term.jobs().endedEpoch(job) >= epoch;
-    if (job.standing() == JobRow.Standing.DISPUTED && (!ended || job.head().getEpoch() == epoch)) {
+    if (job.standing() == JobRow.Standing.DISPUTED && (!ended || job.epoch() == epoch)) {
       return disputed();
     }
     if (!ended) {

@@ -41,8 +41,7 @@ final class Placements {
   }
 
   Placement add(Job job, WorkerLink worker) {
-    var placement =
-        new Placement(worker, job.head().getEpoch(), Footprint.of(job.stay().getStateBytes()));
+    var placement = new Placement(worker, job.epoch(), Footprint.of(job.stateBytes()));
     uncount(byJob.get(job));
     byJob.set(job, placement);
     worker.load.onPlaced(placement.bytes);

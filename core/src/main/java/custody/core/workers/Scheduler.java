@@ -99,7 +99,7 @@ final class Scheduler {
     var run = new StoppedRun(jobs, token, pool.host.monotonicMs() + STOP_TIMEOUT_MS, onStopped);
     for (int i = 0; i < jobs.size(); i++) {
       Job job = jobs.get(i);
-      if (job.stay().getSalt().isEmpty()) {
+      if (!job.hasSalt()) {
         run.unsalted++;
         pool.proposals.submit(salting(job), _ -> stops.onSalted(run));
       }
@@ -130,9 +130,9 @@ final class Scheduler {
 
   /** Opens a new epoch on the best worker, if any can have the job. */
   void reassign(Job job, String why) {
-    String chosen = pool.choose(job.head(), job.stay().getStateBytes());
+    String chosen = pool.choose(job.head(), job.stateBytes());
     if (chosen.isEmpty()) {
-      (pool.has(job.head().getKind()) ? withoutRoom : withoutKind).add(job.id());
+      (pool.has(job.kind()) ? withoutRoom : withoutKind).add(job.id());
     } else if (hasRoom(job)) {
       decide(job, assignment(job.row(), chosen, why));
     }
@@ -194,8 +194,8 @@ final class Scheduler {
    */
   private boolean mayStart(Job job, WorkerLink worker) {
     return sink.hasAllOf(job)
-        || (job.head().getType() == RecordType.ADMIT
-            && job.stay().getStoppedEpoch() == job.head().getEpoch() - 1
+        || (job.type() == RecordType.ADMIT
+            && job.stoppedEpoch() == job.epoch() - 1
             && worker.knowsDueTimes());
   }
 
@@ -240,7 +240,7 @@ final class Scheduler {
       reassign(job, "left");
     } else if (placement != null) {
       start(job, placement);
-    } else if (worker.load.canPlace(Footprint.of(job.stay().getStateBytes()))) {
+    } else if (worker.load.canPlace(Footprint.of(job.stateBytes()))) {
       start(job, placements.add(job, worker));
     } else {
       reassign(job, "had no room");
@@ -288,7 +288,7 @@ final class Scheduler {
         .setSalt(
             SaltJob.newBuilder()
                 .setJob(job.id())
-                .setEpoch(job.head().getEpoch())
+                .setEpoch(job.epoch())
                 .setSalt(randomBytes.apply(Hashes.SALT_BYTES)));
   }
 }

@@ -60,8 +60,8 @@ final class Stops {
     if (asked) {
       run.unanswered++;
       slot.worker = job.worker();
-      slot.epoch = job.head().getEpoch();
-      slot.salt = job.stay().getSalt();
+      slot.epoch = job.epoch();
+      slot.salt = job.salt();
       slot.opened = opened;
     }
   }

@@ -70,9 +70,9 @@ public final class Archive {
     return copies;
   }
 
-  Place append(HashedRecord record) {
-    long leaf = tree.append(record.hash());
-    leaves.append(record.bytes());
+  Place append(ByteString record, ByteString hash) {
+    long leaf = tree.append(hash);
+    leaves.append(record);
     return Place.newBuilder().setIndex(leaf).build();
   }
 

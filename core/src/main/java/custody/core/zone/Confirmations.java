@@ -20,15 +20,6 @@ public final class Confirmations {
     return row.getUnconfirmedCount() < MAX_UNCONFIRMED;
   }
 
-  /** R5: whether the job's opening record is known to be the sink's head. */
-  public static boolean mayRun(JobRow row) {
-    return mayRun(row.getStanding(), row.getUnconfirmedCount());
-  }
-
-  static boolean mayRun(Standing standing, int unconfirmed) {
-    return standing == Standing.HELD && unconfirmed == 0;
-  }
-
   /** Adds a record for the sink, in place of any that were at or after its position. */
   static void expect(Job job, long position, ByteString hash, Place place) {
     int kept = job.unconfirmed.size();
@@ -45,13 +36,6 @@ public final class Confirmations {
     expect(job, record.record().getPosition(), record.hash(), place);
   }
 
-  /** The row once the sink's answer is taken in. Answers may be late, repeated or out of order. */
-  public static JobRow after(JobRow row, Advanced answer) {
-    var job = new Job(answer.getJob(), row);
-    takeIn(job, answer);
-    return job.row();
-  }
-
   /** The sink has the job's unconfirmed record at this leaf, and so all before it. */
   static void takeIn(Job job, long leaf, long endedEpoch, long lastStep) {
     learn(job, endedEpoch, lastStep);
@@ -63,6 +47,7 @@ public final class Confirmations {
     job.unconfirmed = Few.without(job.unconfirmed, 0, about + 1);
   }
 
+  /** Answers may be late, repeated or out of order. */
   static void takeIn(Job job, Advanced answer) {
     learn(job, answer.getEndedEpoch(), answer.getLastStep());
     List<Unconfirmed> records = job.unconfirmed;
@@ -73,7 +58,7 @@ public final class Confirmations {
     if (about == records.size()) {
       return;
     }
-    long headPosition = job.hasHead() ? job.head.getPosition() : -1;
+    long headPosition = job.hasHead() ? job.position : -1;
     switch (answer.getResult()) {
       case TAKEN -> {
         job.unconfirmed = Few.without(records, 0, about + 1);

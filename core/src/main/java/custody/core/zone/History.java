@@ -32,9 +32,10 @@ public record History(Store store) {
     if (hop.rank() <= latest) {
       return false;
     }
-    if (job.hops.size() >= PAGE_BYTES) {
-      store.put(Key.of(Keys.HOPS, job.id, latest / 2), BytesValue.of(job.hops));
-      job.hops = ByteString.EMPTY;
+    if (job.hops.length >= PAGE_BYTES) {
+      store.put(
+          Key.of(Keys.HOPS, job.id, latest / 2), BytesValue.of(ByteString.copyFrom(job.hops)));
+      job.hops = new byte[0];
     }
     job.hops = hop.before(job.hops);
     return true;
@@ -54,7 +55,7 @@ public record History(Store store) {
   }
 
   @Nullable Hop hop(Job job, long rank) {
-    List<Hop> hops = Hop.unpack(job.hops);
+    List<Hop> hops = Hop.unpack(ByteString.copyFrom(job.hops));
     if (!hops.isEmpty() && rank < hops.getLast().rank()) {
       hops = paged(job.id, Key.of(Keys.HOPS, job.id, rank / 2), 1);
     }

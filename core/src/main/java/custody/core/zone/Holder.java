@@ -53,14 +53,16 @@ record Holder(ZoneState zone, Scribe scribe) {
             .setArrival(create.place().getIndex())
             .setStateHash(hash)
             .setSalt(command.getSalt());
-    scribe.open(
-        job, create.head(), zone.states().put(stay, command.getState()), command.getWorker());
+    job.setHead(create.head());
+    job.setStay(stay.build());
+    zone.states().put(job, command.getState());
+    scribe.hold(job, command.getWorker());
     return new long[] {create.place().getIndex()};
   }
 
   void checkpoint(StoreCheckpoint command) {
     Job job = held(command.getJob(), command.getEpoch());
-    if (command.getStep() > job.stay.getStep()) {
+    if (command.getStep() > job.step) {
       Checkpoint checkpoint =
           Checkpoint.newBuilder()
               .setState(command.getState())
@@ -68,16 +70,17 @@ record Holder(ZoneState zone, Scribe scribe) {
               .setStep(command.getStep())
               .setDueMs(command.getDueMs())
               .build();
-      job.stay = zone.states().replace(job.stay, checkpoint);
+      zone.states().replace(job, checkpoint);
       zone.jobs().save(job);
     }
   }
 
   void salt(SaltJob command) {
     Job job = held(command.getJob(), command.getEpoch());
-    if (job.stay.getSalt().isEmpty()) {
-      ByteString hash = Hashes.state(command.getSalt(), zone.jobs().state(job.stay));
-      job.stay = job.stay.toBuilder().setSalt(command.getSalt()).setStateHash(hash).build();
+    if (!job.hasSalt()) {
+      ByteString hash = Hashes.state(command.getSalt(), zone.jobs().state(job.stay()));
+      job.setSalt(command.getSalt());
+      hash.copyTo(job.hashes, Job.STATE_HASH);
       zone.jobs().save(job);
     }
   }
@@ -94,21 +97,21 @@ record Holder(ZoneState zone, Scribe scribe) {
       scribe.save(job);
     } else if (job.hasRoom()) {
       Head reassign = end(job, RecordType.REASSIGN, zone.name(), command.getReason());
-      scribe.open(job, reassign, job.stay, chosen);
+      scribe.open(job, reassign, job.stay(), chosen);
     }
   }
 
   void retire(RetireJob command) {
     Job job = zone.jobs().find(command.getJob());
     if (job.standing == Standing.HELD) {
-      job.head = end(job, RecordType.RETIRE, command.getRequestedBy(), command.getReason());
+      job.setHead(end(job, RecordType.RETIRE, command.getRequestedBy(), command.getReason()));
       job.standing = Standing.RETIRED;
       job.worker = "";
     } else if (job.standing != Standing.STRANDED || !job.hasStay()) {
       return;
     }
-    zone.states().erase(job.stay);
-    job.stay = Stay.getDefaultInstance();
+    zone.states().erase(job.stay());
+    job.setStay(Stay.getDefaultInstance());
     scribe.save(job);
   }
 
@@ -116,11 +119,10 @@ record Holder(ZoneState zone, Scribe scribe) {
     Inscribed written =
         scribe.write(
             job,
-            job.head,
-            scribe.draft(type, job.id, job.head).setRequestedBy(requestedBy).setReason(reason));
+            job.head(),
+            scribe.draft(type, job.id, job.head()).setRequestedBy(requestedBy).setReason(reason));
     zone.history()
-        .putEnding(
-            job, job.head.getEpoch(), Episode.newBuilder().addRecords(written.place()).build());
+        .putEnding(job, job.epoch, Episode.newBuilder().addRecords(written.place()).build());
     return written.head();
   }
 

@@ -8,6 +8,7 @@ import custody.core.rows.Episode;
 import custody.core.rows.Place;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -36,16 +37,16 @@ record Hop(long rank, long leaf, long copy, long offset) {
   }
 
   /** The rank of the first, or -1 if there are none. */
-  static long firstRank(ByteString hops) {
+  static long firstRank(byte[] hops) {
     try {
-      return hops.isEmpty() ? -1 : hops.newCodedInput().readUInt64();
+      return hops.length == 0 ? -1 : CodedInputStream.newInstance(hops).readUInt64();
     } catch (IOException e) {
       throw new IllegalStateException("a row's hops are damaged", e);
     }
   }
 
-  ByteString before(ByteString earlier) {
-    var bytes = new byte[MAX_BYTES + earlier.size()];
+  byte[] before(byte[] earlier) {
+    var bytes = new byte[MAX_BYTES];
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
     try {
       for (long number : new long[] {rank, leaf, copy, offset}) {
@@ -54,8 +55,10 @@ record Hop(long rank, long leaf, long copy, long offset) {
     } catch (IOException e) {
       throw new AssertionError("there is room for four varints", e);
     }
-    earlier.copyTo(bytes, out.getTotalBytesWritten());
-    return ByteString.copyFrom(bytes, 0, out.getTotalBytesWritten() + earlier.size());
+    int size = out.getTotalBytesWritten();
+    byte[] all = Arrays.copyOf(bytes, size + earlier.length);
+    System.arraycopy(earlier, 0, all, size, earlier.length);
+    return all;
   }
 
   long epoch() {

@@ -1,28 +1,40 @@
 package custody.core.zone;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import custody.api.Head;
+import custody.api.RecordType;
+import custody.core.Store;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
 import custody.core.rows.Transfer;
 import custody.core.rows.Unconfirmed;
 import custody.core.rows.UncountedMove;
+import custody.lineage.Hashes;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A job's {@link JobRow}, which applying an entry changes in place. An active job has one of these,
  * so whoever keeps it need not look the job up again. Once it is not active, this changes no more.
+ *
+ * <p>Its head and stay are plain fields. As objects, they doubled what the collector had to copy.
  */
 public final class Job {
+  // Places in hashes.
+  static final int HASH = 0;
+  static final int STATE_HASH = Hashes.BYTES;
+  static final int SALT = 2 * Hashes.BYTES;
+
+  private static final byte[] NO_HOPS = {};
+
   /** The leader's own, which is lost once the job is not active. No replica reads it. */
   public @Nullable Object note;
 
   final String id;
   Standing standing = Standing.STRANGER;
-  Head head = Head.getDefaultInstance();
-  Stay stay = Stay.getDefaultInstance();
   String worker = "";
   List<Unconfirmed> unconfirmed = List.of();
   List<Transfer> transfers = List.of();
@@ -30,7 +42,27 @@ public final class Job {
   long endedEpoch;
   long lastStep;
   long judgedEpoch;
-  ByteString hops = ByteString.EMPTY;
+  byte[] hops = NO_HOPS;
+  final byte[] hashes = new byte[SALT + Hashes.SALT_BYTES];
+
+  // Its head.
+  RecordType type = RecordType.RECORD_TYPE_UNSPECIFIED;
+  long position;
+  long epoch;
+  String zone = "";
+  String peer = "";
+  String kind = "";
+  String labels = "";
+
+  // Its stay.
+  boolean hasStay;
+  boolean isPaged;
+  long arrival;
+  long step;
+  long dueMs;
+  long stoppedEpoch;
+  int stateBytes;
+  int saltBytes;
 
   // How Jobs has counted and stored it. The standing is null unless it is counted as active.
   @Nullable Standing countedStanding;
@@ -43,40 +75,8 @@ public final class Job {
     this.id = id;
   }
 
-  Job(String id, JobRow row) {
-    this.id = id;
-    standing = row.getStanding();
-    head = row.getHead();
-    stay = row.getStay();
-    worker = row.getWorker();
-    unconfirmed = List.copyOf(row.getUnconfirmedList());
-    transfers = List.copyOf(row.getTransfersList());
-    uncounted = List.copyOf(row.getUncountedList());
-    endedEpoch = row.getEndedEpoch();
-    lastStep = row.getLastStep();
-    judgedEpoch = row.getJudgedEpoch();
-    hops = row.getHops();
-  }
-
   public JobRow row() {
-    var row =
-        JobRow.newBuilder()
-            .setStanding(standing)
-            .setWorker(worker)
-            .setEndedEpoch(endedEpoch)
-            .setLastStep(lastStep)
-            .setJudgedEpoch(judgedEpoch)
-            .setHops(hops);
-    if (hasHead()) {
-      row.setHead(head);
-    }
-    if (hasStay()) {
-      row.setStay(stay);
-    }
-    unconfirmed.forEach(row::addUnconfirmed);
-    transfers.forEach(row::addTransfers);
-    uncounted.forEach(row::addUncounted);
-    return row.build();
+    return Store.parse(UnsafeByteOperations.unsafeWrap(JobRows.encode(this)), JobRow.parser());
   }
 
   public String id() {
@@ -89,19 +89,127 @@ public final class Job {
 
   /** Whether this zone has ever held it. */
   public boolean hasHead() {
-    return head.getEpoch() != 0;
+    return epoch != 0;
   }
 
   public Head head() {
-    return head;
+    return head(hash());
+  }
+
+  /** Of its head. */
+  public ByteString hash() {
+    return hash(HASH, hasHead() ? Hashes.BYTES : 0);
+  }
+
+  /** Spares a copy, if the head's hash is at hand. */
+  Head head(ByteString hash) {
+    return hasHead()
+        ? Head.newBuilder()
+            .setJob(id)
+            .setType(type)
+            .setPosition(position)
+            .setEpoch(epoch)
+            .setZone(zone)
+            .setPeer(peer)
+            .setHash(hash)
+            .setKind(kind)
+            .setLabels(labels)
+            .build()
+        : Head.getDefaultInstance();
+  }
+
+  void setHead(Head head) {
+    type = head.getType();
+    position = head.getPosition();
+    epoch = head.getEpoch();
+    zone = head.getZone();
+    peer = head.getPeer();
+    kind = head.getKind();
+    labels = head.getLabels();
+    head.getHash().copyTo(hashes, HASH);
+  }
+
+  int headChars() {
+    return id.length() + zone.length() + peer.length() + kind.length() + labels.length();
+  }
+
+  /** Of its head. */
+  public long epoch() {
+    return epoch;
+  }
+
+  public RecordType type() {
+    return type;
+  }
+
+  public String kind() {
+    return kind;
+  }
+
+  public String labels() {
+    return labels;
   }
 
   public boolean hasStay() {
-    return !stay.getStateHash().isEmpty();
+    return hasStay;
   }
 
   public Stay stay() {
-    return stay;
+    return hasStay
+        ? Stay.newBuilder()
+            .setArrival(arrival)
+            .setStep(step)
+            .setStateHash(hash(STATE_HASH, Hashes.BYTES))
+            .setStateBytes(stateBytes)
+            .setSalt(salt())
+            .setDueMs(dueMs)
+            .setStoppedEpoch(stoppedEpoch)
+            .setPaged(isPaged)
+            .build()
+        : Stay.getDefaultInstance();
+  }
+
+  /** An empty stay leaves it with none. */
+  void setStay(Stay stay) {
+    hasStay = !stay.getStateHash().isEmpty();
+    arrival = stay.getArrival();
+    step = stay.getStep();
+    stay.getStateHash().copyTo(hashes, STATE_HASH);
+    stateBytes = stay.getStateBytes();
+    setSalt(stay.getSalt());
+    dueMs = stay.getDueMs();
+    stoppedEpoch = stay.getStoppedEpoch();
+    isPaged = stay.getPaged();
+  }
+
+  public long arrival() {
+    return arrival;
+  }
+
+  public int stateBytes() {
+    return stateBytes;
+  }
+
+  public long stoppedEpoch() {
+    return stoppedEpoch;
+  }
+
+  public boolean hasSalt() {
+    return saltBytes > 0;
+  }
+
+  public ByteString salt() {
+    return hash(SALT, saltBytes);
+  }
+
+  void setSalt(ByteString salt) {
+    Arrays.fill(hashes, SALT, hashes.length, (byte) 0);
+    salt.copyTo(hashes, SALT);
+    saltBytes = salt.size();
+  }
+
+  private ByteString hash(int at, int bytes) {
+    return ByteString.copyFrom(hashes, at, bytes);
   }
 
   public String worker() {
@@ -139,12 +247,12 @@ public final class Job {
   }
 
   public boolean holds(long epoch) {
-    return standing == Standing.HELD && head.getEpoch() == epoch;
+    return standing == Standing.HELD && this.epoch == epoch;
   }
 
   /** R5: whether its opening record is known to be the sink's head. */
   public boolean mayRun() {
-    return Confirmations.mayRun(standing, unconfirmed.size());
+    return standing == Standing.HELD && unconfirmed.isEmpty();
   }
 
   /** R10: whether it may get another Seal or Reassign. */

@@ -1,8 +1,6 @@
 package custody.core.zone;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import custody.api.Head;
 import custody.core.Key;
 import custody.core.Lru;
 import custody.core.Store;
@@ -32,10 +30,9 @@ import org.jspecify.annotations.Nullable;
  * batch catches them.
  */
 public final class Jobs {
-  /** A job, its head and stay, their hashes, its hops and its place in a map. */
-  private static final int BYTES_BESIDE_TEXT = 560;
+  /** A job, its hashes, its hops and its place in a map. */
+  private static final int BYTES_BESIDE_TEXT = 400;
 
-  private static final int BYTES_BESIDE_PAST_ROW = 120;
   private static final int SHARED_TEXTS = 1024;
 
   private final Store store;
@@ -45,40 +42,31 @@ public final class Jobs {
   /** By the leaf of each of the zone's own records that the sink has yet to confirm. */
   private final Map<Long, Job> awaiting = new HashMap<>();
 
-  private final Lru<String, byte[]> past;
   private final Lru<String, String> texts = new Lru<>(SHARED_TEXTS);
   private final List<Job> heldBack = new ArrayList<>();
   private final int[] counts = new int[Standing.values().length];
   private int unconfirmed;
   private long activeBytes;
 
-  Jobs(Store store, States states, long maxPastBytes) {
+  Jobs(Store store, States states) {
     this.store = store;
     this.states = states;
-    this.past = new Lru<>(maxPastBytes, row -> BYTES_BESIDE_PAST_ROW + row.length);
     var loaded = new ArrayList<Job>();
     store.forEach(
         Key.of(Keys.ACTIVE_JOBS), JobRow.parser(), (key, row) -> loaded.add(load(key, row)));
-    loaded.sort(Comparator.comparingLong(job -> job.stay.getArrival()));
+    loaded.sort(Comparator.comparingLong(job -> job.arrival));
     loaded.forEach(this::recount);
     store.holdBack(this::writeHeldBack);
   }
 
   private Job load(ByteString key, JobRow row) {
-    var job = new Job(Key.name(key), row);
+    Job job = JobRows.decode(Key.name(key), row);
     job.isStoredAsActive = true;
     job.worker = shared(job.worker);
-    Head head = job.head;
-    if (job.hasHead()) {
-      job.head =
-          head.toBuilder()
-              .setJob(job.id)
-              .setZone(shared(head.getZone()))
-              .setPeer(shared(head.getPeer()))
-              .setKind(shared(head.getKind()))
-              .setLabels(shared(head.getLabels()))
-              .build();
-    }
+    job.zone = shared(job.zone);
+    job.peer = shared(job.peer);
+    job.kind = shared(job.kind);
+    job.labels = shared(job.labels);
     return job;
   }
 
@@ -97,12 +85,8 @@ public final class Jobs {
   }
 
   private Job findPast(String id) {
-    byte[] cached = past.get(id);
-    JobRow row =
-        cached != null
-            ? Store.parse(UnsafeByteOperations.unsafeWrap(cached), JobRow.parser())
-            : store.get(Key.of(Keys.PAST_JOBS, id), JobRow.parser());
-    return row == null ? new Job(id) : new Job(id, row);
+    JobRow row = store.get(Key.of(Keys.PAST_JOBS, id), JobRow.parser());
+    return row == null ? new Job(id) : JobRows.decode(id, row);
   }
 
   /** Reads no disk. */
@@ -132,21 +116,6 @@ public final class Jobs {
 
   public Stream<String> activeIds() {
     return active.keySet().stream();
-  }
-
-  public Stream<JobRow> active() {
-    return active.values().stream().map(Job::row);
-  }
-
-  /** The jobs that have records which the sink has not confirmed. Looks at every active job. */
-  public Map<String, JobRow> unconfirmed() {
-    var found = new LinkedHashMap<String, JobRow>();
-    for (Job job : active.values()) {
-      if (!job.unconfirmed.isEmpty()) {
-        found.put(job.id, job.row());
-      }
-    }
-    return found;
   }
 
   /** Visits a page of active jobs in order. Returns the job to go on after, or "" at the end. */
@@ -225,11 +194,10 @@ public final class Jobs {
       }
     } else if (isActive) {
       active.put(job.id, job);
-      past.remove(job.id);
     }
     job.countedStanding = isActive ? job.standing : null;
     counts[job.standing.getNumber()] += isActive ? 1 : 0;
-    int chars = job.id.length() + job.head.getLabels().length();
+    int chars = job.id.length() + job.labels.length();
     int bytes = isActive ? BYTES_BESIDE_TEXT + Character.BYTES * chars : 0;
     activeBytes += bytes - job.countedBytes;
     job.countedBytes = bytes;
@@ -262,12 +230,9 @@ public final class Jobs {
 
   private void write(Job job) {
     boolean isActive = job.countedStanding != null;
-    byte[] row = job.row().toByteArray();
-    if (!isActive) {
-      past.put(job.id, row);
-      if (job.isStoredAsActive) {
-        store.delete(Key.of(Keys.ACTIVE_JOBS, job.id));
-      }
+    byte[] row = JobRows.encode(job);
+    if (!isActive && job.isStoredAsActive) {
+      store.delete(Key.of(Keys.ACTIVE_JOBS, job.id));
     }
     store.put(Key.of(isActive ? Keys.ACTIVE_JOBS : Keys.PAST_JOBS, job.id), row);
     job.isStoredAsActive = isActive;

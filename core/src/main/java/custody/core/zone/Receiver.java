@@ -9,11 +9,10 @@ import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.ReceiveJobs;
 import custody.core.rows.Episode;
-import custody.core.rows.Place;
-import custody.core.rows.Stay;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
+import custody.lineage.Succession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +32,7 @@ final class Receiver {
   private final ZoneState zone;
   private final Scribe scribe;
   private final Map<ByteString, Foreign> carriedByHash = new HashMap<>();
+  private int admitted;
 
   /** The carried records need no signature check here: the seals' hashes vouch for them (R10). */
   Receiver(ZoneState zone, Scribe scribe, List<OpenBundle> carried) {
@@ -83,71 +83,88 @@ final class Receiver {
 
   private long judge(Job job, Foreign seal, ReceiveJobs run, boolean matches) {
     CustodyRecord sealed = seal.record().record();
-    boolean follows = follows(job, sealed);
-    String refusal = follows ? run.getRefusals(seal.offset()) : run.getIfOtherBranch();
-    String reason = refusal.isEmpty() && !matches ? run.getIfWrongState() : refusal;
-    boolean admits = follows && matches && refusal.isEmpty();
-    Place sealPlace = seal.copy().place(seal.offset());
-    Head head = headOf(job, seal.record());
-    Inscribed verdict =
-        scribe.write(
-            head,
-            scribe
-                .draft(admits ? RecordType.ADMIT : RecordType.ABORT, job.id, head)
-                .setPeer(head.getZone())
-                .setReason(reason)
-                .setPolicyVersion(run.getPolicyVersion()));
-    long leaf = verdict.place().getIndex();
     job.judgedEpoch = Math.max(job.judgedEpoch, sealed.getEpoch());
-    var hop = new Hop(Hop.rank(sealed.getEpoch(), false), leaf, sealPlace.getCopy(), seal.offset());
-    if (!admits || !zone.history().add(job, hop)) {
-      zone.store().put(Keys.verdict(seal.record()), hop.episode());
-    }
-    // The sink is told of a refusal too, unless that would displace the branch that this zone has.
-    if (!follows) {
+    if (!follows(job, sealed)) {
+      // The sink is not told, since that would displace the branch that this zone has.
+      long leaf = abort(seal, run, run.getIfOtherBranch()).place().getIndex();
       zone.jobs().save(job);
       return leaf;
     }
     if (!carriedByHash.isEmpty()) {
       expectCarried(job, sealed);
     }
-    Confirmations.expect(job, seal.record(), sealPlace);
-    Confirmations.expect(
-        job, verdict.head().getPosition(), verdict.head().getHash(), verdict.place());
-    if (admits) {
-      Stay stay = arrive(leaf, sealed, run.getEnvelopes().getParcels(seal.offset()));
-      scribe.open(job, verdict.head(), stay, run.getWorkers(seal.offset()));
-    } else {
-      scribe.save(job);
+    Confirmations.expect(job, seal.record(), seal.copy().place(seal.offset()));
+    String refusal = run.getRefusals(seal.offset());
+    if (refusal.isEmpty() && matches) {
+      return admit(job, seal, run);
     }
+    Inscribed abort = abort(seal, run, refusal.isEmpty() ? run.getIfWrongState() : refusal);
+    Confirmations.expect(job, abort.head().getPosition(), abort.head().getHash(), abort.place());
+    scribe.save(job);
+    return abort.place().getIndex();
+  }
+
+  private Inscribed abort(Foreign seal, ReceiveJobs run, String reason) {
+    Head head = Succession.headAfter(null, seal.record());
+    Inscribed abort =
+        scribe.write(
+            head,
+            scribe
+                .draft(RecordType.ABORT, head.getJob(), head)
+                .setPeer(head.getZone())
+                .setReason(reason)
+                .setPolicyVersion(run.getPolicyVersion()));
+    file(seal, hop(seal, abort.place().getIndex()));
+    return abort;
+  }
+
+  private long admit(Job job, Foreign seal, ReceiveJobs run) {
+    long leaf = zone.archive().tree().size();
+    scribe.leaveDispute(job, leaf);
+    Parcel parcel = run.getEnvelopes().getParcels(seal.offset());
+    takeOver(job, seal.record(), parcel, leaf);
+    ByteString admit = HopRecords.admit(job, scribe.timeMs(), run.getPolicyVersion());
+    var _ = scribe.writeHop(job, admit, scribe.timeMs(), admitted++ == 0);
+    job.type = RecordType.ADMIT;
+    job.epoch++;
+    job.peer = job.zone;
+    job.zone = zone.name();
+    Hop hop = hop(seal, leaf);
+    if (!zone.history().add(job, hop)) {
+      file(seal, hop);
+    }
+    zone.states().put(job, parcel.getState());
+    scribe.hold(job, run.getWorkers(seal.offset()));
     return leaf;
   }
 
-  /** The head that a Seal makes, with text that the zone's jobs share. */
-  private Head headOf(Job job, HashedRecord seal) {
-    return Head.newBuilder()
-        .setJob(job.id)
-        .setType(RecordType.SEAL)
-        .setPosition(seal.record().getPosition())
-        .setEpoch(seal.record().getEpoch())
-        .setZone(zone.jobs().shared(seal.record().getZone()))
-        .setPeer(zone.name())
-        .setHash(seal.hash())
-        .setKind(zone.jobs().shared(seal.record().getKind()))
-        .setLabels(zone.jobs().shared(seal.record().getLabels()))
-        .build();
+  /** Gives the job the head and the stay that a Seal makes, with text that other jobs share. */
+  private void takeOver(Job job, HashedRecord hashed, Parcel parcel, long arrival) {
+    CustodyRecord seal = hashed.record();
+    job.type = RecordType.SEAL;
+    job.position = seal.getPosition();
+    job.epoch = seal.getEpoch();
+    job.zone = zone.jobs().shared(seal.getZone());
+    job.peer = zone.name();
+    job.kind = zone.jobs().shared(seal.getKind());
+    job.labels = zone.jobs().shared(seal.getLabels());
+    hashed.hash().copyTo(job.hashes, Job.HASH);
+    job.hasStay = true;
+    job.arrival = arrival;
+    job.step = seal.getStep();
+    seal.getStateHash().copyTo(job.hashes, Job.STATE_HASH);
+    job.setSalt(parcel.getSalt());
+    job.dueMs = parcel.getDueMs();
+    job.stoppedEpoch = parcel.getStoppedEpoch();
   }
 
-  private Stay arrive(long leaf, CustodyRecord seal, Parcel parcel) {
-    var stay =
-        Stay.newBuilder()
-            .setArrival(leaf)
-            .setStep(seal.getStep())
-            .setStateHash(seal.getStateHash())
-            .setSalt(parcel.getSalt())
-            .setDueMs(parcel.getDueMs())
-            .setStoppedEpoch(parcel.getStoppedEpoch());
-    return zone.states().put(stay, parcel.getState());
+  private static Hop hop(Foreign seal, long verdict) {
+    long rank = Hop.rank(seal.record().record().getEpoch(), false);
+    return new Hop(rank, verdict, seal.copy().number(), seal.offset());
+  }
+
+  private void file(Foreign seal, Hop hop) {
+    zone.store().put(Keys.verdict(seal.record()), hop.episode());
   }
 
   /** Whether the seal can come after all that this zone knows of the job. */
@@ -155,8 +172,7 @@ final class Receiver {
     return seal.getEpoch() >= job.endedEpoch
         && switch (job.standing) {
           case STRANGER, DISPUTED -> true;
-          case SEALED, DEPARTED ->
-              seal.getEpoch() > job.head.getEpoch() && seal.getPosition() > job.head.getPosition();
+          case SEALED, DEPARTED -> seal.getEpoch() > job.epoch && seal.getPosition() > job.position;
           case HELD, RETIRED, STRANDED, UNRECOGNIZED -> false;
         };
   }

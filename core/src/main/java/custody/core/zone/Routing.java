@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Routing {
   /** The rest is for what a leader and a drain keep of each job, for queues and for garbage. */
-  private static final int HEAP_PER_JOB_BYTE = 3;
+  private static final int HEAP_PER_JOB_BYTE = 4;
 
   private final ZoneState zone;
   private final Rules rules = new Rules();

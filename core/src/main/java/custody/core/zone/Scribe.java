@@ -1,15 +1,16 @@
 package custody.core.zone;
 
+import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
-import custody.core.rows.Transfer;
+import custody.core.rows.Unconfirmed;
 import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
 import custody.lineage.Succession;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the zone's records while one entry is applied. */
@@ -38,12 +39,32 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
   /** Appends the record to the tree. */
   Inscribed write(@Nullable Head head, CustodyRecord.Builder draft) {
     HashedRecord record = HashedRecord.of(draft.build());
+    check(head, record);
+    zone.onDated(draft.getTimeMs());
+    Place place = zone.archive().append(record.bytes(), record.hash());
+    return new Inscribed(Succession.headAfter(head, record), place);
+  }
+
+  /**
+   * Appends a record of {@link HopRecords}, and gives the job its hash and position. A run's
+   * records differ only in what each job's head gave them, so only its first is checked.
+   */
+  Unconfirmed writeHop(Job job, ByteString record, long recordMs, boolean isFirst) {
+    if (isFirst) {
+      check(job.head(), HashedRecord.parse(record));
+      zone.onDated(recordMs);
+    }
+    ByteString hash = Hashes.leaf(record);
+    hash.copyTo(job.hashes, Job.HASH);
+    Confirmations.expect(job, ++job.position, hash, zone.archive().append(record, hash));
+    return job.unconfirmed.getLast();
+  }
+
+  private static void check(@Nullable Head head, HashedRecord record) {
     String objection = Succession.objection(head, record);
     if (objection != null) {
       throw new IllegalStateException("refusing to write a broken chain: " + objection);
     }
-    zone.onDated(draft.getTimeMs());
-    return new Inscribed(Succession.headAfter(head, record), zone.archive().append(record));
   }
 
   /** The same, and to the job's records for the sink. */
@@ -56,22 +77,24 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
 
   /** Makes the zone the job's holder, from a record that opens an epoch. */
   void open(Job job, Head opening, Stay stay, String worker) {
-    if (job.standing == JobRow.Standing.DISPUTED) {
-      eraseUnlessNeeded(job, stay);
-    }
+    leaveDispute(job, stay.getArrival());
+    job.setHead(opening);
+    job.setStay(stay);
+    hold(job, worker);
+  }
+
+  void hold(Job job, String worker) {
     job.standing = JobRow.Standing.HELD;
-    job.head = opening;
-    job.stay = stay;
     job.worker = zone.workers().ifLive(worker);
     save(job);
   }
 
   /** The state of a branch that the sink refused goes when another branch takes its place. */
-  private void eraseUnlessNeeded(Job job, Stay next) {
-    Stream<Stay> needed =
-        Stream.concat(Stream.of(next), job.transfers.stream().map(Transfer::getStay));
-    if (needed.noneMatch(stay -> stay.getArrival() == job.stay.getArrival())) {
-      zone.states().erase(job.stay);
+  void leaveDispute(Job job, long nextArrival) {
+    if (job.standing == JobRow.Standing.DISPUTED
+        && job.arrival != nextArrival
+        && job.transfers.stream().noneMatch(it -> it.getStay().getArrival() == job.arrival)) {
+      zone.states().erase(job.stay());
     }
   }
 

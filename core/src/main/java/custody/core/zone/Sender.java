@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Head;
@@ -12,6 +13,7 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
 import custody.core.rows.Transfer;
+import custody.core.rows.Unconfirmed;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
@@ -38,50 +40,35 @@ record Sender(ZoneState zone, Scribe scribe) {
       long epoch = run.getEpochs(i);
       if (job != null && job.holds(epoch) && job.hasRoom() && job.transfer(epoch) == null) {
         String requestId = run.getRequestIdsCount() > 0 ? run.getRequestIds(i) : run.getRequestId();
-        seal(run, job, run.getCheckpoints(i), requestId);
+        seal(run, job, run.getCheckpoints(i), requestId, zone.archive().tree().size() == first);
       }
     }
     return LongStream.range(first, zone.archive().tree().size()).toArray();
   }
 
-  private void seal(SealJobs run, Job job, Checkpoint checkpoint, String requestId) {
-    Head head = job.head;
-    Stay stay = job.stay;
-    if (checkpoint.getStep() > stay.getStep()) {
-      stay = zone.states().replace(stay, checkpoint);
+  private void seal(
+      SealJobs run, Job job, Checkpoint checkpoint, String requestId, boolean isFirst) {
+    if (checkpoint.getStep() > job.step) {
+      zone.states().replace(job, checkpoint);
     }
     if (checkpoint.getStopped()) {
-      stay = stay.toBuilder().setStoppedEpoch(head.getEpoch()).build();
+      job.stoppedEpoch = job.epoch;
     }
-    Inscribed seal =
-        scribe.write(
-            job,
-            head,
-            scribe
-                .draft(RecordType.SEAL, job.id, head)
-                .setTimeMs(run.getStoppedMs())
-                .setPeer(run.getTo())
-                .setKind(head.getKind())
-                .setLabels(head.getLabels())
-                .setStateHash(stay.getStateHash())
-                .setStep(stay.getStep())
-                .setRequestedBy(run.getRequestedBy())
-                .setReason(run.getReason())
-                .setRequestId(requestId)
-                .setPolicyVersion(run.getPolicyVersion()));
+    Unconfirmed seal =
+        scribe.writeHop(job, HopRecords.seal(job, run, requestId), run.getStoppedMs(), isFirst);
+    job.type = RecordType.SEAL;
+    job.peer = run.getTo();
+    job.standing = Standing.SEALED;
+    job.worker = "";
     Transfer transfer =
         Transfer.newBuilder()
-            .setSeal(seal.head())
-            .setLeaf(seal.place().getIndex())
-            .setStay(stay)
+            .setSeal(job.head(seal.getHash()))
+            .setLeaf(seal.getPlace().getIndex())
+            .setStay(job.stay())
             .setSealedMs(scribe.timeMs())
             .setDrain(run.getDrain())
             .build();
     zone.transfers().add(job, transfer);
-    job.standing = Standing.SEALED;
-    job.head = seal.head();
-    job.stay = stay;
-    job.worker = "";
     scribe.save(job);
     scribe.changes().onSealed(job, transfer);
   }
@@ -160,7 +147,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   /** The job never pays again, so nothing about it is awaited any more. Its state is kept. */
   void strand(Advanced answer) {
     Job job = zone.jobs().find(answer.getJob());
-    long epoch = job.head.getEpoch();
+    long epoch = job.epoch;
     for (Transfer transfer : job.transfers) {
       if (transfer.getSeal().getEpoch() < epoch) {
         file(job, transfer, RecordType.ADMIT);
@@ -174,7 +161,7 @@ record Sender(ZoneState zone, Scribe scribe) {
       job.standing = Standing.STRANDED;
     } else if (job.standing == Standing.DEPARTED && answer.getEndedEpoch() < epoch) {
       job.standing = Standing.STRANDED;
-      job.stay = Stay.getDefaultInstance();
+      job.setStay(Stay.getDefaultInstance());
     }
     job.unconfirmed = List.of();
     job.uncounted = List.of();
@@ -187,7 +174,7 @@ record Sender(ZoneState zone, Scribe scribe) {
     zone.states().erase(transfer.getStay());
     if (job.standing == Standing.SEALED && isStillAway(job, transfer)) {
       job.standing = Standing.DEPARTED;
-      job.stay = job.stay.toBuilder().clearSalt().build();
+      job.setSalt(ByteString.EMPTY);
     }
     zone.drains().onAdmitted(job, transfer);
     close(job, transfer);
@@ -223,7 +210,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   }
 
   private static boolean isStillAway(Job job, Transfer transfer) {
-    return job.head.getHash().equals(transfer.getSeal().getHash());
+    return job.hash().equals(transfer.getSeal().getHash());
   }
 
   private static Place sealPlace(Transfer transfer) {

@@ -63,29 +63,24 @@ final class States {
         : requireNonNull(store.get(ownKey(stay.getArrival()), BytesValue.parser())).getValue();
   }
 
-  /** Returns the new stay, which must already have the state's hash and step. */
-  Stay put(Stay.Builder stay, ByteString state) {
-    change(stay.getArrival(), state);
-    return stay.setStateBytes(state.size()).setPaged(isPaged(state)).build();
+  /** Keeps the first state of the job's stay, which must already have its hash and step. */
+  void put(Job job, ByteString state) {
+    change(job.arrival, state);
+    job.stateBytes = state.size();
+    job.isPaged = isPaged(state);
   }
 
-  /** Returns the stay with a later state. */
-  Stay replace(Stay stay, Checkpoint next) {
-    if (!stay.getPaged() && isPaged(next.getState())) {
-      store.delete(ownKey(stay.getArrival()));
+  /** Gives the job's stay a later state. */
+  void replace(Job job, Checkpoint next) {
+    if (!job.isPaged && isPaged(next.getState())) {
+      store.delete(ownKey(job.arrival));
     }
-    return put(
-        Stay.newBuilder()
-            .setArrival(stay.getArrival())
-            .setSalt(stay.getSalt())
-            .setStoppedEpoch(stay.getStoppedEpoch())
-            .setStep(next.getStep())
-            .setDueMs(next.getDueMs())
-            .setStateHash(
-                next.getStateHash().isEmpty()
-                    ? Hashes.state(stay.getSalt(), next.getState())
-                    : next.getStateHash()),
-        next.getState());
+    ByteString hash = next.getStateHash();
+    (hash.isEmpty() ? Hashes.state(job.salt(), next.getState()) : hash)
+        .copyTo(job.hashes, Job.STATE_HASH);
+    job.step = next.getStep();
+    job.dueMs = next.getDueMs();
+    put(job, next.getState());
   }
 
   /** Residency rules apply to a job's state, so it goes when the job does. */

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * that it decided by, and foreign evidence (R9).
  */
 public final class ZoneState {
-  /** So small that any test makes it forget. */
-  private static final long TINY_CACHE_BYTES = 1 << 10;
-
   private final String name;
   private final Store store;
   private final ZoneRow.Builder row;
@@ -55,11 +52,6 @@ public final class ZoneState {
   private boolean changed;
 
   public ZoneState(String name, Store store) {
-    this(name, store, TINY_CACHE_BYTES);
-  }
-
-  /** The cache is for the rows of jobs that have left. */
-  public ZoneState(String name, Store store, long cacheBytes) {
     this.name = name;
     this.store = store;
     ZoneRow stored =
@@ -72,7 +64,7 @@ public final class ZoneState {
     trust = new Trust(sites, site -> store.put(Key.of(Keys.TRUST, site.getSite().getName()), site));
     archive = new Archive(store, stored);
     states = new States(store);
-    jobs = new Jobs(store, states, cacheBytes);
+    jobs = new Jobs(store, states);
     transfers = new Transfers(jobs);
     history = new History(store);
     Format2Transfers.moveIntoJobs(store, this::adopt);

@@ -7,6 +7,7 @@ import custody.api.Advanced;
 import custody.api.Head;
 import custody.core.rows.JobRow;
 import custody.core.rows.Unconfirmed;
+import custody.lineage.Hashes;
 import org.junit.jupiter.api.Test;
 
 class ConfirmationsTest {
@@ -16,10 +17,25 @@ class ConfirmationsTest {
   private static final JobRow ADMITTED =
       JobRow.newBuilder()
           .setStanding(JobRow.Standing.HELD)
-          .setHead(Head.newBuilder().setPosition(2).setEpoch(2))
+          .setHead(
+              Head.newBuilder()
+                  .setPosition(2)
+                  .setEpoch(2)
+                  .setJob("job")
+                  .setHash(Hashes.sha256(hash(2))))
           .addUnconfirmed(Unconfirmed.newBuilder().setPosition(1).setHash(hash(1)))
           .addUnconfirmed(Unconfirmed.newBuilder().setPosition(2).setHash(hash(2)))
           .build();
+
+  private static JobRow after(JobRow row, Advanced answer) {
+    Job job = JobRows.decode("job", row);
+    Confirmations.takeIn(job, answer);
+    return job.row();
+  }
+
+  private static boolean mayRun(JobRow row) {
+    return JobRows.decode("job", row).mayRun();
+  }
 
   private static ByteString hash(long position) {
     return ByteString.copyFromUtf8("record " + position);
@@ -35,46 +51,31 @@ class ConfirmationsTest {
 
   @Test
   void aJobMayRunOnlyOnceItsOpeningRecordIsTaken() {
-    assertThat(
-            Confirmations.mayRun(
-                Confirmations.after(ADMITTED, answer(Advanced.Result.TAKEN, 1).build())))
-        .isFalse();
-    assertThat(
-            Confirmations.mayRun(
-                Confirmations.after(ADMITTED, answer(Advanced.Result.BEHIND, 2).build())))
-        .isFalse();
-    assertThat(
-            Confirmations.mayRun(
-                Confirmations.after(ADMITTED, answer(Advanced.Result.TAKEN, 2).build())))
-        .isTrue();
+    assertThat(mayRun(after(ADMITTED, answer(Advanced.Result.TAKEN, 1).build()))).isFalse();
+    assertThat(mayRun(after(ADMITTED, answer(Advanced.Result.BEHIND, 2).build()))).isFalse();
+    assertThat(mayRun(after(ADMITTED, answer(Advanced.Result.TAKEN, 2).build()))).isTrue();
   }
 
   @Test
   void aLateAnswerUndoesNothing() {
     JobRow confirmed =
-        Confirmations.after(
-            ADMITTED, answer(Advanced.Result.TAKEN, 2).setEndedEpoch(1).setLastStep(9).build());
-    assertThat(
-            Confirmations.after(confirmed, answer(Advanced.Result.TAKEN, 1).setLastStep(4).build()))
+        after(ADMITTED, answer(Advanced.Result.TAKEN, 2).setEndedEpoch(1).setLastStep(9).build());
+    assertThat(after(confirmed, answer(Advanced.Result.TAKEN, 1).setLastStep(4).build()))
         .isEqualTo(confirmed);
   }
 
   @Test
   void anAnswerAboutAnotherBranchConfirmsNothing() {
-    assertThat(
-            Confirmations.after(
-                ADMITTED, answer(Advanced.Result.TAKEN, 2).setHash(hash(99)).build()))
+    assertThat(after(ADMITTED, answer(Advanced.Result.TAKEN, 2).setHash(hash(99)).build()))
         .isEqualTo(ADMITTED);
   }
 
   @Test
   void aForkOrAHeadBeyondTheHoldersOwnDisputesTheJob() {
-    assertThat(
-            Confirmations.after(ADMITTED, answer(Advanced.Result.FORKED, 1).build()).getStanding())
+    assertThat(after(ADMITTED, answer(Advanced.Result.FORKED, 1).build()).getStanding())
         .isEqualTo(JobRow.Standing.DISPUTED);
     assertThat(
-            Confirmations.after(
-                    ADMITTED, answer(Advanced.Result.TAKEN, 2).setHeadPosition(3).build())
+            after(ADMITTED, answer(Advanced.Result.TAKEN, 2).setHeadPosition(3).build())
                 .getStanding())
         .isEqualTo(JobRow.Standing.DISPUTED);
   }

@@ -7,7 +7,6 @@ import com.google.protobuf.BytesValue;
 import custody.core.Key;
 import custody.core.MemoryStore;
 import custody.core.log.Checkpoint;
-import custody.core.rows.Stay;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -34,29 +33,31 @@ class StatesTest {
     var random = new Random(1);
     var store = new MemoryStore();
     var states = new States(store);
-    Map<Long, Stay> stays = new HashMap<>();
+    Map<Long, Job> jobs = new HashMap<>();
     Map<Long, ByteString> expected = new HashMap<>();
     long next = 0;
     for (; next < OLD_STAYS; next++) {
-      stays.put(next, Stay.newBuilder().setArrival(next).build());
+      jobs.put(next, arrived(next));
       expected.put(next, state(random));
       store.put(Key.of(Keys.STATES, next), BytesValue.of(expected.get(next)));
     }
     for (int change = 1; change <= 3000; change++) {
       long arrival = Math.max(0, next - 1 - random.nextInt(40));
-      Stay stay = stays.get(arrival);
+      Job job = jobs.get(arrival);
       ByteString state = state(random);
-      if (stay == null) {
+      if (job == null) {
         expected.put(next, state);
-        stays.put(next, states.put(Stay.newBuilder().setArrival(next++), state));
+        job = arrived(next);
+        jobs.put(next++, job);
+        states.put(job, state);
       } else {
-        assertThat(states.get(stay)).isEqualTo(expected.get(arrival));
+        assertThat(states.get(job.stay())).isEqualTo(expected.get(arrival));
         if (random.nextBoolean()) {
-          states.erase(stay);
-          stays.remove(arrival);
+          states.erase(job.stay());
+          jobs.remove(arrival);
         } else {
           expected.put(arrival, state);
-          stays.put(arrival, states.replace(stay, Checkpoint.newBuilder().setState(state).build()));
+          states.replace(job, Checkpoint.newBuilder().setState(state).build());
         }
       }
       if (change % changesInBatch == 0) {
@@ -64,9 +65,16 @@ class StatesTest {
       }
     }
     if (erasesAll) {
-      stays.values().forEach(states::erase);
+      jobs.values().forEach(job -> states.erase(job.stay()));
     }
     return store;
+  }
+
+  private static Job arrived(long arrival) {
+    var job = new Job("job");
+    job.hasStay = true;
+    job.arrival = arrival;
+    return job;
   }
 
   private static ByteString state(Random random) {

@@ -8,11 +8,10 @@ import custody.api.Head;
 import custody.api.LeftJob;
 import custody.api.Policy;
 import custody.core.rows.DrainRow;
-import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.PeerRow;
 import custody.core.rows.Transfer;
-import custody.core.zone.Confirmations;
+import custody.core.zone.Job;
 import custody.core.zone.ZoneState;
 import custody.lineage.Roster;
 import java.util.List;
@@ -28,42 +27,42 @@ final class ZoneView {
   }
 
   ByteString salt(String job) {
-    return state.jobs().get(job).getStay().getSalt();
+    return find(job).salt();
   }
 
   boolean holds(String job) {
-    return row(job).getStanding() == Standing.HELD;
+    return find(job).standing() == Standing.HELD;
   }
 
   boolean disputes(String job) {
-    return row(job).getStanding() == Standing.DISPUTED;
+    return find(job).standing() == Standing.DISPUTED;
   }
 
   boolean hasRetired(String job) {
-    return row(job).getStanding() == Standing.RETIRED;
+    return find(job).standing() == Standing.RETIRED;
   }
 
   /** The last record that the zone wrote as the job's holder. Empty if it never held it. */
   Head head(String job) {
-    return row(job).getHead();
+    return find(job).head();
   }
 
   /** The highest epoch of a Seal on which the zone has given a verdict. */
   long judgedEpoch(String job) {
-    return row(job).getJudgedEpoch();
+    return find(job).judgedEpoch();
   }
 
   int unconfirmedRecords(String job) {
-    return row(job).getUnconfirmedCount();
+    return find(job).unconfirmed().size();
   }
 
   boolean hasRoomForRecords(String job) {
-    return Confirmations.hasRoom(row(job));
+    return find(job).hasRoom();
   }
 
   /** Of the jobs that the zone has not finished with. */
   List<Head> heads() {
-    return state.jobs().active().filter(JobRow::hasHead).map(JobRow::getHead).toList();
+    return state.jobs().activeJobs().stream().filter(Job::hasHead).map(Job::head).toList();
   }
 
   int countHeld() {
@@ -105,12 +104,9 @@ final class ZoneView {
   List<String> remainingOf(String drain) {
     DrainRow started = state.drains().get(drain);
     Predicate<Head> selector = state.routing().selector(started.getInfo().getPlan());
-    return state
-        .jobs()
-        .active()
-        .filter(row ->
-            row.getStay().getArrival() < started.getHorizon() && selector.test(row.getHead()))
-        .map(row -> row.getHead().getJob())
+    return state.jobs().activeJobs().stream()
+        .filter(job -> job.arrival() < started.getHorizon() && selector.test(job.head()))
+        .map(Job::id)
         .toList();
   }
 
@@ -179,7 +175,7 @@ final class ZoneView {
     return state.archive().leaf(leaf);
   }
 
-  private JobRow row(String job) {
-    return state.jobs().get(job);
+  private Job find(String job) {
+    return state.jobs().find(job);
   }
 }

@@ -1,0 +1,58 @@
+package custody.core.zone;
+
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
+import custody.api.RecordType;
+import custody.core.log.SealJobs;
+import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
+
+/** Encodes the two records of an admitted move, straight from the job. */
+final class HopRecords {
+  private static final int MAX_BYTES_BESIDE_TEXT = 192;
+
+  private HopRecords() {}
+
+  /** Follows the job's head, and names its stay's state. */
+  static ByteString seal(Job job, SealJobs run, String requestId) {
+    int chars =
+        job.headChars()
+            + run.getTo().length()
+            + run.getRequestedBy().length()
+            + run.getReason().length()
+            + requestId.length();
+    return after(job, RecordType.SEAL, job.epoch, job.zone, chars)
+        .number(CustodyRecord.TIME_MS_FIELD_NUMBER, run.getStoppedMs())
+        .text(CustodyRecord.PEER_FIELD_NUMBER, run.getTo())
+        .text(CustodyRecord.KIND_FIELD_NUMBER, job.kind)
+        .text(CustodyRecord.LABELS_FIELD_NUMBER, job.labels)
+        .bytes(CustodyRecord.STATE_HASH_FIELD_NUMBER, job.hashes, Job.STATE_HASH, Hashes.BYTES)
+        .number(CustodyRecord.STEP_FIELD_NUMBER, job.step)
+        .text(CustodyRecord.REQUESTED_BY_FIELD_NUMBER, run.getRequestedBy())
+        .text(CustodyRecord.REASON_FIELD_NUMBER, run.getReason())
+        .text(CustodyRecord.REQUEST_ID_FIELD_NUMBER, requestId)
+        .number(CustodyRecord.POLICY_VERSION_FIELD_NUMBER, run.getPolicyVersion())
+        .toByteString();
+  }
+
+  /** Follows the job's head, which is a peer's Seal. */
+  static ByteString admit(Job job, long timeMs, long policyVersion) {
+    int chars = job.id.length() + job.zone.length() + job.peer.length();
+    return after(job, RecordType.ADMIT, job.epoch + 1, job.peer, chars)
+        .number(CustodyRecord.TIME_MS_FIELD_NUMBER, timeMs)
+        .text(CustodyRecord.PEER_FIELD_NUMBER, job.zone)
+        .number(CustodyRecord.POLICY_VERSION_FIELD_NUMBER, policyVersion)
+        .toByteString();
+  }
+
+  private static Fields after(Job job, RecordType type, long epoch, String writer, int chars) {
+    return new Fields(chars, MAX_BYTES_BESIDE_TEXT)
+        .number(CustodyRecord.FORMAT_FIELD_NUMBER, HashedRecord.FORMAT)
+        .number(CustodyRecord.TYPE_FIELD_NUMBER, type.getNumber())
+        .text(CustodyRecord.JOB_FIELD_NUMBER, job.id)
+        .number(CustodyRecord.POSITION_FIELD_NUMBER, job.position + 1)
+        .number(CustodyRecord.EPOCH_FIELD_NUMBER, epoch)
+        .text(CustodyRecord.ZONE_FIELD_NUMBER, writer)
+        .bytes(CustodyRecord.PREVIOUS_FIELD_NUMBER, job.hashes, Job.HASH, Hashes.BYTES);
+  }
+}
