@@ -21,7 +21,7 @@ public interface Leader {
   /** Sends and proposes whatever is waiting. Call it after each batch of the other calls. */
   void flush();
 
-  /** Whether it starts work by the clock. If not, ticks may come further apart while it is idle. */
+  /** Whether it starts work by the clock. If not, ticks may come 50 ms apart. */
   default boolean isPacing() {
     return false;
   }

@@ -252,7 +252,7 @@ final class RaftReplica<E> implements Replica {
     var _ = threads.lastOnRaft(applier::deposeNow);
     threads.lastOnRaft(mesh::close).awaitUninterruptibly(STOP_WITHIN.toMillis());
     threads.awaitStopped(STOP_WITHIN);
-    try {
+    try (stalls) {
       storage.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -298,6 +298,9 @@ final class RaftReplica<E> implements Replica {
     compactor.tick();
     copier.tick();
     scrubber.tick();
+    if (applier.leadingTerm() != 0) {
+      threads.loop().execute(machine::onTick);
+    }
     publish();
     if (mustEraseDamaged && view.leader != null && view.waitingFor.isEmpty()) {
       mustEraseDamaged = false;
@@ -414,6 +417,11 @@ final class RaftReplica<E> implements Replica {
     @Override
     public void onUnsynced() {
       syncer.ask();
+    }
+
+    @Override
+    public boolean isSyncQuick() {
+      return syncer.isQuick();
     }
 
     @Override

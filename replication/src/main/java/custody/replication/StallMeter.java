@@ -1,5 +1,10 @@
 package custody.replication;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
+import java.lang.management.ThreadMXBean;
+import java.io.Closeable;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -15,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Says where a thread's time went between two ticks. A stall is lateness that neither its work, the
  * collector nor a wait for a core explains: a pause, or a slow disk.
  */
-final class StallMeter {
+final class StallMeter implements Closeable {
   private static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
 
   /** Timers and syncs on a sound machine take this share of a tick. */
@@ -37,8 +42,10 @@ final class StallMeter {
 
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getGarbageCollectorMXBeans();
-  private final boolean knowsQueueing = Files.isReadable(SCHEDULER);
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final ByteBuffer line = ByteBuffer.allocateDirect(64);
   private final long tickNanos;
+  private volatile @Nullable FileChannel scheduler;
   private @Nullable Times last;
 
   StallMeter(Duration tick) {
@@ -47,11 +54,14 @@ final class StallMeter {
 
   /** Call at each tick, on one thread. */
   Lateness read() {
-    long collectingMs = collectors.stream().mapToLong(it -> it.getCollectionTime()).sum();
+    long collectingMs = 0;
+    for (GarbageCollectorMXBean collector : collectors) {
+      collectingMs += collector.getCollectionTime();
+    }
     var now =
         new Times(
             System.nanoTime(),
-            ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
+            threads.getCurrentThreadCpuTime(),
             TimeUnit.MILLISECONDS.toNanos(collectingMs),
             queueingNanos());
     Times before = last == null ? now : last;
@@ -74,15 +84,28 @@ final class StallMeter {
     return late > LONG_STALL ? late + 1 : Math.max(0, late - TOLERANCE);
   }
 
-  /** Where the kernel does not say, every wait for a core is a stall. */
+  @Override
+  public void close() throws IOException {
+    FileChannel open = scheduler;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  /** The file's second number. Where the kernel does not say, every wait for a core is a stall. */
   private long queueingNanos() {
     try {
-      return knowsQueueing
-          ? Long.parseLong(Splitter.on(' ').splitToList(Files.readString(SCHEDULER)).get(1))
-          : 0;
+      FileChannel open = last == null ? FileChannel.open(SCHEDULER) : scheduler;
+      scheduler = open;
+      if (open == null || open.read(line.clear(), 0) <= 0) {
+        return 0;
+      }
     } catch (IOException _) {
-      // It may be out of file descriptors for the moment.
       return last == null ? 0 : last.queueing;
     }
+    byte[] bytes = new byte[line.flip().remaining()];
+    line.get(bytes);
+    String text = new String(bytes, US_ASCII);
+    return Long.parseLong(text, text.indexOf(' ') + 1, text.lastIndexOf(' '), 10);
   }
 }

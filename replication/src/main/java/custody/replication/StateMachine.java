@@ -30,6 +30,9 @@ public interface StateMachine<E> {
   /** This replica leads, and has applied every entry of earlier terms. */
   void onLeading(long term);
 
+  /** Every 50 ms while it leads, when the thread is awake for Raft anyway. */
+  default void onTick() {}
+
   /** This replica no longer leads. Called before any entry of a later term is applied. */
   void onDeposed();
 

@@ -35,9 +35,12 @@ final class Syncer {
   void ask() {
     if (!busy) {
       busy = true;
-      // The turn's messages leave first, so that the followers' syncs overlap this one.
-      threads.afterPoll(this::begin);
+      threads.onRaft(this::begin);
     }
+  }
+
+  boolean isQuick() {
+    return !syncing && usualNanos < QUICK_NANOS && log.unsyncedBytes() <= SMALL_BYTES;
   }
 
   /** Whether entries wait for a sync that no sound disk would take so long over. */
@@ -46,7 +49,7 @@ final class Syncer {
   }
 
   private void begin() {
-    if (usualNanos < QUICK_NANOS && log.unsyncedBytes() <= SMALL_BYTES) {
+    if (isQuick()) {
       end(sync());
     } else {
       apart.execute(() -> {

@@ -53,12 +53,6 @@ final class Threads {
     }
   }
 
-  /** Runs a task on the Raft thread, after its queued tasks and what its sockets have now. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
-  void afterPoll(Runnable task) {
-    raft.schedule(() -> onRaft(task), 0, NANOSECONDS);
-  }
-
   /** Runs a task that calls nothing back: at once, if this is the Raft thread. */
   void nowOnRaft(Runnable task) {
     if (raft.inEventLoop()) {

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Loop implements Executor, AutoCloseable {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(Leader.TICK_MS);
 
-  /** With no input, only timeouts are left to notice, and none is as short as this. */
-  private static final long IDLE_TICK_NANOS = MILLISECONDS.toNanos(50);
-
   /** A turn's output is sent after this long, even if more input is waiting. */
   private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
 
@@ -34,7 +31,7 @@ final class Loop implements Executor, AutoCloseable {
 
     void flush();
 
-    /** Whether ticks must be on time even with no input. */
+    /** Whether it needs ticks more often than the replica gives them. */
     boolean isPacing();
   }
 
@@ -43,8 +40,8 @@ final class Loop implements Executor, AutoCloseable {
   private final AtomicBoolean turnIsDue = new AtomicBoolean();
   private final Consumer<Throwable> onFailure;
   private @Nullable Chores chores;
-  private @Nullable Future<?> alarm;
-  private long tickedNanos = System.nanoTime();
+  private boolean isTickDue;
+  private boolean isAlarmSet;
   private volatile boolean closed;
 
   /** A task that throws has broken an invariant, so the loop runs nothing after it. */
@@ -60,6 +57,11 @@ final class Loop implements Executor, AutoCloseable {
   /** Call on the loop. Without chores it sleeps until there is a task. */
   void setChores(@Nullable Chores next) {
     chores = next;
+  }
+
+  /** Has this turn end with a tick. Call in a task. */
+  void tick() {
+    isTickDue = true;
   }
 
   /** Runs the task in the next turn, or later in this one. From any thread. */
@@ -102,19 +104,19 @@ final class Loop implements Executor, AutoCloseable {
   }
 
   private void doChores(Chores due) {
-    long now = System.nanoTime();
-    boolean ticks = now - tickedNanos >= TICK_NANOS;
-    if (ticks) {
-      tickedNanos = now;
+    if (isTickDue) {
+      isTickDue = false;
       due.tick();
     }
     due.flush();
-    if (ticks || alarm == null || alarm.isDone()) {
-      if (alarm != null) {
-        alarm.cancel(false);
-      }
-      long wait = due.isPacing() ? TICK_NANOS : IDLE_TICK_NANOS;
-      alarm = thread.schedule(() -> execute(() -> {}), wait, NANOSECONDS);
+    if (!isAlarmSet && due.isPacing()) {
+      isAlarmSet = true;
+      thread.schedule(() -> execute(this::onAlarm), TICK_NANOS, NANOSECONDS);
     }
+  }
+
+  private void onAlarm() {
+    isAlarmSet = false;
+    tick();
   }
 }

@@ -188,6 +188,11 @@ final class Seat implements StateMachine<Committed>, Siblings {
   }
 
   @Override
+  public void onTick() {
+    loop.tick();
+  }
+
+  @Override
   public void onDeposed() {
     if (reign != null) {
       LOG.info("No longer leading {}", site);

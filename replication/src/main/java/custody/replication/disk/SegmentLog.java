@@ -1,5 +1,6 @@
 package custody.replication.disk;
 
+import java.util.Collection;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -50,6 +51,7 @@ public final class SegmentLog implements Log, AutoCloseable {
   private volatile long synced;
   private long released;
   private long recentBytes;
+  private long unsyncedBytes;
 
   /** Opens the log, and empties it unless it holds the rows' last entry or follows straight on. */
   SegmentLog(Path directory, Position applied) throws IOException {
@@ -134,9 +136,7 @@ public final class SegmentLog implements Log, AutoCloseable {
   }
 
   public synchronized long unsyncedBytes() {
-    return recent.tailMap(synced, false).values().stream()
-        .mapToLong(LogRecord::getSerializedSize)
-        .sum();
+    return unsyncedBytes;
   }
 
   /** Of the segments that the rows may still need. */
@@ -149,6 +149,7 @@ public final class SegmentLog implements Log, AutoCloseable {
     checkArgument(record.getIndex() == last.getIndex() + 1, "a gap before %s", record.getIndex());
     recent.put(record.getIndex(), record);
     recentBytes += record.getSerializedSize();
+    unsyncedBytes += record.getSerializedSize();
     note(record);
   }
 
@@ -166,6 +167,7 @@ public final class SegmentLog implements Log, AutoCloseable {
         segment.appendAndSync(batch);
         synchronized (this) {
           synced = batch.getLast().getIndex();
+          unsyncedBytes -= bytesOf(batch);
           evict();
         }
       }
@@ -329,9 +331,18 @@ public final class SegmentLog implements Log, AutoCloseable {
     terms.tailMap(kept.getIndex(), false).clear();
     memberships.tailMap(kept.getIndex(), false).clear();
     recent.tailMap(kept.getIndex(), false).clear();
-    recentBytes = recent.values().stream().mapToLong(LogRecord::getSerializedSize).sum();
+    recentBytes = bytesOf(recent.values());
     last = kept;
     synced = Math.min(synced, kept.getIndex());
+    unsyncedBytes = bytesOf(recent.tailMap(synced, false).values());
+  }
+
+  private static long bytesOf(Collection<LogRecord> records) {
+    long bytes = 0;
+    for (LogRecord record : records) {
+      bytes += record.getSerializedSize();
+    }
+    return bytes;
   }
 
   private void evict() {

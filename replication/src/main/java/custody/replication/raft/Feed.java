@@ -151,8 +151,9 @@ final class Feed {
     }
     // So the library offers to send again at the next entry, commit, read or heartbeat.
     progress.resetRequestBackoff();
-    Append.Builder append =
-        between(streamed + 1, unansweredBytes < WINDOW_BYTES ? node.log.last().getIndex() : 0);
+    // After a quick sync, the entries and the news that the leader has them are one message.
+    long ready = node.host.isSyncQuick() ? node.log.synced() : node.log.last().getIndex();
+    Append.Builder append = between(streamed + 1, unansweredBytes < WINDOW_BYTES ? ready : 0);
     if (append.getRecordsCount() > 0) {
       streamed += append.getRecordsCount();
       int bytes = append.getRecordsList().stream().mapToInt(LogRecord::getSerializedSize).sum();

@@ -17,6 +17,9 @@ public interface Host {
   /** The log has new entries. Sync it soon, on any thread, and then call {@link Raft#onSynced}. */
   void onUnsynced();
 
+  /** Whether the next sync will cost less than one more message to each follower, and back. */
+  boolean isSyncQuick();
+
   /** The entries up to the index are to be applied. */
   void onCommitted(long index);
 

@@ -334,6 +334,11 @@ final class World {
       unsynced = true;
     }
 
+    @Override
+    public boolean isSyncQuick() {
+      return syncsLag && random.nextBoolean();
+    }
+
     void read(Runnable answered) {
       int known = committed.size();
       raft.afterBarrier(
