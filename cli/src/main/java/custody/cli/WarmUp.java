@@ -1,10 +1,5 @@
 package custody.cli;
 
-import custody.api.DrainPlan;
-import custody.api.DrainInfo;
-import custody.client.ZoneClient;
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.Iterables;
 import static custody.client.CustodyClient.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -36,7 +31,6 @@ final class WarmUp {
 
   private static final List<Integer> STATE_BYTES = List.of(256, 64 << 10);
   private static final int HOPS = 40;
-  private static final int DRAINED_JOBS = 10_000;
 
   private WarmUp() {}
 
@@ -49,7 +43,7 @@ final class WarmUp {
     });
     Path home = Path.of(args[0]);
     try (var cluster =
-        LocalCluster.create(home, ClusterPlan.ofZones(3), Launcher.likeThisProcess())) {
+        LocalCluster.create(home, ClusterPlan.ofZones(2), Launcher.likeThisProcess())) {
       for (Node node : cluster.nodes()) {
         start(node, cluster.layout());
       }
@@ -85,27 +79,7 @@ final class WarmUp {
         }
         await(client.retire(job, "warm-up"));
       }
-      drain(client);
     }
-  }
-
-  /** So that the cache has a drain's profiles, and a server need not gather them during its first. */
-  private static void drain(CustodyClient client) {
-    Map<String, String> labels = Map.of("for", "warm-up");
-    for (List<Integer> batch : Iterables.partition(ContiguousSet.closedOpen(0, DRAINED_JOBS), 1000)) {
-      batch.stream()
-          .map(number -> "drained-" + number)
-          .map(job -> client.create("z02", job, SettlementJob.KIND, labels, SettlementJob.initialState(job, 256, 3_600_000)))
-          .toList()
-          .forEach(CustodyClient::await);
-    }
-    ZoneClient zone = client.zone("z02");
-    DrainInfo drain = await(zone.startDrain(DrainPlan.newBuilder().setId("warm-up").addTo("z03").build()));
-    while (drain.getState() == DrainInfo.State.RUNNING) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
-      drain = await(zone.drain("warm-up"));
-    }
-    await(zone.reopen());
   }
 
   private static void start(Node node, ClusterLayout layout) throws Exception {

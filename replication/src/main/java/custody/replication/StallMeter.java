@@ -1,15 +1,14 @@
 package custody.replication;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import java.lang.management.ThreadMXBean;
+
 import java.io.Closeable;
-import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
+import java.lang.management.ThreadMXBean;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
