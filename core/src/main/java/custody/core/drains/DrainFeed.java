@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells those who watch drains of each move, once, in the order that the log counted them. */
 final class DrainFeed {
-  private static final int PAGE = 5000;
+  /** A watcher gets a page for each barrier, and must keep up with the fastest drain. */
+  private static final int PAGE = 20_000;
+
   private static final int WAIT_MS = 1000;
 
   private static final int MAX_WATCHERS = 1000;

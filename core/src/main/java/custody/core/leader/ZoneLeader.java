@@ -226,8 +226,9 @@ public final class ZoneLeader implements Leader {
                     evictor.onChanged(job);
                   }
                 });
+    long firstOfBacklog = Advancer.firstOfBacklog(results);
     for (Job job : changed) {
-      advancers.get(sink.shards().indexOf(job.id())).add(job);
+      advancers.get(sink.shards().indexOf(job.id())).add(job, firstOfBacklog);
       workers.review(job);
       term.jobs().onChanged(job);
       evictor.onChanged(job);

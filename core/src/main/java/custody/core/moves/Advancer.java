@@ -34,7 +34,8 @@ public final class Advancer {
   private static final int STRANDED_SWEEP_MS = 1000;
 
   /**
-   * A first try of this many jobs leaves out the Seals that its verdicts cite. Their sender took
+   * A command of this many jobs is part of a backlog, whose advances go apart from the rest and
+   * after them. Its first try leaves out the Seals that its verdicts cite. Their sender took
    * them to the sink at the same time as to this zone, and if they are late, the retry has them.
    */
   private static final int BACKLOG_JOBS = 64;
@@ -55,7 +56,7 @@ public final class Advancer {
   }
 
   /** A job whose records all lie below this size of the tree. */
-  private record Due(Job job, long size, boolean isFirstTry) {
+  private record Due(Job job, long size, boolean omitsSeal) {
     Due(Job job, long size) {
       this(job, size, false);
     }
@@ -66,6 +67,7 @@ public final class Advancer {
   private final SinkLink sink;
   private final Listener listener;
   private final Outbox<Due, Request, SinkLink.Said> outbox;
+  private final Outbox<Due, Request, SinkLink.Said> backlog;
   private long sweepAtMs = Long.MIN_VALUE;
 
   /** R4: resumes every unconfirmed job. */
@@ -74,23 +76,38 @@ public final class Advancer {
     this.shards = shards;
     this.sink = sink;
     this.listener = listener;
-    this.outbox = new Outbox<>(term.host(), sink::forAdvances, this::pack);
+    this.outbox = new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
+    this.backlog = new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
     sink.onLateReplies(said -> take(said, /* sawAll= */ false));
     long size = term.state().archive().tree().size();
     // Jobs that arrived together go together, so that each peer's bundle is opened about once.
     term.state().jobs().activeJobs().stream()
         .filter(job -> !job.unconfirmed().isEmpty() && shards.indexOf(job.id()) == sink.shard())
         .sorted(Comparator.comparingLong(Advancer::newestCopy))
-        .forEach(job -> outbox.addAgain(new Due(job, size)));
+        .forEach(job -> backlog.addAgain(new Due(job, size)));
   }
 
   private static long newestCopy(Job job) {
     return job.unconfirmed().stream().mapToLong(it -> it.getPlace().getCopy()).max().orElse(0);
   }
 
+  /** The first leaf of an entry's backlog, whose commands come last in it. */
+  public static long firstOfBacklog(List<Applied> results) {
+    for (Applied result : results) {
+      if (result.leaves().length >= BACKLOG_JOBS) {
+        return result.leaves()[0];
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
   /** Call it for each job that an entry gave new records. */
-  public void add(Job job) {
-    outbox.add(new Due(job, term.state().archive().tree().size(), true));
+  public void add(Job job, long firstOfBacklog) {
+    List<Unconfirmed> records = job.unconfirmed();
+    if (!records.isEmpty()) {
+      boolean isBacklog = records.getLast().getPlace().getIndex() >= firstOfBacklog;
+      (isBacklog ? backlog : outbox).add(new Due(job, term.state().archive().tree().size(), isBacklog));
+    }
   }
 
   public void tick() {
@@ -128,10 +145,7 @@ public final class Advancer {
 
   public void flush() {
     outbox.flush();
-  }
-
-  private Outbox.@Nullable Letter<Due, Request, SinkLink.Said> pack(SequencedCollection<Due> line) {
-    return pack(line, Integer.MAX_VALUE);
+    backlog.flush();
   }
 
   private Outbox.@Nullable Letter<Due, Request, SinkLink.Said> pack(
@@ -140,7 +154,7 @@ public final class Advancer {
     if (certificate == null || line.getFirst().size() > certificate.getSize()) {
       return null;
     }
-    var batch = new Batch(certificate, line.size() >= BACKLOG_JOBS);
+    var batch = new Batch(certificate);
     while (!line.isEmpty() && batch.jobs.size() < mostJobs && batch.takes(line.getFirst())) {
       batch.add(line.removeFirst());
     }
@@ -166,12 +180,10 @@ public final class Advancer {
     final List<Due> jobs = new ArrayList<>();
     final Places places = new Places();
 
-    final boolean isBacklog;
     boolean lacksSeals;
 
-    Batch(Certificate certificate, boolean isBacklog) {
+    Batch(Certificate certificate) {
       this.certificate = certificate;
-      this.isBacklog = isBacklog;
     }
 
     /** One entry's jobs go together, since cutting a peer's bundle means hashing it again. */
@@ -186,7 +198,7 @@ public final class Advancer {
     void add(Due due) {
       int before = places.count();
       List<Unconfirmed> records = term.jobs().unconfirmed(due.job());
-      if (isBacklog && due.isFirstTry() && areSealAndVerdict(records)) {
+      if (due.omitsSeal() && areSealAndVerdict(records)) {
         records = records.subList(1, 2);
         lacksSeals = true;
       }
@@ -202,7 +214,7 @@ public final class Advancer {
         }
       }
       if (places.count() > before) {
-        jobs.add(due.isFirstTry() ? new Due(due.job(), due.size()) : due);
+        jobs.add(due.omitsSeal() ? new Due(due.job(), due.size()) : due);
       }
     }
 

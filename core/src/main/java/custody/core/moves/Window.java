@@ -11,7 +11,11 @@ final class Window {
   static final int LEAST_BYTES = 256 << 10;
 
   static final int FIRST_BYTES = 1 << 20;
-  static final int QUEUE_MS = 200;
+
+  /** Busy sites take about 250 ms over a run, so much less would leave each idle in turn. */
+  static final int QUEUE_MS = 600;
+
+  private static final int MOST_GROWTH = 4;
 
   private double bytes = FIRST_BYTES;
 
@@ -20,13 +24,12 @@ final class Window {
   }
 
   /**
-   * Takes the time from a run's Stop to its last "done". While runs are in time, the window doubles
-   * in each round trip. Otherwise it shrinks to what would have been in time, and one run more: on
-   * a narrow link the next must be crossing while this one's verdict comes back.
+   * Takes the time from a run's Stop to its last "done". In one round trip, the window becomes what
+   * would have been just in time.
    */
   void onDone(int runBytes, long tookMs, int roundTripMs) {
-    long targetMs = (long) roundTripMs + QUEUE_MS;
-    double gain = tookMs <= targetMs ? 1 : (double) targetMs / tookMs - 1 + runBytes / bytes;
-    bytes = Math.clamp(bytes + gain * runBytes, LEAST_BYTES, Channel.MAX_BYTES);
+    double queuedMs = Math.max(1, tookMs - roundTripMs);
+    double growth = queuedMs <= QUEUE_MS ? Math.min(QUEUE_MS / queuedMs, MOST_GROWTH) : (double) (roundTripMs + QUEUE_MS) / tookMs;
+    bytes = Math.clamp(bytes + (growth - 1) * runBytes, LEAST_BYTES, Channel.MAX_BYTES);
   }
 }
