@@ -70,7 +70,7 @@ final class Drain implements Move.Listener {
   private final DrainFeed feed;
   private final String id;
   private final long horizon;
-  private final Predicate<Head> selector;
+  private final Predicate<Job> selector;
   private final Function<Head, @Nullable LeftJob> failures;
   private final Spread spread;
   private final Deque<Job> todo = new ArrayDeque<>();
@@ -105,7 +105,8 @@ final class Drain implements Move.Listener {
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
     this.progressMs = term.nowMs();
-    this.selector = term.state().routing().selector(plan);
+    Predicate<Head> selects = term.state().routing().selector(plan);
+    this.selector = Drains.takesEverything(plan) ? _ -> true : job -> selects.test(job.head());
     this.failures = term.state().routing().failures(plan);
     todo.addAll(term.state().jobs().activeJobs());
   }
@@ -184,7 +185,7 @@ final class Drain implements Move.Listener {
   private boolean takes(Job job) {
     boolean inTime =
         job.hasStay() ? job.arrival() < horizon : job.standing() == JobRow.Standing.RETIRED;
-    return inTime && selector.test(job.head());
+    return inTime && selector.test(job);
   }
 
   /** A job that the drain does not take is named if that is only because its rule failed. */
@@ -245,7 +246,7 @@ final class Drain implements Move.Listener {
   }
 
   private boolean mayGo(Job job, Loading to) {
-    return to.mayTake(job.head()) && aborted(job, to.route().zone()) == null;
+    return to.mayTake(job) && aborted(job, to.route().zone()) == null;
   }
 
   private Stream<Route> routes() {

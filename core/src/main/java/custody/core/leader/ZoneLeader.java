@@ -18,6 +18,7 @@ import custody.core.Inputs;
 import custody.core.Leader;
 import custody.core.Refused;
 import custody.core.Setting;
+import custody.core.Sidework;
 import custody.core.drains.DrainDesk;
 import custody.core.drains.Evictor;
 import custody.core.log.Command;
@@ -44,6 +45,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One term of a zone's leadership: requests, messages, entries and ticks in; proposals, messages
@@ -63,6 +65,7 @@ public final class ZoneLeader implements Leader {
   private final DrainDesk drains;
   private final Evictor evictor;
   private final GovernanceDesk governance;
+  private final Sidework sidework;
   private boolean open;
 
   /**
@@ -79,6 +82,7 @@ public final class ZoneLeader implements Leader {
       Map<Setting, Integer> settings,
       ZoneHost host) {
     term = new Term(number, state, host, settings);
+    sidework = new Sidework(host);
     neighbours = new Neighbours(term);
     sink = new SinkLinks(term, neighbours, Shards.of(federation));
     workers =
@@ -163,7 +167,13 @@ public final class ZoneLeader implements Leader {
       // It could not enter the log.
       return;
     }
-    OpenBundle verdicts = answer.hasVerdicts() ? Committed.tryOpen(answer.getVerdicts()) : null;
+    sidework.run(
+        answer.getVerdicts().getRecordsCount(),
+        () -> answer.hasVerdicts() ? Committed.tryOpen(answer.getVerdicts()) : null,
+        verdicts -> onPeerAnswer(zone, answer, verdicts));
+  }
+
+  private void onPeerAnswer(String zone, PeerAnswer answer, @Nullable OpenBundle verdicts) {
     if (verdicts != null) {
       moves.onVerdicts(zone, verdicts);
     } else if (answer.hasRelayed() && sink.has(answer.getShard())) {

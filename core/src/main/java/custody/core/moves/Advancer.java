@@ -35,8 +35,8 @@ public final class Advancer {
 
   /**
    * A command of this many jobs is part of a backlog, whose advances go apart from the rest and
-   * after them. Its first try leaves out the Seals that its verdicts cite. Their sender took
-   * them to the sink at the same time as to this zone, and if they are late, the retry has them.
+   * after them. Its first try leaves out the Seals that its verdicts cite. Their sender took them
+   * to the sink at the same time as to this zone, and if they are late, the retry has them.
    */
   private static final int BACKLOG_JOBS = 64;
 
@@ -76,8 +76,10 @@ public final class Advancer {
     this.shards = shards;
     this.sink = sink;
     this.listener = listener;
-    this.outbox = new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
-    this.backlog = new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
+    this.outbox =
+        new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
+    this.backlog =
+        new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
     sink.onLateReplies(said -> take(said, /* sawAll= */ false));
     long size = term.state().archive().tree().size();
     // Jobs that arrived together go together, so that each peer's bundle is opened about once.
@@ -106,7 +108,8 @@ public final class Advancer {
     List<Unconfirmed> records = job.unconfirmed();
     if (!records.isEmpty()) {
       boolean isBacklog = records.getLast().getPlace().getIndex() >= firstOfBacklog;
-      (isBacklog ? backlog : outbox).add(new Due(job, term.state().archive().tree().size(), isBacklog));
+      (isBacklog ? backlog : outbox)
+          .add(new Due(job, term.state().archive().tree().size(), isBacklog));
     }
   }
 
@@ -347,7 +350,7 @@ public final class Advancer {
     return answer.toBuilder()
         .clearHeadPosition()
         .clearLastStep()
-        .setEndedEpoch(Math.min(answer.getEndedEpoch(), job.head().getEpoch()))
+        .setEndedEpoch(Math.min(answer.getEndedEpoch(), job.epoch()))
         .build();
   }
 

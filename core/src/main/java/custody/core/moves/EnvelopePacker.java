@@ -107,8 +107,7 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
   }
 
   private static int bytes(Move move) {
-    return Move.bytes(transfer(move).getSeal(), stateBytes(move))
-        + move.run().cause.reason().length();
+    return Move.bytes(move.job.labels(), stateBytes(move)) + move.run().cause.reason().length();
   }
 
   private static int stateBytes(Move move) {

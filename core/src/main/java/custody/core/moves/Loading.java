@@ -3,6 +3,7 @@ package custody.core.moves;
 import custody.api.Footprint;
 import custody.api.Head;
 import custody.core.term.Term;
+import custody.core.zone.Job;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,19 +38,20 @@ public final class Loading {
   }
 
   /** Whether the job may be sealed there, and could pay. Jobs that are alike are judged once. */
-  public boolean mayTake(Head job) {
+  public boolean mayTake(Job job) {
     if (spareBytes > 0
-        && job.getKind().equals(cleared.getKind())
-        && job.getLabels().equals(cleared.getLabels())) {
+        && job.kind().equals(cleared.getKind())
+        && job.labels().equals(cleared.getLabels())) {
       return true;
     }
+    Head head = job.head();
     Destinations zones = all.destinations();
-    if (zones.objectionToDrain(job, route.zone()) != null
-        || zones.whyNotYet(job, route.zone()) != null) {
+    if (zones.objectionToDrain(head, route.zone()) != null
+        || zones.whyNotYet(head, route.zone()) != null) {
       return false;
     }
-    cleared = job;
-    spareBytes = zones.spareBytes(job, route.zone());
+    cleared = head;
+    spareBytes = zones.spareBytes(head, route.zone());
     return true;
   }
 

@@ -3,7 +3,6 @@ package custody.core.moves;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import custody.api.Head;
 import custody.api.MoveReply;
 import custody.api.RecordType;
 import custody.core.rows.Transfer;
@@ -68,23 +67,23 @@ public final class Move {
 
   /** A request's move may wait unsealed until its deadline. */
   public Move(Job job, String requestId, long askedMs, long deadlineMs, Listener listener) {
-    this(job, job.head(), job.stateBytes(), requestId, askedMs, deadlineMs);
+    this(job, job.epoch(), job.stateBytes(), requestId, askedMs, deadlineMs);
     this.listener = listener;
     this.followsUnconfirmed = !job.unconfirmed().isEmpty();
   }
 
-  Move(Job job, Head head, int stateBytes, String requestId, long askedMs, long deadlineMs) {
+  Move(Job job, long epoch, int stateBytes, String requestId, long askedMs, long deadlineMs) {
     this.job = job;
-    this.epoch = head.getEpoch();
+    this.epoch = epoch;
     this.requestId = requestId;
     this.askedMs = askedMs;
     this.deadlineMs = deadlineMs;
     this.stateBytes = stateBytes;
-    this.bytes = bytes(head, stateBytes);
+    this.bytes = bytes(job.labels(), stateBytes);
   }
 
-  public static int bytes(Head job, int stateBytes) {
-    return BYTES_BESIDE_STATE + job.getLabels().length() + stateBytes;
+  static int bytes(String labels, int stateBytes) {
+    return BYTES_BESIDE_STATE + labels.length() + stateBytes;
   }
 
   public Job job() {

@@ -94,7 +94,7 @@ public final class Moves {
   private Move inherit(
       Job job, Head seal, @Nullable Transfer transfer, Cause cause, long sealedMs) {
     int stateBytes = transfer == null ? 0 : transfer.getStay().getStateBytes();
-    var move = new Move(job, seal, stateBytes, "", sealedMs, sealedMs);
+    var move = new Move(job, seal.getEpoch(), stateBytes, "", sealedMs, sealedMs);
     move.transfer = transfer;
     Traffic traffic = cause.isDrain() ? Traffic.BACKLOG : Traffic.of(stateBytes);
     var run = new Run(term, route(seal.getPeer()), cause, traffic, Traffic.isSmall(stateBytes));

@@ -29,7 +29,10 @@ final class Window {
    */
   void onDone(int runBytes, long tookMs, int roundTripMs) {
     double queuedMs = Math.max(1, tookMs - roundTripMs);
-    double growth = queuedMs <= QUEUE_MS ? Math.min(QUEUE_MS / queuedMs, MOST_GROWTH) : (double) (roundTripMs + QUEUE_MS) / tookMs;
+    double growth =
+        queuedMs <= QUEUE_MS
+            ? Math.min(QUEUE_MS / queuedMs, MOST_GROWTH)
+            : (double) (roundTripMs + QUEUE_MS) / tookMs;
     bytes = Math.clamp(bytes + (growth - 1) * runBytes, LEAST_BYTES, Channel.MAX_BYTES);
   }
 }

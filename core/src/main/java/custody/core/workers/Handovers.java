@@ -219,7 +219,7 @@ final class Handovers {
   private void log(Pass pass, StoppedRun run, List<JobRow> rows, List<String> heirs) {
     var commands = new ArrayList<Command.Builder>();
     for (int i = 0; i < rows.size(); i++) {
-      Checkpoint checkpoint = run.checkpoints[i];
+      Checkpoint checkpoint = run.checkpoints.get(i);
       if (checkpoint.getStep() > 0) {
         commands.add(Stops.storing(rows.get(i), checkpoint));
       }

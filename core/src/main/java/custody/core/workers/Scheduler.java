@@ -2,7 +2,6 @@ package custody.core.workers;
 
 import com.google.protobuf.ByteString;
 import custody.api.Footprint;
-import custody.api.Head;
 import custody.api.Order;
 import custody.api.RecordType;
 import custody.api.Start;
@@ -65,7 +64,7 @@ final class Scheduler {
     this.randomBytes = randomBytes;
     this.notDue = new HeldStarts(sink);
     this.placements = new Placements(state.jobs(), notes);
-    this.stops = new Stops(notes);
+    this.stops = new Stops(notes, pool.host);
     state.workers().quarantined().keySet().forEach(this::review);
   }
 
@@ -97,13 +96,12 @@ final class Scheduler {
   StoppedRun stop(List<Job> jobs, Consumer<StoppedRun> onStopped) {
     ByteString token = ByteString.copyFromUtf8(term + "." + ++runs);
     var run = new StoppedRun(jobs, token, pool.host.monotonicMs() + STOP_TIMEOUT_MS, onStopped);
-    for (int i = 0; i < jobs.size(); i++) {
-      Job job = jobs.get(i);
+    for (Job job : run.jobs()) {
       if (!job.hasSalt()) {
         run.unsalted++;
         pool.proposals.submit(salting(job), _ -> stops.onSalted(run));
       }
-      stops.add(run, i, takeAway(job, token), sink.hasAllOf(job));
+      stops.add(run, job, takeAway(job, token), sink.hasAllOf(job));
     }
     stops.await(run);
     return run;
@@ -263,16 +261,15 @@ final class Scheduler {
     } else if (worker.isBehind()) {
       worker.deferred.add(id);
     } else if (!trial || trials.begin(id, worker)) {
-      Head head = job.head();
       placements.start(placement);
       worker.order(
           Order.newBuilder()
               .setStart(
                   Start.newBuilder()
                       .setJob(id)
-                      .setKind(head.getKind())
-                      .setEpoch(head.getEpoch())
-                      .setOpening(head.getHash())
+                      .setKind(job.kind())
+                      .setEpoch(job.epoch())
+                      .setOpening(job.hash())
                       .setState(state.jobs().state(stay))
                       .setStep(stay.getStep())
                       .setLastStep(sink.lastStep(job))

@@ -3,7 +3,7 @@ package custody.core.workers;
 import com.google.protobuf.ByteString;
 import custody.core.log.Checkpoint;
 import custody.core.zone.Job;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -13,9 +13,10 @@ public final class StoppedRun {
   final ByteString token;
 
   final long deadlineMs;
-  final Checkpoint[] checkpoints;
   final Consumer<StoppedRun> onStopped;
 
+  final List<Stops.Slot> slots;
+  List<Checkpoint> checkpoints = List.of();
   int unanswered;
 
   /** Salts on their way to the log, which a Seal must not overtake. */
@@ -30,8 +31,7 @@ public final class StoppedRun {
     this.token = token;
     this.deadlineMs = deadlineMs;
     this.onStopped = onStopped;
-    this.checkpoints = new Checkpoint[jobs.size()];
-    Arrays.fill(checkpoints, Checkpoint.getDefaultInstance());
+    this.slots = new ArrayList<>(jobs.size());
   }
 
   public List<Job> jobs() {
@@ -40,6 +40,6 @@ public final class StoppedRun {
 
   /** One for each job, to seal it with. It has a state only if the sink confirmed that state. */
   public List<Checkpoint> checkpoints() {
-    return Arrays.asList(checkpoints);
+    return checkpoints;
   }
 }

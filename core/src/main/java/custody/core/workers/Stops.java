@@ -3,6 +3,8 @@ package custody.core.workers;
 import com.google.protobuf.ByteString;
 import custody.api.JobReport;
 import custody.api.Limits;
+import custody.core.Host;
+import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.StoreCheckpoint;
@@ -13,29 +15,37 @@ import custody.lineage.Hashes;
 import custody.lineage.Receipts;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The runs that have been told to stop: it takes their workers' answers, and ends their waits. */
 final class Stops {
-  /** A job's place in its run, and what its answer is judged by. */
-  private static final class Slot {
-    final StoppedRun run;
-    final int index;
-    String worker = "";
-    long epoch;
-    ByteString salt = ByteString.EMPTY;
-    boolean opened;
+  /** A job's answer, and what that is judged by. */
+  static final class Slot {
+    private final StoppedRun run;
+    private String worker = "";
+    private long epoch;
+    private ByteString salt = ByteString.EMPTY;
+    private boolean opened;
+    private @Nullable JobReport answer;
 
-    Slot(StoppedRun run, int index) {
+    private Slot(StoppedRun run) {
       this.run = run;
-      this.index = index;
+    }
+
+    private Checkpoint checkpoint() {
+      return answer == null
+          ? Checkpoint.getDefaultInstance()
+          : proved(answer, salt).setStopped(opened && answer.getToken().equals(run.token)).build();
     }
   }
 
+  private final Sidework sidework;
   private final Notes.Column<Slot> slots;
   private final Queue<StoppedRun> byDeadline = new ArrayDeque<>();
   private final Queue<StoppedRun> over = new ArrayDeque<>();
 
-  Stops(Notes notes) {
+  Stops(Notes notes, Host host) {
+    sidework = new Sidework(host);
     slots = notes.newColumn();
   }
 
@@ -53,9 +63,9 @@ final class Stops {
    *
    * @param opened whether the sink has its opening record
    */
-  void add(StoppedRun run, int index, boolean asked, boolean opened) {
-    Job job = run.jobs().get(index);
-    var slot = new Slot(run, index);
+  void add(StoppedRun run, Job job, boolean asked, boolean opened) {
+    var slot = new Slot(run);
+    run.slots.add(slot);
     slots.set(job, slot);
     if (asked) {
       run.unanswered++;
@@ -78,11 +88,9 @@ final class Stops {
         || slot.epoch != report.getEpoch()) {
       return;
     }
-    boolean latest = report.getToken().equals(slot.run.token);
-    if (latest || report.getToken().isEmpty()) {
+    if (report.getToken().equals(slot.run.token) || report.getToken().isEmpty()) {
       slot.worker = "";
-      slot.run.checkpoints[slot.index] =
-          proved(report, slot.salt).setStopped(latest && slot.opened).build();
+      slot.answer = report;
       if (--slot.run.unanswered <= 0) {
         over.add(slot.run);
       }
@@ -139,7 +147,14 @@ final class Stops {
       StoppedRun run = over.remove();
       if (!run.told && run.unsalted == 0) {
         run.told = true;
-        run.onStopped.accept(run);
+        sidework.run(
+            run.slots.size(),
+            () -> run.slots.stream().map(Slot::checkpoint).toList(),
+            checkpoints -> {
+              run.checkpoints = checkpoints;
+              run.slots.clear();
+              run.onStopped.accept(run);
+            });
       }
     }
   }

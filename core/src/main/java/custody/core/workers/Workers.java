@@ -64,7 +64,7 @@ public final class Workers {
 
   /**
    * Keeps these held jobs from running until {@link #release}, and asks their workers for their
-   * states. {@code onStopped} is called once, from a later {@link #flush}, when they may be sealed.
+   * states. {@code onStopped} is called once, later, when they may be sealed.
    */
   public StoppedRun stop(List<Job> jobs, Consumer<StoppedRun> onStopped) {
     return scheduler.stop(jobs, onStopped);

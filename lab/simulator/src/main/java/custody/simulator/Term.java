@@ -7,6 +7,7 @@ import custody.core.term.Lane;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 
 /**
  * One leader of a site, from its election until its process notices that it is over. In between it
@@ -86,6 +87,12 @@ abstract class Term implements Host {
             loop.run(action);
           }
         });
+  }
+
+  @Override
+  public void aside(Supplier<Runnable> work) {
+    Runnable then = work.get();
+    world.time.after(1, () -> loop.run(then));
   }
 
   @Override
