@@ -1,5 +1,7 @@
 # Carrying messages between sites
 
+Reports, parity and the rate rule were since reworked: see [parity](parity.md).
+
 **Problem.** Promise 5 held only behind the drill's proxies, which hid TCP. On separate machines at 30,000 moves a minute,
 0.2.0's p99 was 680 ms on clean links with BBR, and 61 to 110 s at 1% loss with CUBIC. With CUBIC, moves sent after a cut also took
 over 30 s to be answered.

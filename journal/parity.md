@@ -1,0 +1,60 @@
+# Packets, parity and bursts
+
+**Problem.** The first [carrier](carrier.md) met promise 5 under single losses, and missed it in bursts: p99 was 693 to 1,083 ms. It also spent about ten
+packets on a small request and its reply, and each packet that comes alone wakes a thread. Forty zones no longer fitted one machine.
+
+Simulated figures are `CodedLinkTest`'s, on three seeds. Drills are single runs of two zones and the sink on one virtual machine of 8 cores, with the
+default socket buffer, 340 ms between the zones and 170 ms to the sink.
+
+## Four packets for an exchange
+
+Each message drew a report, and QUIC acknowledged the shard, the parity and the report.
+
+| Option | Verdict |
+| --- | --- |
+| Reports ride on the next datagram, and wait 100 ms for one | Chosen. It spares the request's report, but the reply's still needs a timer and a packet |
+| Wait a second for a ride | A message that is wholly lost is then found a second later |
+| **A reply needs no report** | Chosen. The requester probes until it has the report of its request, and every such report says how many pieces the replier has begun. So the loss of a reply is noticed by the end that is waiting anyway |
+| Drop packets that hold only an acknowledgement | They are encrypted, so only their size would tell |
+| **Do not tell the codec that a read is complete** | Chosen: `DelayedAcks`. Netty delivers datagrams as it reads, and sends acknowledgements only then or with data. Two things had relied on that event: flushes, and the next read |
+| No parity on a link that has lost nothing | Two packets, not four. But it takes hundreds of messages to learn of 1% loss, which on a quiet link is many minutes of missing p99. The parity leaves in the same `sendmmsg`, so it seldom wakes anybody |
+| Several messages in a packet | Not built. The leader already makes one message of a turn's work |
+
+A drill of 5 small moves a second, with its start and its pings, went from 43,522 packets to 22,364. The changes were not measured apart.
+
+## Why bursts got through
+
+The model was right, and its inputs were not.
+
+| Cause | Now |
+| --- | --- |
+| Each connection learned alone, and a quiet one meets a burst every few minutes | The process's links pool their record. A link follows the pool unless its own record rules that out |
+| A sample with a burst in it looked like an overflow, and was not learned until later datagrams had diluted it | It is learned at once if nothing was filling the link |
+| The longest bursts also took the probes, so they passed for cuts and were left out. On a quiet link the estimate then stayed too low: p99.75 was 873 to 1,213 ms on one seed in three | They are learned too. Only a gap of over 48 is an outage |
+| During such a silence nothing was sent | Small messages still go |
+| Parity was sized from the mean traffic between its groups, but the mix is mostly gaps | `Odds` follows the sequence numbers that the shards really got |
+| Three rests of 6 ms | Rests of 6 and 24 ms, and the last group can replace all of a small piece. That outlasts a blink of 20 ms |
+
+We first had a new process guess that its links lose in bursts. That left 0.03% of messages late, where guessing single losses leaves 0.05 to 0.3%. But 39 new senders then made their small messages
+five times bigger, and up to 26% were late behind a shared 100 Mbit/s.
+
+| Loss | The mix one way: p99.5 over the trip, ms | Wire bytes a byte |
+| --- | --- | --- |
+| None | 12 | 1.15 |
+| 1%; 3% | 13; 13 | 1.20; 1.30 |
+| 1%; 3%, in bursts of 6 | 20; 30 | 1.8; 2.0 |
+
+Bursts that are counted in packets are dear on a quiet link, since only parity can fill them: about 40 packets for a lone shard at 3% in bursts of 10. A code that spans messages would cost a busy link far less, and was not built.
+
+## The rate rule again
+
+| What happened | Cause | Now |
+| --- | --- | --- |
+| Drains used 51 to 63% of 2 and 10 Mbit/s, though the simulated link gave 78% | Not the carrier. A run of 256 KiB takes longer to cross than the leader's window aimed at, so the window shrank to one run, and the link idled while its verdict came back | The window has one run more |
+| A steady flow of small messages starved all others | They were charged to the pace without limit | They leave a quarter of it, and late messages have one turn in four |
+| On a narrow link with a short queue, loss was learned as 7 to 10%, and parity fed it | A mild overflow passed for usual loss | Nothing is learned behind a queue that we may be causing |
+| Beside TCP a backlog fell to 7% of 10 Mbit/s | Each of TCP's queues cut it again | Mild findings stop at 40% of the best rate seen: 30% |
+| Beside TCP at 2 Mbit/s, two messages arrived in a minute | Top-ups queued behind every piece begun since | Oldest first: 17% of the link |
+| With stalls, the mix raised the rate to 400 Mbit/s, at which a socket's buffer holds 4 ms | Any 50 busy milliseconds doubled it | Only a backlog does |
+| Fan-in from 39 at 340 ms through 100 Mbit/s: 3.5% of small messages late | We blamed the blind first flight, which is 0.5%. The rest came a second later, when all 39 raised their guess by half together | The receiver reports what that first flight brought it, and senders start from there: 1.2%. With steps of 2.5% near a known rate, 0.6 to 0.8% |
+| Fan-out: 0.7 to 1.6% | The same step | Steps of a quarter at most: 0.1 to 0.7%. Over 1,000 Mbit/s that drain takes 5.7 s, where it took 5.1 |
