@@ -13,7 +13,7 @@ final class Assembly {
 
   private final byte[] message;
   private final BitSet held = new BitSet();
-  private final Map<Integer, ByteString> parity = new TreeMap<>();
+  private final Map<Integer, long[]> parity = new TreeMap<>();
 
   Assembly(Cut cut, long firstPiece, byte[] message) {
     this.firstPiece = firstPiece;
@@ -34,7 +34,7 @@ final class Assembly {
     if (index < cut.dataShards()) {
       cut.copyInto(message, index, shard);
     } else {
-      parity.put(index, shard);
+      parity.put(index, cut.toWords(shard));
     }
     boolean isWhole = held() == cut.dataShards();
     if (isWhole && !parity.isEmpty()) {
@@ -49,7 +49,7 @@ final class Assembly {
     ReedSolomon.repair(
         data,
         parity.keySet().stream().mapToInt(Integer::intValue).toArray(),
-        parity.values().stream().map(cut::toWords).toArray(long[][]::new));
+        parity.values().toArray(long[][]::new));
     for (int i = held.nextClearBit(0); i < data.length; i = held.nextClearBit(i + 1)) {
       cut.copyInto(message, i, Cut.toBytes(data[i]));
     }

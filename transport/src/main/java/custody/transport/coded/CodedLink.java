@@ -38,7 +38,10 @@ public final class CodedLink {
     sender.add(message, now);
   }
 
-  /** Throws IllegalArgumentException if the peer breaks the protocol. The link is then useless. */
+  /**
+   * Keeps none of the datagram's bytes. Throws IllegalArgumentException if the peer breaks the
+   * protocol, and the link is then useless.
+   */
   public void receive(Datagram datagram, long now) {
     receiver.accept(datagram, now);
     sender.onHeard(datagram, now);

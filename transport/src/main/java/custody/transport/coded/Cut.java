@@ -50,10 +50,12 @@ record Cut(int messageBytes, int part) {
   }
 
   long[] toWords(ByteString shard) {
-    var padded = new byte[words() * Long.BYTES];
-    shard.copyTo(padded, 0);
     var words = new long[words()];
-    ByteBuffer.wrap(padded).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(words);
+    int whole = shard.size() / Long.BYTES;
+    shard.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(words, 0, whole);
+    for (int i = whole * Long.BYTES; i < shard.size(); i++) {
+      words[whole] |= Byte.toUnsignedLong(shard.byteAt(i)) << (i % Long.BYTES * Byte.SIZE);
+    }
     return words;
   }
 

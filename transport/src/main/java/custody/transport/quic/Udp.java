@@ -41,7 +41,7 @@ public final class Udp {
   /** The least that QUIC allows, so that every path which completes a handshake carries it. */
   private static final int PACKET_BYTES = 1200;
 
-  private static final int RECEIVE_BYTES = 1500;
+  static final int RECEIVE_BYTES = 1500;
   private static final int PACKETS_PER_READ = 32;
 
   /** Outlasts the longest cut. */

@@ -6,7 +6,6 @@ import custody.api.carrier.Datagram;
 import custody.api.carrier.Frame;
 import custody.transport.coded.CodedLink;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -122,7 +121,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf datagram) throws IOException {
-    link.receive(Datagram.parseFrom(ByteBufUtil.getBytes(datagram)), Udp.nowUs());
+    link.receive(Datagrams.read(datagram), Udp.nowUs());
     // The end of the read, which would do both, is held back by DelayedAcks.
     context.read();
     workSoon();
@@ -194,9 +193,8 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     if (open == null) {
       return;
     }
-    int size = datagram.getSerializedSize();
-    open.write(open.alloc().directBuffer(size).writeBytes(datagram.toByteArray()));
-    if (size <= HALF_PACKET_BYTES && datagram.hasShard()) {
+    open.write(Datagrams.write(datagram, open.alloc()));
+    if (datagram.getSerializedSize() <= HALF_PACKET_BYTES && datagram.hasShard()) {
       open.flush();
     }
   }
