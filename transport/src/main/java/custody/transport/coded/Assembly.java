@@ -36,14 +36,14 @@ final class Assembly {
     } else {
       parity.put(index, cut.toWords(shard));
     }
-    boolean isWhole = held() == cut.dataShards();
-    if (isWhole && !parity.isEmpty()) {
-      repair();
-    }
-    return isWhole;
+    return held() == cut.dataShards();
   }
 
-  private void repair() {
+  /** Works out the data that parity has stood in for. */
+  void repair() {
+    if (parity.isEmpty()) {
+      return;
+    }
     var data = new long[cut.dataShards()][];
     Arrays.setAll(data, i -> held.get(i) ? cut.toWords(cut.slice(message, i)) : new long[0]);
     ReedSolomon.repair(

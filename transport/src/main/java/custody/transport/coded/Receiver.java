@@ -7,8 +7,10 @@ import custody.api.carrier.Datagram;
 import custody.api.carrier.Report;
 import custody.api.carrier.Shard;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +30,11 @@ final class Receiver {
   private static final int PIECES_REPORTED = 160;
   private static final long REPORT_US = 20_000;
 
-  /** A message that is arriving, and which of its parts are begun and whole. */
+  /** A message that is arriving, and which of its parts are begun and have enough shards. */
   private static final class Message {
     final byte[] bytes;
     final BitSet begun = new BitSet();
-    final BitSet whole = new BitSet();
+    final List<Assembly> whole = new ArrayList<>();
 
     Message(int size) {
       bytes = new byte[size];
@@ -104,8 +106,10 @@ final class Receiver {
     if (piece.add(shard.getIndex(), shard.getData())) {
       assemblies.remove(shard.getPiece());
       shortPieces.remove(shard.getPiece());
-      message.whole.set(cut.part());
-      if (message.whole.cardinality() == Cut.parts(cut.messageBytes())) {
+      message.whole.add(piece);
+      if (message.whole.size() == Cut.parts(cut.messageBytes())) {
+        // Not before, or the rest of the message would overflow the socket meanwhile.
+        message.whole.forEach(Assembly::repair);
         messages.remove(firstPiece);
         unread.add(message.bytes);
       }

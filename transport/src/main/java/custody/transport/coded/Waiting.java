@@ -15,6 +15,9 @@ final class Waiting {
   /** What has missed its deadline goes behind what can still meet it. */
   private static final long LATE_US = 1_000_000;
 
+  /** Big messages get longer, or on a narrow link each would be overtaken just before its end. */
+  private static final long LATE_US_PER_BYTE = 20;
+
   /** So a top-up finishes its message, and does not queue behind all that were begun since. */
   private static final Comparator<Piece> OLDEST_FIRST =
       Comparator.<Piece>comparingLong(piece -> piece.message.serial).thenComparingInt(Piece::part);
@@ -80,8 +83,9 @@ final class Waiting {
   }
 
   private static int lineOf(Piece piece, long now) {
-    int line = now - piece.message.queuedAt > LATE_US ? LINE_BYTES.length : 0;
-    while (line < LINE_BYTES.length && piece.message.bytes.length > LINE_BYTES[line]) {
+    int bytes = piece.message.bytes.length;
+    int line = now - piece.message.queuedAt > LATE_US + LATE_US_PER_BYTE * bytes ? LINE_BYTES.length : 0;
+    while (line < LINE_BYTES.length && bytes > LINE_BYTES[line]) {
       line++;
     }
     return line;

@@ -264,6 +264,19 @@ class CodedLinkTest {
   }
 
   @Test
+  void onANarrowLinkABacklogArrivesInOrderSoThatItsSenderCanRefillIt() {
+    out.mbit = 2;
+    near.sendBacklog(new Flow(), 1 << 20);
+    wan.run(6 * SECOND);
+    Flow first = near.sendBacklog(new Flow(), 1);
+    wan.run(900 * MS);
+    Flow second = near.sendBacklog(new Flow(), 1);
+    wan.run(10 * SECOND);
+
+    assertThat(second.lastArrivedAt - first.lastArrivedAt).isGreaterThan(SECOND);
+  }
+
+  @Test
   void aReaderThatStopsHoldsTheSenderBack() {
     near.peer().reads = false;
     Flow backlog = near.sendBacklog(new Flow(), 48 << 20);
