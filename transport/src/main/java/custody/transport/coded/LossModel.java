@@ -11,13 +11,13 @@ final class LossModel {
       this(new Tally(1000), new Tally(20_000));
     }
 
-    void add(long sent, long lost, long gaps) {
-      recent.add(sent, lost, gaps);
-      lasting.add(sent, lost, gaps);
+    void add(long sent, long lost, long gaps, long now) {
+      recent.add(sent, lost, gaps, now);
+      lasting.add(sent, lost, gaps, now);
     }
 
     double share(double moreLost, double moreSent) {
-      return Math.max(recent.share(0, moreSent), lasting.share(moreLost, moreSent));
+      return Math.max(recent.share(0, moreSent), lasting.recurringShare(moreLost, moreSent));
     }
   }
 
@@ -39,10 +39,10 @@ final class LossModel {
     this.all = all;
   }
 
-  void learn(long sent, long lost, long gaps) {
+  void learn(long sent, long lost, long gaps, long now) {
     if (lost <= LONGEST_BURST * gaps) {
-      own.add(sent, lost, gaps);
-      all.add(sent, lost, gaps);
+      own.add(sent, lost, gaps, now);
+      all.add(sent, lost, gaps, now);
     }
   }
 

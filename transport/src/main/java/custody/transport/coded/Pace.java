@@ -93,7 +93,7 @@ final class Pace {
 
   /** What was sent until now says nothing of the rate: the link was cut, or lost a long burst. */
   void restart(Progress last, Progress latest, long now) {
-    losses.learn(latest.sentSince(last), latest.lostSince(last), latest.gapsSince(last));
+    losses.learn(latest.sentSince(last), latest.lostSince(last), latest.gapsSince(last), now);
     changedAt = now;
   }
 
@@ -123,7 +123,7 @@ final class Pace {
     boolean hasQueue = sampleQueueUs > QUEUE_US / 2;
     if (lost > 0 && gaps <= 2 && backlogs == 0 && !mayBeOurs && !hasQueue) {
       // Nothing is filling the link, so this is its usual loss, and the next message needs to know.
-      losses.learn(sent, lost, gaps);
+      losses.learn(sent, lost, gaps, now);
       startSample(latest);
       return;
     }
@@ -154,7 +154,7 @@ final class Pace {
     } else if (!isLossy) {
       // Parity for what an overflow loses would only add to it.
       if (!hasQueue || !(wasFull || backlogs > 0)) {
-        losses.learn(sent, lost, gaps);
+        losses.learn(sent, lost, gaps, now);
       }
       // Only a backlog is worth a rate at which a socket's buffer holds less than it does at first.
       boolean mayRise = !hasQueue && stretch < 1.08 && (backlogs > 0 || rate < FIRST_RATE);

@@ -2,21 +2,37 @@ package custody.transport.coded;
 
 /** Counts of datagrams, which fade as more are sent. A gap is a run of losses. */
 final class Tally {
+  private static final long EPISODE_US = 1_000_000;
+
   private final int remembered;
   private double sent;
   private double lost;
   private double gaps;
+  private long episodeEndsAt;
+  private double episodeLost;
+  private double worstEpisodeLost;
 
   Tally(int remembered) {
     this.remembered = remembered;
   }
 
   /** A late datagram makes {@code newLost} negative. */
-  void add(long newSent, long newLost, long newGaps) {
+  void add(long newSent, long newLost, long newGaps, long now) {
     double kept = Math.exp(-newSent / (double) remembered);
     sent = sent * kept + newSent;
     lost = Math.max(0, lost * kept + newLost);
     gaps = gaps * kept + newGaps;
+    if (newLost > 0 && now >= episodeEndsAt) {
+      episodeEndsAt = now + EPISODE_US;
+      episodeLost = 0;
+    }
+    episodeLost = episodeLost * kept + newLost;
+    worstEpisodeLost = Math.max(worstEpisodeLost * kept, episodeLost);
+  }
+
+  /** As {@link #share}, but for the worst second, which may have been a stall that never recurs. */
+  double recurringShare(double moreLost, double moreSent) {
+    return share(moreLost - Math.min(lost, worstEpisodeLost), moreSent);
   }
 
   /** The share that is lost, had there been so many more of each. */
