@@ -31,6 +31,9 @@ public final class Channel<M extends MessageLite, A> {
   /** Bigger messages are given the time that a link of 1.6 Mbit/s would need. */
   static final int SLOW_BYTES_PER_MS = 200;
 
+  /** A carrier takes two round trips to find that a link is narrow. */
+  static final int FIRST_PATIENCE = 2;
+
   private static final int MAX_PATIENCE = 16;
 
   /** What patience may add to a call's time. A lost call must go again well within promise 4. */
@@ -68,7 +71,7 @@ public final class Channel<M extends MessageLite, A> {
   private long fencedMs = Long.MIN_VALUE / 2;
   private long doubtedId;
   private long doubtedUntilMs = Long.MAX_VALUE;
-  private int patience = 1;
+  private int patience = FIRST_PATIENCE;
 
   /** The calls above the first id, up to the second, may have been given up too soon. */
   private long replacedId;
@@ -148,7 +151,7 @@ public final class Channel<M extends MessageLite, A> {
 
   void onReplaced() {
     pausedUntilMs = Long.MIN_VALUE;
-    patience = 1;
+    patience = FIRST_PATIENCE;
     slackMs = 0;
     replacedId = lastId;
     abandon();

@@ -20,7 +20,7 @@ final class Pace {
   private static final int MOST_FLIGHT_BYTES = 16 << 20;
 
   /** The rest of a narrow link is left to small messages, and to other people's flows. */
-  private static final double SHARE = 0.88;
+  private static final double SHARE = 0.92;
 
   private static final double LEAST_SHARE = 0.4;
 
@@ -80,7 +80,7 @@ final class Pace {
 
   /** We began blind, and find many others sending too. Between us we have filled the link. */
   void onJoining(double peakIntake, long now) {
-    setRate(SHARE * SHARE * peakIntake, now);
+    setRate(0.8 * peakIntake, now);
     measuredRate = peakIntake;
     step = LEAST_STEP;
     forgetAt = now + trustUs;
