@@ -9,8 +9,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * The receive buffer that a default kernel does not grant. Packets are handed on a few at a time,
- * and the socket is emptied in between, so code that has yet to be compiled loses none.
+ * Packets are handed on a few at a time, and the sockets are emptied in between, so code that has
+ * yet to be compiled loses none.
  */
 final class Inbox extends ChannelInboundHandlerAdapter {
   static final int MOST_PACKETS = 4096;

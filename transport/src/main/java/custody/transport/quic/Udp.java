@@ -97,6 +97,25 @@ public final class Udp {
   /** The last handler is the QUIC codec. */
   static ChannelFuture bind(
       InetSocketAddress address, ByteBufAllocator buffers, ChannelHandler... handlers) {
+    return sockets(buffers)
+        .handler(
+            new ChannelInitializer<EpollDatagramChannel>() {
+              @Override
+              protected void initChannel(EpollDatagramChannel socket) {
+                // Linux reports twice what it grants.
+                grantedBytes = socket.config().getReceiveBufferSize() / 2;
+                ChannelPipeline pipeline = socket.pipeline();
+                pipeline.addLast(new Stripes(sockets(buffers)));
+                pipeline.addLast(
+                    new FlushConsolidationHandler(PACKETS_PER_READ, true), new Inbox());
+                pipeline.addLast(handlers);
+                pipeline.addBefore(pipeline.lastContext().name(), null, new DelayedAcks());
+              }
+            })
+        .bind(address);
+  }
+
+  static Bootstrap sockets(ByteBufAllocator buffers) {
     return new Bootstrap()
         .group(LOOP)
         .channel(EpollDatagramChannel.class)
@@ -107,20 +126,6 @@ public final class Udp {
         .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, RECEIVE_BYTES)
         .option(
             ChannelOption.RECVBUF_ALLOCATOR,
-            new FixedRecvByteBufAllocator(PACKETS_PER_READ * RECEIVE_BYTES).maxMessagesPerRead(256))
-        .handler(
-            new ChannelInitializer<EpollDatagramChannel>() {
-              @Override
-              protected void initChannel(EpollDatagramChannel socket) {
-                // Linux reports twice what it grants.
-                grantedBytes = socket.config().getReceiveBufferSize() / 2;
-                ChannelPipeline pipeline = socket.pipeline();
-                pipeline.addLast(
-                    new FlushConsolidationHandler(PACKETS_PER_READ, true), new Inbox());
-                pipeline.addLast(handlers);
-                pipeline.addBefore(pipeline.lastContext().name(), null, new DelayedAcks());
-              }
-            })
-        .bind(address);
+            new FixedRecvByteBufAllocator(PACKETS_PER_READ * RECEIVE_BYTES).maxMessagesPerRead(256));
   }
 }
