@@ -75,7 +75,7 @@ public final class CodedLink {
 
   public Health health(long now) {
     Path path = sender.path;
-    return new Health(path.leastTripUs(), path.losses.measuredShare(), path.rate(now) / Pace.MBIT);
+    return new Health(path.leastTripUs(), path.lostShare(), path.rate(now) / Pace.MBIT);
   }
 
   public void close() {

@@ -55,11 +55,6 @@ final class LossModel {
         MOST_SHARE);
   }
 
-  /** For people, who would take a guess for a fault. */
-  double measuredShare() {
-    return Math.min(1, own.lasting.share(0, 1));
-  }
-
   boolean isBursty() {
     return burst() > 1.5;
   }

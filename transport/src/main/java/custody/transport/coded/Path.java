@@ -23,6 +23,7 @@ final class Path {
   private final Pace pace;
   private final ArrayDeque<Sent> flight = new ArrayDeque<>();
   private final RecentLeast leastTripUs = new RecentLeast(2_000_000, 500_000);
+  private final Tally counted = new Tally(20_000);
   private Sent newest = Progress.NONE.sent();
   private Progress reported = Progress.NONE;
   private int backlogsHere;
@@ -99,6 +100,7 @@ final class Path {
     if (wasCut) {
       pace.restart(reported, latest, now);
     } else {
+      counted.add(latest.sentSince(reported), latest.lostSince(reported), 0, now);
       pace.onReport(reported, latest, queueUs, backlogs(), now);
     }
     if (report.getPeakIntake() > 0 && 2 * covered.crowd() < backlogsThere) {
@@ -110,6 +112,11 @@ final class Path {
 
   private long pacedFlightBytes() {
     return newest.pacedBytes() - reported.sent().pacedBytes();
+  }
+
+  /** For people: all that was lately lost outside cuts, whatever the cause, and no guess. */
+  double lostShare() {
+    return Math.min(1, counted.share(0, 1));
   }
 
   long flightBytes() {

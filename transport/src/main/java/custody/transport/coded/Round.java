@@ -17,7 +17,7 @@ final class Round {
   private static final int MOST_SHARDS_REPEATED = 4;
 
   /** Bigger pieces are rarer, and may run more risk in proportion. */
-  private static final double USUAL_SHARDS = 24;
+  private static final double USUAL_SHARDS = 48;
 
   private static final int MOST_PARITY = 100;
 

@@ -25,8 +25,8 @@ import java.net.InetSocketAddress;
 
 /** The thread and settings that all of a process's QUIC connections share. */
 public final class Udp {
-  /** What each socket asks of the kernel. A default one grants a twentieth. */
-  public static final int BUFFER_BYTES = 4 << 20;
+  /** What each socket asks of the kernel. A default one grants two fifths. */
+  public static final int BUFFER_BYTES = (4 << 20) / Stripes.SOCKETS;
 
   static final String PROTOCOL = "custody/1";
 
@@ -56,7 +56,7 @@ public final class Udp {
 
   private Udp() {}
 
-  /** What the kernel granted the newest socket. */
+  /** What the kernel granted the sockets of the newest port. */
   public static int grantedBytes() {
     return grantedBytes;
   }
@@ -103,7 +103,7 @@ public final class Udp {
               @Override
               protected void initChannel(EpollDatagramChannel socket) {
                 // Linux reports twice what it grants.
-                grantedBytes = socket.config().getReceiveBufferSize() / 2;
+                grantedBytes = socket.config().getReceiveBufferSize() / 2 * Stripes.SOCKETS;
                 ChannelPipeline pipeline = socket.pipeline();
                 pipeline.addLast(new Stripes(sockets(buffers)));
                 pipeline.addLast(
@@ -121,7 +121,7 @@ public final class Udp {
         .channel(EpollDatagramChannel.class)
         .option(ChannelOption.ALLOCATOR, buffers)
         .option(ChannelOption.SO_RCVBUF, BUFFER_BYTES)
-        .option(ChannelOption.SO_SNDBUF, BUFFER_BYTES)
+        .option(ChannelOption.SO_SNDBUF, BUFFER_BYTES * Stripes.SOCKETS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 20, 2 << 20))
         .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, RECEIVE_BYTES)
         .option(

@@ -125,13 +125,24 @@ class CodedLinkTest {
     assertThat(big.tookUs).hasSize(big.sent);
   }
 
-  @Test
-  void aLoneMebibyteCrossesInOneFlight() {
-    lose(0.01, 1);
+  @ParameterizedTest
+  @CsvSource({"0,1", "0.05,1", "0.05,10"})
+  void healthShowsWhatWasLostAtOnceAndNoGuess(double loss, int burst) {
+    lose(loss, burst);
+    near.send(new Flow(), 2 << 20);
+    wan.run(2 * SECOND);
+
+    assertThat(near.link.health(wan.now).loss()).isBetween(loss / 3, 2 * loss);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.01,1,60", "0.03,1,60", "0.01,6,100", "0.03,10,120"})
+  void aLoneMebibyteCrossesInOneFlight(double loss, int burst, int overMs) {
+    lose(loss, burst);
     Flow big = near.sendFor(2000 * SECOND, 0.02, () -> 1 << 20);
     wan.run(2010 * SECOND);
 
-    assertThat(big.percentileMs(90)).isLessThan(170 + 60);
+    assertThat(big.percentileMs(90)).isLessThan(170 + overMs);
   }
 
   @ParameterizedTest
