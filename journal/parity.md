@@ -44,13 +44,34 @@ five times bigger, and up to 26% were late behind a shared 100 Mbit/s.
 | 1%; 3% | 13; 13 | 1.20; 1.30 |
 | 1%; 3%, in bursts of 6 | 20; 30 | 1.8; 2.0 |
 
+Pooling spreads a mistake too. With ten zones and no loss, datagrams dropped as connections began were learned as bursts, and each small message went out 6 to 10 times. So the lasting
+record leaves out its worst second: what does not recur is forgotten within a few thousand datagrams.
+
 Bursts that are counted in packets are dear on a quiet link, since only parity can fill them: about 40 packets for a lone shard at 3% in bursts of 10. A code that spans messages would cost a busy link far less, and was not built.
+
+## A buffer that outlasts a collection
+
+From cold, up to 4 in 16 states of 1 MiB took a second trip. We blamed the interpreter, and repairs on the reading thread, and moved those after a message's last shard. Then we logged each read that found the socket full. In a lone
+move it was a collection of 78 ms. Under load it was collections of 50 to 270 ms, and waits of 20 to 40 ms for a core. No reader in the process can outlast those, and the socket holds 184 packets.
+
+| Option | Verdict |
+| --- | --- |
+| Half the pace | 45 ms more for every mebibyte, and it outlasts only 18 ms |
+| A thread that only reads | A collection stops it too |
+| io_uring's buffers | A new dependency, which containers often forbid |
+| Several sockets on the port, chosen by address | One peer still gets one socket |
+| The same, chosen at random | They come back out of order, and quiche drops a packet that 128 have overtaken |
+| **The same, chosen by a number after each packet** | Chosen: `Stripes`. A sort restores the order, and light traffic stays on one socket for 32 packets. The price is that the packets are no longer plain QUIC |
+
+Only the last was built. In the next drill one read found 963 packets waiting after a collection, and none was lost.
 
 ## The rate rule again
 
 | What happened | Cause | Now |
 | --- | --- | --- |
 | Drains used 51 to 63% of 2 and 10 Mbit/s, though the simulated link gave 78% | Not the carrier. A run of 256 KiB takes longer to cross than the leader's window aimed at, so the window shrank to one run, and the link idled while its verdict came back | The window has one run more |
+| At 2 Mbit/s a drain still used only 58 to 64% | After a second a message was late, and the next overtook it, so they ended together. And the leader gave up its first six runs while the rate was being found, and sent copies | A big message has longer before it is late, and the leader starts twice as patient |
+| With stalls, one message in 15,000 took 3 to 5 s, and we took that for chance | After 256 shards a piece's indexes come round, and top-ups crawled through shards that had arrived | It is then sent whole: at most 1.5 s |
 | A steady flow of small messages starved all others | They were charged to the pace without limit | They leave a quarter of it, and late messages have one turn in four |
 | On a narrow link with a short queue, loss was learned as 7 to 10%, and parity fed it | A mild overflow passed for usual loss | Nothing is learned behind a queue that we may be causing |
 | Beside TCP a backlog fell to 7% of 10 Mbit/s | Each of TCP's queues cut it again | Mild findings stop at 40% of the best rate seen: 30% |

@@ -148,7 +148,7 @@ final class Pace {
     if (mayBeOurs && (overflowed || queued || (lostARun && sent - lost < 4 * gaps))) {
       double carried = rate * Math.min(1, arrived) / Math.max(1, stretch);
       // TCP keeps a queue whatever we do, so mild findings in a row take only part of the link.
-      double recalled = arrived < 0.7 || crowd > 1 ? 0 : overflowed ? 0.9 : 1;
+      double recalled = crowd > 1 ? 0 : arrived < 0.7 ? 0.5 : overflowed ? 0.9 : 1;
       widestRate = Math.max(recalled * widestRate, carried);
       slowDown(carried, crowd, now);
     } else if (!isLossy) {

@@ -67,6 +67,9 @@ final class Piece {
     isReply = false;
     if (held == 0) {
       nextIndex = 0; // Data costs neither end any arithmetic.
+    } else if (nextIndex + needed > ReedSolomon.SHARDS) {
+      // The indexes come round again, and the receiver may hold any of them already.
+      needed = cut.dataShards();
     }
   }
 

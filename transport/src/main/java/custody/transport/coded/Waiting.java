@@ -84,7 +84,8 @@ final class Waiting {
 
   private static int lineOf(Piece piece, long now) {
     int bytes = piece.message.bytes.length;
-    int line = now - piece.message.queuedAt > LATE_US + LATE_US_PER_BYTE * bytes ? LINE_BYTES.length : 0;
+    int line =
+        now - piece.message.queuedAt > LATE_US + LATE_US_PER_BYTE * bytes ? LINE_BYTES.length : 0;
     while (line < LINE_BYTES.length && bytes > LINE_BYTES[line]) {
       line++;
     }

@@ -126,6 +126,7 @@ public final class Udp {
         .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, RECEIVE_BYTES)
         .option(
             ChannelOption.RECVBUF_ALLOCATOR,
-            new FixedRecvByteBufAllocator(PACKETS_PER_READ * RECEIVE_BYTES).maxMessagesPerRead(256));
+            new FixedRecvByteBufAllocator(PACKETS_PER_READ * RECEIVE_BYTES)
+                .maxMessagesPerRead(256));
   }
 }

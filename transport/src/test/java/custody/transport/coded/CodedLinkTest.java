@@ -288,6 +288,17 @@ class CodedLinkTest {
   }
 
   @Test
+  void aPieceThatHasUsedUpItsParityIsNotToppedUpWithShardsThatHaveArrived() {
+    var flow = new Flow();
+    int[] shards = {0};
+    out.loses = datagram -> datagram.hasShard() && ++shards[0] > 100 && shards[0] <= 256;
+    near.send(flow, 128 * Cut.SHARD_BYTES);
+    wan.run(60 * SECOND);
+
+    assertThat(flow.percentileMs(100)).isLessThan(3000);
+  }
+
+  @Test
   void aReaderThatStopsHoldsTheSenderBack() {
     near.peer().reads = false;
     Flow backlog = near.sendBacklog(new Flow(), 48 << 20);

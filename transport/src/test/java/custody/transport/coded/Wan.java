@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /** Links over simulated wires, with a seeded clock. Every message is checked as it arrives. */
 final class Wan {
@@ -63,6 +64,7 @@ final class Wan {
     long queueUs = 50 * MS;
     double loss;
     int burst = 1;
+    Predicate<Datagram> loses = _ -> false;
     long jitterUs;
     long detourUs;
     long cutUntil;
@@ -144,7 +146,9 @@ final class Wan {
               crowd,
               datagram -> {
                 assertThat(datagram.getSerializedSize() <= 1169).as("it fits a packet").isTrue();
-                out.carry(CodedLink.wireBytes(datagram), delayUs, () -> peer.receive(datagram));
+                if (!out.loses.test(datagram)) {
+                  out.carry(CodedLink.wireBytes(datagram), delayUs, () -> peer.receive(datagram));
+                }
               });
     }
 

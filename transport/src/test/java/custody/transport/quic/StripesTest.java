@@ -29,7 +29,9 @@ class StripesTest {
 
   private final BlockingQueue<Integer> arrived = new LinkedBlockingQueue<>();
   private final Channel socket =
-      bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).syncUninterruptibly().channel();
+      bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+          .syncUninterruptibly()
+          .channel();
 
   @AfterEach
   void close() {
@@ -76,8 +78,7 @@ class StripesTest {
 
   private ChannelFuture bind(SocketAddress address) {
     Bootstrap sockets =
-        Udp.sockets(ByteBufAllocator.DEFAULT)
-            .option(ChannelOption.SO_RCVBUF, DEFAULT_BUFFER_BYTES);
+        Udp.sockets(ByteBufAllocator.DEFAULT).option(ChannelOption.SO_RCVBUF, DEFAULT_BUFFER_BYTES);
     var reader =
         new SimpleChannelInboundHandler<DatagramPacket>() {
           @Override
