@@ -112,7 +112,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     this.site = site;
     this.dialer = dialer;
     this.stream = new LeaderStream<>(dialer, site, SessionGrpc.getOpenMethod(), TIMING, this);
-    stream.keepStandbys(true);
+    stream.keepStandbys();
     stream.start();
   }
 

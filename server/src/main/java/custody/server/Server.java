@@ -144,7 +144,10 @@ public final class Server implements AutoCloseable {
               directory,
               new Services(site, seat, front::replicaInFull).all(),
               new Listener.Options(
-                  config.route(), loop.thread(), caller -> peers.accept(caller, seat.replica())));
+                  config.route(),
+                  loop.thread(),
+                  caller -> peers.accept(caller, seat.replica()),
+                  dialer));
       undo.push(listener::close);
       front.onListening(listener);
       undo.push(HttpFront.start(member.getAddress(), credentials, directory, front)::close);

@@ -1,7 +1,9 @@
 package custody.server;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
@@ -10,24 +12,28 @@ import custody.api.Replies;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.core.leader.ZoneLeader;
+import custody.core.log.PeerLeaders;
+import custody.core.log.Signing;
 import custody.core.term.Lane;
 import custody.transport.Dialer;
 import custody.transport.LeaderStream;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A zone's streams to the sink and to other zones' leaders. A follower opens those that it would
- * need first, and sends only heartbeats on them. They serve one term, since replies name no term.
- * Used on the loop.
+ * A zone's streams to the sink and to other zones' leaders. A follower keeps those that its leader
+ * names, and sends only heartbeats on them. They serve one term, since replies name no term. Used
+ * on the loop.
  */
 final class SiteStreams implements AutoCloseable {
   /** The leader's own pings do the work of heartbeats. */
@@ -38,18 +44,23 @@ final class SiteStreams implements AutoCloseable {
   private static final LeaderStream.Timing SINK_TIMING =
       new LeaderStream.Timing(Duration.ofSeconds(1), TIMING.suspectAfter());
 
-  private record Owner(ZoneLeader leader, Executor loop) {}
+  private static final int TELL_FOLLOWERS_SECONDS = 2;
+
+  private record Owner(ZoneLeader leader, Executor loop, Future<?> telling) {}
 
   private final Dialer dialer;
-  private final Consumer<String> onHeard;
+  private final Siblings siblings;
   private final List<LeaderStream<Requests, Replies>> shards;
-  private final Table<String, Lane, LeaderStream<PeerCall, PeerAnswer>> peers =
-      HashBasedTable.create();
+  private final Map<String, LeaderStream<PeerCall, PeerAnswer>> peers = new HashMap<>();
+
+  /** Only over gRPC, where nothing overtakes a backlog, does one need a stream of its own. */
+  private final Map<String, LeaderStream<PeerCall, PeerAnswer>> bulk = new HashMap<>();
+
   private @Nullable Owner owner;
 
-  SiteStreams(Dialer dialer, Consumer<String> onHeard) {
-    this.onHeard = onHeard;
+  SiteStreams(Dialer dialer, Siblings siblings) {
     this.dialer = dialer;
+    this.siblings = siblings;
     shards =
         IntStream.range(0, dialer.directory().shards().count()).mapToObj(this::openShard).toList();
   }
@@ -63,75 +74,109 @@ final class SiteStreams implements AutoCloseable {
             leader -> leader.onSinkConnected(shard),
             (leader, replies) ->
                 replies.getRepliesList().forEach(reply -> leader.onSinkReply(shard, reply)));
-    stream.keepStandbys(true);
+    stream.keepStandbys();
     stream.start();
     return stream;
   }
 
   /** From now on the leader hears what arrives. */
   void handTo(ZoneLeader leader, Executor loop) {
-    owner = new Owner(leader, loop);
-    for (String zone : List.copyOf(peers.column(Lane.EXPRESS).keySet())) {
-      if (lane(zone, Lane.EXPRESS, null).address() != null) {
-        followExpress(zone);
-      }
-    }
+    Future<?> telling =
+        dialer
+            .scheduler()
+            .scheduleWithFixedDelay(
+                this::tellFollowers, TELL_FOLLOWERS_SECONDS, TELL_FOLLOWERS_SECONDS, SECONDS);
+    owner = new Owner(leader, loop, telling);
+    peers.forEach((zone, stream) -> {
+      stream.callOnlyHinted(false);
+      settleBulkLane(zone);
+    });
   }
 
-  /** Has this lane to exactly these zones ready for a change of leader at one end or the other. */
-  void keepReady(Lane lane, Set<String> zones) {
-    zones.forEach(zone -> lane(zone, lane, null));
-    Map.copyOf(peers.column(lane))
-        .forEach((zone, stream) -> {
-          stream.keepStandbys(owner != null && zones.contains(zone));
-          if (owner == null && !zones.contains(zone)) {
-            stream.close();
-            peers.remove(zone, lane);
-          }
-        });
+  /** As a follower, has streams to exactly these leaders, ready for when it leads. */
+  void keepReady(PeerLeaders leaders) {
+    if (owner != null) {
+      return;
+    }
+    leaders.getAddressesMap().forEach(this::expect);
+    for (String zone : List.copyOf(peers.keySet())) {
+      if (!leaders.containsAddresses(zone)) {
+        requireNonNull(peers.remove(zone)).close();
+      }
+    }
   }
 
   LeaderStream<Requests, Replies> sink(int shard) {
     return shards.get(shard);
   }
 
-  /** Opens the stream if need be. With no address to try, it dials every replica of the zone. */
-  LeaderStream<PeerCall, PeerAnswer> lane(String zone, Lane lane, @Nullable String likelyLeader) {
-    LeaderStream<PeerCall, PeerAnswer> stream = peers.get(zone, lane);
-    boolean isNew = stream == null;
-    if (stream == null) {
-      stream =
-          dial(
-              zone,
-              PeersGrpc.getLinkMethod(),
-              TIMING,
-              leader -> {
-                if (lane == Lane.EXPRESS) {
-                  followExpress(zone);
-                }
-                leader.onPeerConnected(zone, lane);
-              },
-              (leader, answer) -> leader.onPeerAnswer(zone, answer));
-      peers.put(zone, lane, stream);
-    }
-    if (likelyLeader != null) {
-      stream.hint(likelyLeader);
-    }
-    if (isNew) {
-      stream.start();
-    }
-    return stream;
+  /** Opens the stream if need be. */
+  LeaderStream<PeerCall, PeerAnswer> lane(String zone, Lane lane) {
+    LeaderStream<PeerCall, PeerAnswer> apart = lane == Lane.BULK ? bulk.get(zone) : null;
+    return apart != null ? apart : peers.computeIfAbsent(zone, _ -> open(zone, Lane.EXPRESS, null));
+  }
+
+  /** Says where that zone's leader is. */
+  void expect(String zone, String address) {
+    peers.computeIfAbsent(zone, _ -> open(zone, Lane.EXPRESS, address)).hint(address);
   }
 
   @Override
   public void close() {
-    shards.forEach(LeaderStream::close);
-    peers.values().forEach(LeaderStream::close);
+    if (owner != null) {
+      owner.telling.cancel(false);
+    }
+    Iterables.concat(shards, peers.values(), bulk.values()).forEach(LeaderStream::close);
+  }
+
+  private void tellFollowers() {
+    var leaders = PeerLeaders.newBuilder();
+    peers.forEach((zone, stream) -> {
+      String address = stream.address();
+      if (address != null && stream.hasStandbys()) {
+        leaders.putAddresses(zone, address);
+      }
+    });
+    Signing news = Signing.newBuilder().setPeerLeaders(leaders).build();
+    siblings.others().forEach(member -> siblings.tell(member, news));
+  }
+
+  private LeaderStream<PeerCall, PeerAnswer> open(
+      String zone, Lane lane, @Nullable String likelyLeader) {
+    LeaderStream<PeerCall, PeerAnswer> stream =
+        dial(
+            zone,
+            PeersGrpc.getLinkMethod(),
+            TIMING,
+            leader -> onConnected(leader, zone, lane),
+            (leader, answer) -> leader.onPeerAnswer(zone, answer));
+    stream.callOnlyHinted(owner == null);
+    if (likelyLeader != null) {
+      stream.hint(likelyLeader);
+    }
+    stream.start();
+    return stream;
+  }
+
+  private void onConnected(ZoneLeader leader, String zone, Lane lane) {
+    leader.onPeerConnected(zone, lane);
+    if (lane == Lane.EXPRESS) {
+      settleBulkLane(zone);
+      if (!bulk.containsKey(zone)) {
+        leader.onPeerConnected(zone, Lane.BULK);
+      }
+    }
   }
 
   /** The bulk lane follows the express one, which spares it a search of its own. */
-  private void followExpress(String zone) {
-    lane(zone, Lane.BULK, lane(zone, Lane.EXPRESS, null).address());
+  private void settleBulkLane(String zone) {
+    LeaderStream<PeerCall, PeerAnswer> express = lane(zone, Lane.EXPRESS);
+    String address = express.address();
+    if (express.isOverQuic()) {
+      Optional.ofNullable(bulk.remove(zone)).ifPresent(LeaderStream::close);
+    } else if (address != null) {
+      bulk.computeIfAbsent(zone, _ -> open(zone, Lane.BULK, address)).hint(address);
+    }
   }
 
   private <O extends MessageLite, I extends MessageLite> LeaderStream<O, I> dial(
@@ -153,7 +198,7 @@ final class SiteStreams implements AutoCloseable {
 
           @Override
           public void onHeard() {
-            onHeard.accept(site);
+            siblings.onHeardFrom(site);
           }
 
           @Override

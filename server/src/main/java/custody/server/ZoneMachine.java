@@ -2,7 +2,6 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Federation;
@@ -15,23 +14,16 @@ import custody.core.Trust;
 import custody.core.leader.ZoneLeader;
 import custody.core.log.Presence;
 import custody.core.log.Signing;
-import custody.core.term.Lane;
 import custody.core.zone.Changes;
-import custody.core.zone.Drains;
 import custody.core.zone.RollCall;
 import custody.core.zone.ZoneState;
 import custody.transport.Dialer;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A zone: its state, its signing key and, while it leads, its streams to other sites. */
 final class ZoneMachine implements Machine {
-  private static final long PREPARE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String name;
   private final Federation federation;
@@ -41,15 +33,6 @@ final class ZoneMachine implements Machine {
   private final Cosigners cosigners;
   private final Siblings siblings;
 
-  /** The zones that jobs have lately been going to, whose streams are ready for a failover. */
-  private final Set<String> busy =
-      Collections.newSetFromMap(
-          CacheBuilder.newBuilder()
-              .expireAfterWrite(Duration.ofMinutes(10))
-              .<String, Boolean>build()
-              .asMap());
-
-  private long preparedNanos = System.nanoTime();
   private @Nullable SiteStreams streams;
   private @Nullable ZoneState state;
   private @Nullable RollCall rollCall;
@@ -120,23 +103,11 @@ final class ZoneMachine implements Machine {
   @Override
   public void onApplied() {
     cosigners.onApplied(requireNonNull(state));
-    if (System.nanoTime() - preparedNanos > PREPARE_EVERY_NANOS) {
-      preparedNanos = System.nanoTime();
-      prepareForFailover(state);
-    }
-  }
-
-  private void prepareForFailover(ZoneState zone) {
-    zone.otherZones().stream().filter(to -> zone.transfers().countTo(to) > 0).forEach(busy::add);
-    streams().keepReady(Lane.EXPRESS, busy);
-    boolean draining =
-        zone.drains().recent().stream().anyMatch(drain -> !Drains.hasEnded(drain.getInfo()));
-    streams().keepReady(Lane.BULK, draining ? busy : Set.of());
   }
 
   private SiteStreams streams() {
     if (streams == null) {
-      streams = new SiteStreams(dialer, siblings::onHeardFrom);
+      streams = new SiteStreams(dialer, siblings);
     }
     return streams;
   }
@@ -149,7 +120,9 @@ final class ZoneMachine implements Machine {
     } catch (InvalidProtocolBufferException _) {
       return;
     }
-    if (signing.hasRollCall()) {
+    if (signing.hasPeerLeaders()) {
+      streams().keepReady(signing.getPeerLeaders());
+    } else if (signing.hasRollCall()) {
       cosigners.onLedBy(from);
       Presence own = requireNonNull(rollCall).begin(signing.getRollCall());
       siblings.tellAll(Signing.newBuilder().setPresence(own).build());

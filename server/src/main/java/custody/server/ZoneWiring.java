@@ -2,7 +2,6 @@ package custody.server;
 
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
-import custody.api.Member;
 import custody.api.PeerCall;
 import custody.api.Request;
 import custody.api.Requests;
@@ -13,10 +12,9 @@ import custody.core.log.Entry;
 import custody.core.log.Signing;
 import custody.core.term.Lane;
 import custody.core.term.ZoneHost;
-import custody.keys.SiteDirectory;
+import custody.transport.Addresses;
 import custody.transport.Directory;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -64,19 +62,21 @@ final class ZoneWiring implements ZoneHost {
    */
   void onCalledBy(Caller peer) {
     Site site = directory.site(peer.site());
-    for (Member member : site == null ? List.<Member>of() : site.getReplicasList()) {
-      if (peer.name().equals(SiteDirectory.replicaName(member.getNumber()))) {
-        streams.lane(peer.site(), Lane.EXPRESS, member.getAddress());
-      }
+    String address = site == null ? null : Addresses.of(peer, site);
+    if (address != null) {
+      streams.expect(peer.site(), address);
     }
   }
 
   @Override
   public boolean toPeer(String zone, Lane lane, PeerCall call) {
-    var stream = streams.lane(zone, lane, null);
+    var stream = streams.lane(zone, lane);
     boolean sent = stream.send(call);
-    if (!sent && call.hasEnvelopes()) {
-      stream.hurry();
+    if (call.hasEnvelopes()) {
+      stream.keepStandbys();
+      if (!sent) {
+        stream.hurry();
+      }
     }
     return sent;
   }
@@ -88,7 +88,7 @@ final class ZoneWiring implements ZoneHost {
 
   @Override
   public void hurry(String zone) {
-    streams.lane(zone, Lane.EXPRESS, null).hurry();
+    streams.lane(zone, Lane.EXPRESS).hurry();
   }
 
   @Override

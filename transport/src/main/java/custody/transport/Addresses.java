@@ -1,10 +1,13 @@
 package custody.transport;
 
 import com.google.common.net.HostAndPort;
+import custody.api.Caller;
 import custody.api.Member;
+import custody.api.Site;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import org.jspecify.annotations.Nullable;
 
 /** The "host:port" addresses of replicas. */
 public final class Addresses {
@@ -51,6 +54,15 @@ public final class Addresses {
   public static InetSocketAddress resolve(String address) {
     var parsed = HostAndPort.fromString(address);
     return new InetSocketAddress(parsed.getHost(), parsed.getPort());
+  }
+
+  /** Where the caller listens, if it is one of that site's listed replicas. */
+  public static @Nullable String of(Caller caller, Site site) {
+    return site.getReplicasList().stream()
+        .filter(it -> Subjects.replicaNumber(caller) == it.getNumber())
+        .map(Member::getAddress)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Where the replica joined its site. It is known to Raft by that, wherever it is now. */

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to one replica, and the stream on it. Confined to its stream's thread. */
+/** A stream to one replica, which may yet be refused. Confined to its stream's thread. */
 final class Attempt<O extends MessageLite, I extends MessageLite> {
   interface Events<O extends MessageLite, I extends MessageLite> {
     void onHeard(Attempt<O, I> attempt, I message);
@@ -29,6 +29,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   }
 
   private static final int CREDIT_MESSAGES = 1024;
+  private static final int SMALL_BYTES = 64 << 10;
 
   final String address;
   final long dialledNanos = System.nanoTime();
@@ -93,6 +94,12 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     start();
   }
 
+  /** For a connection that is shared, so that there is no handshake to wait for. */
+  void startNow(boolean asStandby) {
+    standby = asStandby;
+    takeTurn();
+  }
+
   /** Opens the stream: at first, and again after each "I do not lead". */
   void ask() {
     if (closed || connection == null) {
@@ -134,7 +141,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     return connection instanceof Connection.Grpc;
   }
 
-  /** Null unless it is over QUIC. Any thread may call this. */
+  /** Null unless it is over QUIC, and connected. Any thread may call this. */
   CodedLink.@Nullable Health health() {
     return connection == null ? null : connection.health();
   }
@@ -156,7 +163,9 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   /** Makes room for a message, if the buffer is not full. Any thread may call this. */
   boolean reserve(int bytes) {
-    if (bufferedBytes.get() >= Limits.MESSAGE_BYTES) {
+    // Where small messages overtake a backlog, it must leave them room.
+    int shares = bytes <= SMALL_BYTES && !isGrpc() ? 2 : 1;
+    if (bufferedBytes.get() >= (long) shares * Limits.MESSAGE_BYTES) {
       return false;
     }
     bufferedBytes.addAndGet(bytes);
@@ -173,6 +182,9 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   void close() {
     closed = true;
+    if (call != null && !isGrpc()) {
+      call.cancel(null, null);
+    }
     if (connection != null) {
       connection.close();
     }

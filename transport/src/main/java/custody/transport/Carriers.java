@@ -21,12 +21,12 @@ public final class Carriers {
           .thenComparingDouble(link -> -link.getMbitPerSecond())
           .thenComparingDouble(CarrierInfo::getLoss);
 
-  private final UdpDials udp;
+  private final UdpPeers udp;
   private final Map<Attempt<?, ?>, String> sites = new ConcurrentHashMap<>();
   private final LongAdder quicMessages = new LongAdder();
   private final LongAdder grpcMessages = new LongAdder();
 
-  Carriers(UdpDials udp) {
+  Carriers(UdpPeers udp) {
     this.udp = udp;
   }
 
@@ -51,14 +51,14 @@ public final class Carriers {
   }
 
   void countMessage(Attempt<?, ?> stream) {
-    (stream.health() == null ? grpcMessages : quicMessages).increment();
+    (stream.isGrpc() ? grpcMessages : quicMessages).increment();
   }
 
   private CarrierInfo describe(Attempt<?, ?> stream, String site) {
     var info = CarrierInfo.newBuilder().setSite(site);
     CodedLink.Health health = stream.health();
     if (health == null) {
-      return info.setWhyGrpc(udp.whyNot(site)).build();
+      return info.setWhyGrpc(stream.isGrpc() ? udp.whyNot(site) : "").build();
     }
     return info.setRoundTripMs(health.roundTripUs() / 1000.0)
         .setLoss(health.loss())

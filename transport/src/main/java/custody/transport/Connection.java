@@ -1,12 +1,12 @@
 package custody.transport;
 
 import custody.transport.coded.CodedLink;
-import custody.transport.quic.QuicConnection;
+import custody.transport.quic.QuicPeer;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import org.jspecify.annotations.Nullable;
 
-/** A connection to one replica, by either carrier. */
+/** The way to one replica, by either carrier. Over gRPC each stream has a connection of its own. */
 sealed interface Connection {
   Channel calls();
 
@@ -27,15 +27,13 @@ sealed interface Connection {
     }
   }
 
-  record Quic(Channel calls, QuicConnection connection) implements Connection {
+  record Quic(Channel calls, QuicPeer peer) implements Connection {
     @Override
     public CodedLink.@Nullable Health health() {
-      return connection.health();
+      return peer.health();
     }
 
     @Override
-    public void close() {
-      connection.close();
-    }
+    public void close() {}
   }
 }

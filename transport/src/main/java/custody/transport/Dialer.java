@@ -6,6 +6,7 @@ import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.MoreExecutors;
 import custody.api.Caller;
 import custody.api.Limits;
+import custody.transport.quic.Udp;
 import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.ManagedChannel;
 import io.grpc.ProxiedSocketAddress;
@@ -39,7 +40,7 @@ public final class Dialer implements AutoCloseable {
   private final Connections connections;
   private final Map<String, SslContext> tlsBySite = new ConcurrentHashMap<>();
   private final Map<String, SslContext> tlsBySibling = new ConcurrentHashMap<>();
-  private final UdpDials udp;
+  private final UdpPeers udp;
   private final Carriers carriers;
   private volatile boolean closed;
 
@@ -54,7 +55,7 @@ public final class Dialer implements AutoCloseable {
     this.directory = directory;
     this.route = route;
     this.connections = new Connections(credentials, directory);
-    this.udp = new UdpDials(credentials, directory, route, connections);
+    this.udp = new UdpPeers(credentials, directory, route, connections);
     this.carriers = new Carriers(udp);
   }
 
@@ -123,8 +124,9 @@ public final class Dialer implements AutoCloseable {
     return loops;
   }
 
-  EventLoop nextLoop() {
-    return loops.next();
+  /** For a stream to that site. Unless the owner chose a thread, QUIC's spares it two wake-ups. */
+  EventLoop loopFor(String site) {
+    return loops.equals(Network.LOOPS) && udp.mayReach(site) ? Udp.LOOP : loops.next();
   }
 
   public Carriers carriers() {
@@ -147,7 +149,7 @@ public final class Dialer implements AutoCloseable {
     udp.close();
   }
 
-  UdpDials udp() {
+  UdpPeers udp() {
     return udp;
   }
 

@@ -9,14 +9,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Decides whom to dial while a stream has no leader that it can hear. A connection opened during a
- * cut sits out TCP's backoff after the heal, so fresh ones overlap it. Confined to one thread.
+ * Decides whom to dial over gRPC while a stream has no leader that it can hear. A connection opened
+ * during a cut sits out TCP's backoff after the heal, so fresh ones overlap it. Confined to one
+ * thread.
  */
 final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private static final long ROUND_MIN_NANOS = MILLISECONDS.toNanos(300);
@@ -31,6 +31,8 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private static final long BUSY_NANOS = SECONDS.toNanos(10);
   // The oldest attempt at each address, and any that got through, may be this slow.
   private static final long PATIENT_LIFE_NANOS = SECONDS.toNanos(20);
+  // While QUIC watches for the end of a cut, a dial only tests whether UDP is blocked.
+  private static final long FALLBACK_NANOS = SECONDS.toNanos(5);
   // More than the round trip of the longest link.
   private static final long SLOW_ANSWER_NANOS = MILLISECONDS.toNanos(450);
   private static final long ASK_AGAIN_MIN_NANOS = MILLISECONDS.toNanos(20);
@@ -39,10 +41,11 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private final Supplier<List<String>> replicas;
   private final Function<String, Attempt<O, I>> dialer;
   private final Predicate<String> hasStandby;
-  private final BooleanSupplier isBusy;
+  private final Predicate<String> udpReaches;
   private final List<Attempt<O, I>> attempts = new ArrayList<>();
   private final Map<String, Long> lastDialNanos = new HashMap<>();
   private String likelyLeader = "";
+  private boolean isFallback;
   private boolean active;
   private long beganNanos;
   private long nextRoundNanos;
@@ -52,11 +55,15 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
       Supplier<List<String>> replicas,
       Function<String, Attempt<O, I>> dialer,
       Predicate<String> hasStandby,
-      BooleanSupplier isBusy) {
-    this.isBusy = isBusy;
+      Predicate<String> udpReaches) {
+    this.udpReaches = udpReaches;
     this.hasStandby = hasStandby;
     this.replicas = replicas;
     this.dialer = dialer;
+  }
+
+  void setFallback(boolean quicIsUsual) {
+    isFallback = quicIsUsual;
   }
 
   boolean active() {
@@ -102,9 +109,12 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
 
   /** Does what is due, and returns the nanoseconds until more is. */
   long tick(long now) {
+    if (!active && attempts.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
     closeIf(attempt -> attempt.waitedNanos(now) > life(attempt));
     if (!active) {
-      return attempts.isEmpty() ? Long.MAX_VALUE : LIFE_NANOS;
+      return LIFE_NANOS;
     }
     if (now - nextRoundNanos >= 0) {
       attempts.forEach(Attempt::prod);
@@ -163,7 +173,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
     if (address.isEmpty()
         || answering(address, now)
         || (hasStandby.test(address) && (!active || now - beganNanos < STANDBY_GRACE_NANOS))
-        || (last != null && now - last < ROUND_MIN_NANOS)) {
+        || (last != null && now - last < (isFallback ? FALLBACK_NANOS : ROUND_MIN_NANOS))) {
       return false;
     }
     lastDialNanos.put(address, now);
@@ -174,11 +184,10 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   }
 
   private boolean answering(String address, long now) {
-    return attempts.stream()
-        .anyMatch(it ->
-            it.address.equals(address)
-                && (it.unhindered() || isBusy.getAsBoolean())
-                && it.waitedNanos(now) < BUSY_NANOS);
+    return udpReaches.test(address)
+        || attempts.stream()
+            .anyMatch(it ->
+                it.address.equals(address) && it.unhindered() && it.waitedNanos(now) < BUSY_NANOS);
   }
 
   private long life(Attempt<O, I> attempt) {

@@ -1,11 +1,12 @@
 package custody.transport;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
 import custody.api.Limits;
 import custody.api.Member;
+import custody.api.Site;
 import custody.transport.coded.CodedLink;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +53,6 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderStream.class);
 
-  private static final long UPGRADE_NANOS = SECONDS.toNanos(5);
-
   private final Dialer dialer;
   private final String site;
   private final MethodDescriptor<O, I> method;
@@ -61,14 +61,18 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private final EventLoop loop;
   private final Events events = new Events();
   private final AtomicBoolean hurried = new AtomicBoolean();
-  private final Pulse pulse;
+  private final Heartbeats heartbeats;
   private final Standbys<O, I> standbys;
   private final LeaderSearch<O, I> search;
+  private final @Nullable UdpStandbys<O, I> udp;
   private volatile @Nullable Attempt<O, I> current;
   private volatile boolean closed;
-  private @Nullable Attempt<O, I> upgrade;
+  private String hinted = "";
+  private boolean onlyHinted;
+  private @Nullable Site described;
+  private List<String> listed = List.of();
   private boolean started;
-  private boolean keepsStandbys;
+  private volatile boolean keepsStandbys;
   private @Nullable Future<?> timer;
 
   public LeaderStream(
@@ -78,15 +82,18 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       Timing timing,
       Handler<I> handler) {
     this.dialer = dialer;
-    this.loop = dialer.nextLoop();
+    this.loop = dialer.loopFor(site);
     this.site = site;
     this.method = method;
     this.handler = handler;
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());
-    this.pulse = new Pulse(timing);
+    this.heartbeats = new Heartbeats(timing);
     this.standbys = new Standbys<>(this::replicas, this::dial);
     this.search =
-        new LeaderSearch<>(this::replicas, this::dial, standbys::covers, dialer.udp()::isBusy);
+        new LeaderSearch<>(
+            this::replicas, this::dial, standbys::covers, it -> dialer.udp().reaches(site, it));
+    this.udp = dialer.udp().mayReach(site) ? new UdpStandbys<>(this::call) : null;
+    search.setFallback(udp != null);
   }
 
   public void start() {
@@ -106,15 +113,27 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     }
   }
 
-  /** Whether to spend a connection on each follower, so as to learn of a new leader at once. */
-  public void keepStandbys(boolean keep) {
+  /**
+   * Spends a gRPC connection on each follower, so as to learn of a new leader at once. QUIC always
+   * does.
+   */
+  public void keepStandbys() {
+    if (!keepsStandbys) {
+      keepsStandbys = true;
+      loop.execute(this::tickIfStarted);
+    }
+  }
+
+  /** Whether it has standbys, and so is worth keeping ready elsewhere too. */
+  public boolean hasStandbys() {
+    return keepsStandbys || isOverQuic();
+  }
+
+  /** Whether to call only where the last {@link #hint} points. */
+  public void callOnlyHinted(boolean only) {
     loop.execute(() -> {
-      keepsStandbys = keep;
-      if (!keep) {
-        standbys.clear();
-      } else if (started) {
-        tick();
-      }
+      onlyHinted = only;
+      tickIfStarted();
     });
   }
 
@@ -132,7 +151,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     loop.execute(() -> {
       attempt.write(message);
       dialer.carriers().countMessage(attempt);
-      if (attempt == current && pulse.sent(bytes, System.nanoTime())) {
+      if (attempt == current && heartbeats.sent(bytes, System.nanoTime())) {
         tick();
       }
     });
@@ -142,10 +161,15 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   /** Says where the leader is thought to be. The present stream stays until that one accepts. */
   public void hint(String address) {
     loop.execute(() -> {
-      if (closed || !isAddress(address) || address.equals(address())) {
+      if (closed || address.equals(address()) || !isAddress(address)) {
         return;
       }
+      boolean isNews = !address.equals(hinted);
+      hinted = address;
       if (started) {
+        if (udp != null && isNews) {
+          udp.ask(address);
+        }
         search.narrowTo(address, System.nanoTime());
         tick();
       } else {
@@ -158,6 +182,11 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   public @Nullable String address() {
     var attempt = current;
     return attempt == null ? null : attempt.address;
+  }
+
+  public boolean isOverQuic() {
+    var attempt = current;
+    return attempt != null && !attempt.isGrpc();
   }
 
   /** What the link has shown of itself. Null unless the stream is open, and over QUIC. */
@@ -178,6 +207,12 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     loop.execute(this::tick);
   }
 
+  private void tickIfStarted() {
+    if (started) {
+      tick();
+    }
+  }
+
   /** Does whatever is due, and sleeps until more is. */
   private void tick() {
     if (timer != null) {
@@ -188,81 +223,76 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       closed = true;
       search.end();
       standbys.clear();
+      if (udp != null) {
+        udp.clear();
+      }
       disconnect();
       return;
     }
     long now = System.nanoTime();
-    long sleep = Long.MAX_VALUE;
-    if (attempt != null) {
-      if (pulse.nanosUntilHeartbeat(now) <= 0) {
-        attempt.write(heartbeat);
-        pulse.beat(now);
-      }
-      sleep = pulse.nanosUntilHeartbeat(now);
-      if (keepsStandbys) {
-        long overdue = pulse.nanosUntilOverdue(now);
-        sleep = Math.min(sleep, overdue > 0 ? overdue : standbys.knock(attempt, now));
-      }
+    long sleep = attempt == null ? Long.MAX_VALUE : watch(attempt, now);
+    if (udp != null) {
+      boolean isOverdue = attempt != null && heartbeats.nanosUntilOverdue(now) <= 0;
+      sleep = Math.min(sleep, udp.tick(replicas(), attempt, isOverdue, now));
     }
-    if (attempt == null || pulse.nanosUntilSuspect(now) <= 0) {
+    if (attempt == null || heartbeats.nanosUntilSuspect(now) <= 0) {
       search.begin(now);
-    } else {
-      sleep = Math.min(sleep, Math.min(pulse.nanosUntilSuspect(now), tryUdp(attempt, now)));
-      if (keepsStandbys) {
-        sleep = Math.min(sleep, standbys.tick(attempt.address, now));
-      }
     }
     sleep = Math.min(sleep, search.tick(now));
     timer = sleep == Long.MAX_VALUE ? null : loop.schedule(this::tick, sleep, NANOSECONDS);
   }
 
+  /** Keeps up the present stream, and returns the nanoseconds until that is due again. */
+  private long watch(Attempt<O, I> present, long now) {
+    if (heartbeats.nanosUntilHeartbeat(now) <= 0) {
+      present.write(heartbeat);
+      heartbeats.beat(now);
+    }
+    long overdue = heartbeats.nanosUntilOverdue(now);
+    long suspect = heartbeats.nanosUntilSuspect(now);
+    long sleep = heartbeats.nanosUntilHeartbeat(now);
+    if (suspect > 0) {
+      sleep = Math.min(sleep, overdue > 0 ? overdue : suspect);
+    }
+    if (keepsStandbys && present.isGrpc()) {
+      if (overdue <= 0) {
+        sleep = Math.min(sleep, standbys.knock(present, now));
+      }
+      if (suspect > 0) {
+        sleep = Math.min(sleep, standbys.tick(present.address, now));
+      }
+    }
+    return sleep;
+  }
+
   private List<String> replicas() {
-    var known = dialer.directory().site(site);
-    return known == null
-        ? List.of()
-        : known.getReplicasList().stream()
-            .map(Member::getAddress)
-            .filter(LeaderStream::isAddress)
-            .toList();
+    Site known = dialer.directory().site(site);
+    if (known != null && !known.equals(described)) {
+      described = known;
+      listed =
+          known.getReplicasList().stream()
+              .map(Member::getAddress)
+              .filter(LeaderStream::isAddress)
+              .toList();
+    }
+    List<String> usual = onlyHinted ? List.of() : listed;
+    return hinted.isEmpty() || usual.contains(hinted)
+        ? usual
+        : Stream.concat(usual.stream(), Stream.of(hinted)).toList();
   }
 
   private Attempt<O, I> dial(String address) {
     return new Attempt<>(
         address,
-        onReached ->
-            dialer.udp().isPromising(site, address)
-                ? dialer.udp().dial(site, address, onReached)
-                : new Connection.Grpc(dialer.dial(site, address, loop, onReached)),
+        onReached -> new Connection.Grpc(dialer.dial(site, address, loop, onReached)),
         method,
         loop,
         events);
   }
 
-  /** While the stream is on gRPC for want of UDP, tries UDP again. Returns when to do so next. */
-  private long tryUdp(Attempt<O, I> present, long now) {
-    if (present.health() != null || !dialer.udp().mayReach(site)) {
-      return Long.MAX_VALUE;
-    }
-    if (upgrade == null || now - upgrade.dialledNanos >= UPGRADE_NANOS) {
-      endUpgrade();
-      String address = present.address;
-      upgrade =
-          new Attempt<>(
-              address,
-              onReached -> dialer.udp().dial(site, address, onReached),
-              method,
-              loop,
-              events);
-      upgrade.start();
-    }
-    return upgrade.dialledNanos + UPGRADE_NANOS - now;
-  }
-
-  private void endUpgrade() {
-    if (upgrade != null) {
-      upgrade.close();
-      upgrade = null;
-    }
+  private Attempt<O, I> call(String address) {
+    return new Attempt<>(
+        address, _ -> dialer.udp().connection(site, address), method, loop, events);
   }
 
   private static boolean isAddress(String address) {
@@ -290,7 +320,6 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       current = null;
       attempt.close();
       dialer.carriers().remove(attempt);
-      endUpgrade();
       tell(handler::onDisconnected);
     }
   }
@@ -298,7 +327,36 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   /** A leader that was paused or cut off accepts streams until it hears of its successor. */
   private boolean isStaleStandby(Attempt<O, I> attempt) {
     var present = current;
-    return present != null && attempt.term() < present.term() && standbys.contains(attempt);
+    return present != null
+        && attempt.term() < present.term()
+        && (standbys.contains(attempt) || (udp != null && udp.holds(attempt)));
+  }
+
+  private void discardStandby(Attempt<O, I> attempt) {
+    if (attempt.isGrpc()) {
+      standbys.discard(attempt.address);
+    } else {
+      requireNonNull(udp).discard(attempt);
+    }
+  }
+
+  private void switchTo(Attempt<O, I> leader, long now) {
+    disconnect();
+    search.found(leader);
+    search.setFallback(!leader.isGrpc());
+    standbys.found(leader, now);
+    if (udp != null) {
+      udp.found(leader, now);
+    }
+    if (!leader.isGrpc()) {
+      standbys.clear();
+    }
+    heartbeats.restart(now);
+    hinted = leader.address;
+    current = leader;
+    dialer.carriers().add(leader, site);
+    tick();
+    tell(handler::onConnected);
   }
 
   private final class Events implements Attempt.Events<O, I> {
@@ -306,23 +364,24 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     public void onHeard(Attempt<O, I> attempt, I message) {
       long now = System.nanoTime();
       if (isStaleStandby(attempt)) {
-        standbys.discard(attempt.address);
+        discardStandby(attempt);
+        tick();
         return;
       }
       if (attempt != current) {
-        upgrade = attempt == upgrade ? null : upgrade;
-        disconnect();
-        search.found(attempt);
-        standbys.found(attempt, now);
-        pulse.restart(now);
-        current = attempt;
-        dialer.carriers().add(attempt, site);
-        tick();
-        tell(handler::onConnected);
+        switchTo(attempt, now);
       } else {
-        pulse.heard(now);
+        boolean wasIdle = heartbeats.isIdle();
+        heartbeats.heard(now);
+        if (udp != null) {
+          udp.onHeard();
+        }
         if (search.active()) {
           search.end();
+        }
+        if (!wasIdle && heartbeats.isIdle()) {
+          // Or its timer would wake the thread for nothing.
+          tick();
         }
       }
       tell(handler::onHeard);
@@ -338,27 +397,25 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       if (standbys.contains(attempt)) {
         standbys.discard(attempt.address);
         return;
-      } else if (attempt == upgrade) {
-        attempt.close();
-        return;
       }
       long now = System.nanoTime();
       if (attempt == current) {
         disconnect();
+      } else if (!attempt.isGrpc()) {
+        discardStandby(attempt);
       } else if (leader != null && search.active()) {
         search.keepOnly(attempt);
         loop.schedule(attempt::ask, search.askAgainNanos(now, attempt.answerNanos()), NANOSECONDS);
       } else {
         // Never ask twice on a failed channel: that would wait out gRPC's backoff.
         search.discard(attempt);
-        if (attempt.isGrpc() && !attempt.reached()) {
-          dialer.udp().onRefused(site, attempt.address);
-        }
       }
       tell(() -> handler.onAttemptFailed(attempt.address, status));
+      boolean isNamed = leader != null && isAddress(leader);
+      hinted = isNamed ? requireNonNull(leader) : hinted;
       tick();
-      if (leader != null && isAddress(leader) && search.active()) {
-        search.follow(leader, now);
+      if (isNamed && search.active()) {
+        search.follow(hinted, now);
       }
     }
   }

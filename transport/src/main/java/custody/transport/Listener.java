@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.base.Throwables;
 import custody.api.Caller;
 import custody.api.Limits;
+import custody.transport.quic.Methods;
 import custody.transport.quic.QuicListener;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -69,10 +70,14 @@ public final class Listener implements AutoCloseable {
    * @param loops run the TCP sockets
    * @param siblings gives the handler for a socket from {@link Dialer#connectSibling}, or null to
    *     refuse its caller
+   * @param dialer the same process's, if it has one. The two then share their QUIC connections.
    */
   public record Options(
-      Route route, EventLoopGroup loops, Function<Caller, @Nullable ChannelHandler> siblings) {
-    static final Options DEFAULT = new Options(Route.DIRECT, Network.LOOPS, _ -> null);
+      Route route,
+      EventLoopGroup loops,
+      Function<Caller, @Nullable ChannelHandler> siblings,
+      @Nullable Dialer dialer) {
+    static final Options DEFAULT = new Options(Route.DIRECT, Network.LOOPS, _ -> null, null);
   }
 
   private final Server server;
@@ -119,12 +124,7 @@ public final class Listener implements AutoCloseable {
       long bufferBytes) {
     // A socket that is sorted on one thread must stay there.
     EventLoop loop = options.loops().next();
-    var guarded =
-        services.stream()
-            .map(it ->
-                ServerInterceptors.intercept(
-                    it, CallMeter::attach, Protocol::accept, new Identify(directory.trust())))
-            .toList();
+    var guarded = guard(services, directory);
     var tls =
         Network.tls(
             SslContextBuilder.forServer(credentials.keyManager())
@@ -158,11 +158,14 @@ public final class Listener implements AutoCloseable {
             .addStreamTracerFactory(buffers.meters())
             .addServices(guarded)
             .build();
+    Dialer dialer = options.dialer();
+    Methods streams = dialer == null ? new Methods() : dialer.udp().served();
+    streams.add(guarded);
     try {
       server.start();
       // Nobody can know a port that the kernel has just picked, and its UDP twin may be taken.
       QuicListener udp =
-          local.getPort() == 0 || !UdpDials.isAvailable()
+          local.getPort() == 0 || !UdpPeers.isAvailable()
               ? null
               : new QuicListener(
                   local,
@@ -170,7 +173,8 @@ public final class Listener implements AutoCloseable {
                   RelayedDatagrams.on(options.route()),
                   credentials.keyManager(),
                   directory.trust().ofClients(),
-                  guarded,
+                  streams,
+                  session -> dialer == null ? null : dialer.udp().callerOf(session),
                   connections::add);
       return new Listener(server, udp, connections);
     } catch (IOException e) {
@@ -178,6 +182,15 @@ public final class Listener implements AutoCloseable {
       connections.close();
       throw cannotListen(address, e);
     }
+  }
+
+  static List<ServerServiceDefinition> guard(
+      List<ServerServiceDefinition> services, Directory directory) {
+    return services.stream()
+        .map(it ->
+            ServerInterceptors.intercept(
+                it, CallMeter::attach, Protocol::accept, new Identify(directory.trust())))
+        .toList();
   }
 
   /** Who made the call that this thread is serving. */

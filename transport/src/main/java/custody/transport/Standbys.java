@@ -12,8 +12,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A call to each follower, which it holds until it leads. So a new leader announces itself, and
- * nobody has to suspect the old one or shake hands first. Confined to its stream's thread.
+ * A gRPC call to each follower, which it holds until it leads. So a new leader announces itself,
+ * and nobody has to suspect the old one or shake hands first. Confined to its stream's thread.
  */
 final class Standbys<O extends MessageLite, I extends MessageLite> {
   // Spread out, and late enough that neither a short command nor a new leader pays for them.

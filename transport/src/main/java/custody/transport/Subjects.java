@@ -14,6 +14,8 @@ public final class Subjects {
   private static final Pattern SUBJECT =
       Pattern.compile("CN=(%s),OU=(peer|worker|operator|auditor),O=(%s)".formatted(NAME, NAME));
 
+  private static final Pattern REPLICA = Pattern.compile("replica-([0-9]{1,9})");
+
   private Subjects() {}
 
   public static X500Principal of(Caller caller) {
@@ -29,6 +31,14 @@ public final class Subjects {
     }
     var role = Caller.Role.valueOf(subject.group(2).toUpperCase(Locale.ROOT));
     return new Caller(subject.group(3), role, subject.group(1));
+  }
+
+  /** Zero, unless it is a replica. */
+  static int replicaNumber(Caller caller) {
+    var name = REPLICA.matcher(caller.name());
+    return caller.role() == Caller.Role.PEER && name.matches()
+        ? Integer.parseInt(name.group(1))
+        : 0;
   }
 
   public static String checkName(String name) {

@@ -25,8 +25,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -43,7 +41,6 @@ public final class Trust {
 
   private record Issued(ByteString certificate, String authorities) {}
 
-  private static final Pattern REPLICA = Pattern.compile("replica-([0-9]{1,9})");
   private static final Duration RENEW_WITHIN = Duration.ofDays(30);
 
   /** Null for the JDK's choice. */
@@ -172,13 +169,10 @@ public final class Trust {
 
   /** No number is used twice, so a higher one is a newcomer's, whose description is on its way. */
   private static boolean isRemoved(Caller caller, Site site) {
-    Matcher name = REPLICA.matcher(caller.name());
-    if (caller.role() != Caller.Role.PEER || !name.matches()) {
-      return false;
-    }
-    int number = Integer.parseInt(name.group(1));
+    int number = Subjects.replicaNumber(caller);
     List<Member> listed = site.getReplicasList();
-    return listed.stream().noneMatch(it -> it.getNumber() == number)
+    return number > 0
+        && listed.stream().noneMatch(it -> it.getNumber() == number)
         && (number <= site.getHighestNumber()
             || listed.stream().anyMatch(it -> it.getNumber() > number));
   }

@@ -79,7 +79,7 @@ class DialOrderTest {
   private LeaderSearch<Requests, Replies> begin(String name) {
     var search =
         new LeaderSearch<>(
-            () -> zone.addresses, address -> attempt(name, address), _ -> false, () -> false);
+            () -> zone.addresses, address -> attempt(name, address), _ -> false, _ -> false);
     searches.add(search);
     search.begin(0);
     return search;

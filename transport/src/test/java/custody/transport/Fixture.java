@@ -16,6 +16,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.ChannelHandler;
@@ -108,6 +109,20 @@ final class Fixture implements AutoCloseable {
   }
 
   Listener startReplica(int number) {
+    return startReplica(number, Listener.Options.DEFAULT);
+  }
+
+  /** It shares its QUIC connections with the dialer. */
+  Listener startReplica(int number, Dialer dialer) {
+    return startReplica(
+        number, new Listener.Options(Route.DIRECT, Network.LOOPS, _ -> null, dialer));
+  }
+
+  List<ServerServiceDefinition> guarded(BindableService service) {
+    return Listener.guard(List.of(service.bindService()), directory);
+  }
+
+  private Listener startReplica(int number, Listener.Options options) {
     String address = addresses.get(number - 1);
     var credentials = credentials("z01/replica-" + number);
     return keep(
@@ -115,7 +130,8 @@ final class Fixture implements AutoCloseable {
             address,
             credentials,
             directory,
-            List.of(ServerInterceptors.intercept(new Echo(address), new HoldStandbys(address)))));
+            List.of(ServerInterceptors.intercept(new Echo(address), new HoldStandbys(address))),
+            options));
   }
 
   /** Serves no calls, and hands each sibling's socket to a handler. */
@@ -126,7 +142,7 @@ final class Fixture implements AutoCloseable {
             credentials("z01/replica-" + number),
             directory,
             List.of(),
-            new Listener.Options(Route.DIRECT, Network.LOOPS, siblings)));
+            new Listener.Options(Route.DIRECT, Network.LOOPS, siblings, null)));
   }
 
   BindableService echo(String address) {
@@ -170,7 +186,7 @@ final class Fixture implements AutoCloseable {
     @Override
     public <I, O> ServerCall.Listener<I> interceptCall(
         ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
-      if (!headers.containsKey(Listener.STANDBY)) {
+      if (!headers.containsKey(Listener.STANDBY) || address.equals(leader)) {
         return next.startCall(call, headers);
       }
       standbys.put(

@@ -25,7 +25,7 @@ class LeaderSearchTest {
       Dialer dialer = zone.dialer("z02/worker", Route.DIRECT);
       var search =
           new LeaderSearch<>(
-              () -> zone.addresses, to -> neverReaching(dialer, to), _ -> false, () -> false);
+              () -> zone.addresses, to -> neverReaching(dialer, to), _ -> false, _ -> false);
       long now = System.nanoTime();
       loop.execute(() -> search.follow(zone.leader, now));
       assertThat(Fixture.next(dialled)).isEqualTo(zone.leader);

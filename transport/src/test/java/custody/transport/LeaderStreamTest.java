@@ -26,7 +26,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** A worker uses QUIC unless a proxy is in its way, and an operator always uses gRPC. */
+@ParameterizedClass
+@ValueSource(strings = {"z02/worker", "z02/operator"})
 class LeaderStreamTest {
   private static final Timing WATCHFUL = new Timing(ofMillis(50), ofMillis(500));
   private static final Timing TRUSTING = new Timing(ofMillis(50), Duration.ofMinutes(5));
@@ -34,6 +40,7 @@ class LeaderStreamTest {
 
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
+  @Parameter String holder = "";
   private Fixture zone;
   private Listener third;
 
@@ -91,7 +98,7 @@ class LeaderStreamTest {
   @Test
   void followsANewLeaderThatAnnouncesItselfButNotAnOlderOne() throws Exception {
     var stream = connect(Route.DIRECT, IDLE);
-    stream.keepStandbys(true);
+    stream.keepStandbys();
     assertThat(zone.standbysHeld.tryAcquire(2, 60, SECONDS)).isTrue();
     String heir = zone.addresses.get(0);
 
@@ -109,7 +116,7 @@ class LeaderStreamTest {
   @Test
   void findsANewLeaderWhoseStandbyStaysSilent() throws Exception {
     var stream = connect(Route.DIRECT, TRUSTING);
-    stream.keepStandbys(true);
+    stream.keepStandbys();
     assertThat(zone.standbysHeld.tryAcquire(2, 60, SECONDS)).isTrue();
     zone.leader = zone.addresses.getFirst();
     third.close();
@@ -139,7 +146,8 @@ class LeaderStreamTest {
   @Test
   void findsALeaderWhoseAcceptanceWasLost() throws Exception {
     zone.losesAcceptances = true;
-    assertThat(connect(Route.DIRECT, IDLE).address()).isEqualTo(zone.leader);
+    // Only a proxy that passes on whole messages can lose one.
+    assertThat(connect(zone.keep(new BlackHole()).route(), IDLE).address()).isEqualTo(zone.leader);
   }
 
   @Test
@@ -204,7 +212,7 @@ class LeaderStreamTest {
 
   @Test
   void anotherSitesReplicaIsNotTheOneDialled() throws Exception {
-    open("z02/worker", "z02", Route.DIRECT, TRUSTING);
+    open(holder, "z02", Route.DIRECT, TRUSTING);
     assertThat(next(failures)).contains("is not a replica of z02");
     assertThat(events).isEmpty();
   }
@@ -215,12 +223,12 @@ class LeaderStreamTest {
     Issuer next = zone.replaceAuthority("z02");
     assertThat(next(events)).isEqualTo("disconnected");
     assertThat(events.poll(1, SECONDS)).isNull();
-    zone.issue(next, zone.credentials("z02/worker").caller());
+    zone.issue(next, zone.credentials(holder).caller());
     assertThat(next(events)).isEqualTo("connected");
   }
 
   private LeaderStream<Requests, Replies> connect(Route route, Timing timing) throws Exception {
-    var stream = open("z02/worker", "z01", route, timing);
+    var stream = open(holder, "z01", route, timing);
     assertThat(next(events)).isEqualTo("connected");
     return stream;
   }

@@ -103,7 +103,7 @@ final class WorkerLoop {
     streams.addFirst(zone);
     try {
       for (LeaderStream<?, ?> stream : streams) {
-        stream.keepStandbys(true);
+        stream.keepStandbys();
         stream.start();
       }
       wake();

@@ -40,6 +40,7 @@ public final class Neighbour {
   private final Queue<Refresh> refreshes = new ArrayDeque<>();
   private final long metMs;
   private long pingedMs = Long.MIN_VALUE / 2;
+  private long lastBeat = Long.MIN_VALUE;
   private long witnessAtMs;
   private long shardsReached;
   private boolean hasAdvert;
@@ -190,13 +191,24 @@ public final class Neighbour {
     }
   }
 
-  void tick(long nowMs) {
+  /** While nothing is in doubt, it is pinged on only one beat in so many. */
+  void tick(long nowMs, int beatsPerPing) {
     endRefreshes();
     for (Channel<PeerCall, PeerAnswer> channel : channels.values()) {
       channel.tick(pulse.roundTripMs());
     }
-    if (nowMs - pingedMs >= NEWS_PING_MS) {
-      ping(hasUnheardPolicy() ? NEWS_PING_MS : IDLE_PING_MS);
+    // All neighbours keep the same beat, so that their pings leave together.
+    long beat = Math.floorDiv(nowMs, IDLE_PING_MS);
+    if (beat > lastBeat) {
+      lastBeat = beat;
+      long askedMs =
+          Math.min(channel(Lane.EXPRESS).oldestSentMs(), channel(Lane.BULK).oldestSentMs());
+      boolean isDue = beat % beatsPerPing == 0 || room.isStale() || !hasAdvert;
+      if (isDue || !pulse.rest(pingedMs, askedMs, IDLE_PING_MS)) {
+        ping(0);
+      }
+    } else if (hasUnheardPolicy()) {
+      ping(NEWS_PING_MS);
     }
     if (nowMs >= witnessAtMs && !isSilent() && !row().hasAlarm()) {
       witnessAtMs = nowMs + term.setting(Setting.WITNESS_EVERY_MS);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Every other zone. */
 public final class Neighbours {
+  /** To all idle neighbours together, or their cost would grow as the square of the zones. */
+  private static final int PINGS_PER_BEAT = 8;
+
   private final Term term;
   private final Map<String, Neighbour> byZone = new HashMap<>();
   private final List<Neighbour> all = new ArrayList<>();
@@ -43,6 +46,7 @@ public final class Neighbours {
       term.state().otherZones().forEach(this::get);
     }
     long nowMs = term.nowMs();
-    List.copyOf(all).forEach(neighbour -> neighbour.tick(nowMs));
+    int beatsPerPing = Math.ceilDiv(all.size(), PINGS_PER_BEAT);
+    List.copyOf(all).forEach(neighbour -> neighbour.tick(nowMs, beatsPerPing));
   }
 }

@@ -10,6 +10,8 @@ public final class PeerRoom {
   /** Until it has said, nothing is held against it. */
   private static final long UNKNOWN_BYTES = 1L << 48;
 
+  private static final long STALE_BYTES = 1 << 20;
+
   private @Nullable List<Room> rooms;
   private long onTheWayBytes;
   private long spentBytes;
@@ -27,6 +29,11 @@ public final class PeerRoom {
 
   public void onDecided(int stateBytes) {
     onTheWayBytes -= Footprint.of(stateBytes);
+  }
+
+  /** Whether so much has been sent that it is worth asking again. */
+  boolean isStale() {
+    return spentBytes > STALE_BYTES;
   }
 
   public boolean hasNoWorker() {

@@ -10,6 +10,7 @@ public final class Pulse {
   private final IntSupplier silentAfterMs;
   private final RecentLeast leastRoundTripMs = new RecentLeast(2000, 0);
   private long heardMs = Long.MIN_VALUE / 2;
+  private long restedMs = Long.MIN_VALUE / 2;
   private long heardSinceMs = Long.MAX_VALUE;
   private long echoedMs = Long.MIN_VALUE;
   private int roundTripMs;
@@ -24,7 +25,20 @@ public final class Pulse {
   }
 
   long silenceMs() {
-    return clockMs.getAsLong() - heardMs;
+    return clockMs.getAsLong() - Math.max(heardMs, restedMs);
+  }
+
+  /**
+   * Returns whether a ping may be left out, and if so counts no silence before now, or before the
+   * oldest call that awaits its answer. It may if the last was answered and no call is late.
+   */
+  boolean rest(long pingedMs, long oldestCallMs, int lateMs) {
+    long nowMs = clockMs.getAsLong();
+    boolean rests = echoedMs >= pingedMs && oldestCallMs > nowMs - lateMs && !isSilent();
+    if (rests) {
+      restedMs = Math.min(nowMs, oldestCallMs);
+    }
+    return rests;
   }
 
   public long heardMs() {

@@ -40,7 +40,12 @@ final class Processes implements AutoCloseable {
   }
 
   private List<String> command(Node node, Route route) {
-    var command = new ArrayList<>(List.of(launcher.java().toString(), marker(node)));
+    var command = new ArrayList<String>();
+    if (route.proxy() != null && plan.zones() > Runtime.getRuntime().availableProcessors()) {
+      // The proxies stand for a network, which so many busy processes would not slow.
+      command.addAll(List.of("nice", "-n", "8"));
+    }
+    command.addAll(List.of(launcher.java().toString(), marker(node)));
     command.addAll(launcher.jvmFlags());
     command.addAll(JvmFlags.of(node, plan));
     command.add(launcher.mainClass());

@@ -3,7 +3,6 @@ package custody.server.postgres;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Reply;
@@ -16,14 +15,13 @@ import custody.core.MemoryStore;
 import custody.core.log.Entry;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
-import custody.server.Siblings;
+import custody.server.NoSiblings;
 import custody.server.SinkMachine;
 import custody.server.migration.MigratingSink;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -66,21 +64,6 @@ final class TestSink implements AutoCloseable {
   public void close() {
     terms.forEach(Term::depose);
     loop.close();
-  }
-
-  private static final class NoSiblings implements Siblings {
-    @Override
-    public Set<Integer> others() {
-      return Set.of();
-    }
-
-    @Override
-    public void tell(int member, MessageLite message) {}
-
-    @Override
-    public Set<Integer> all() {
-      return Set.of();
-    }
   }
 
   final class Term implements Host {

@@ -16,22 +16,23 @@ final class DelayedAcks extends ChannelInboundHandlerAdapter {
 
   private static final int LONG_HEADER = 0x80;
 
-  private boolean sawHandshake;
   private boolean isScheduled;
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object packet) {
     ByteBuf bytes = ((DatagramPacket) packet).content();
-    sawHandshake |= bytes.isReadable() && (bytes.getByte(bytes.readerIndex()) & LONG_HEADER) != 0;
+    boolean isHandshake =
+        bytes.isReadable() && (bytes.getByte(bytes.readerIndex()) & LONG_HEADER) != 0;
     context.fireChannelRead(packet);
+    if (isHandshake) {
+      // Only this ends a handshake, and until then QUIC drops the datagrams that follow it.
+      context.fireChannelReadComplete();
+    }
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (sawHandshake) {
-      sawHandshake = false;
-      context.fireChannelReadComplete();
-    } else if (!isScheduled) {
+    if (!isScheduled) {
       isScheduled = true;
       var _ = context.executor().schedule(() -> acknowledge(context), SECONDS_AT_MOST, SECONDS);
     }

@@ -3,12 +3,19 @@ package custody.transport.quic;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicClientCodecBuilder;
 import io.netty.handler.codec.quic.QuicSslContext;
@@ -16,27 +23,42 @@ import io.netty.handler.codec.quic.QuicSslContextBuilder;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 
-/** One UDP socket, and the connections that are dialled from it. Thread-safe. */
-@SuppressWarnings("FutureReturnValueIgnored") // Each failure ends its connection's call.
+/** One UDP socket, and the handshakes that are begun from it. */
+@SuppressWarnings("FutureReturnValueIgnored") // Each failure is told to its peer.
 public final class QuicDialer implements AutoCloseable {
   private static final AttributeKey<QuicSslContext> TLS = AttributeKey.valueOf("tls");
 
+  /** TLS's first message fits in this many. */
+  private static final int HELLO_PACKETS = 2;
+
   private final ByteBufAllocator buffers;
+  private final Methods methods;
   private final Consumer<Channel> onConnection;
+  private final Map<InetSocketAddress, Dial> dials = new HashMap<>();
+  private final Hellos hellos = new Hellos();
   private final ChannelFuture socket;
+  private volatile boolean hasConnected;
 
   /** Datagrams pass through {@code outer}, which is empty unless they are to be relayed. */
   public QuicDialer(
-      ByteBufAllocator buffers, List<ChannelHandler> outer, Consumer<Channel> onConnection) {
+      ByteBufAllocator buffers,
+      List<ChannelHandler> outer,
+      Methods methods,
+      Consumer<Channel> onConnection) {
     this.buffers = buffers;
+    this.methods = methods;
     this.onConnection = onConnection;
     var handlers = new ArrayList<>(outer);
+    handlers.add(hellos);
     // An engine that names no host never resumes a session, with a certificate since replaced.
     handlers.add(
         Udp.configure(new QuicClientCodecBuilder())
@@ -54,12 +76,15 @@ public final class QuicDialer implements AutoCloseable {
         .build();
   }
 
-  /** A call may be started on the result at once, and waits for the handshake. */
-  public QuicConnection dial(
-      CompletionStage<InetSocketAddress> address, QuicSslContext tls, Runnable onHandshake) {
-    var dialled = new QuicConnection();
-    address.thenAccept(far -> socket.addListener(_ -> connect(dialled, far, tls, onHandshake)));
-    return dialled;
+  boolean hasConnected() {
+    return hasConnected;
+  }
+
+  /** The peer hears of the outcome later, unless it abandons the dial. */
+  Dial dial(QuicPeer peer, CompletionStage<InetSocketAddress> address, QuicSslContext tls) {
+    var dial = new Dial(peer);
+    address.thenAcceptAsync(far -> socket.addListener(_ -> dial.connect(far, tls)), Udp.LOOP);
+    return dial;
   }
 
   @Override
@@ -67,33 +92,105 @@ public final class QuicDialer implements AutoCloseable {
     Udp.LOOP.execute(socket.channel()::close);
   }
 
-  private void connect(
-      QuicConnection dialled, InetSocketAddress far, QuicSslContext tls, Runnable onHandshake) {
-    if (far.isUnresolved() || !socket.channel().isActive()) {
-      dialled.fail(Status.UNAVAILABLE.withDescription("no route to " + far));
-      return;
+  /** One handshake. Used on the UDP thread. */
+  final class Dial {
+    final long begunUs = Udp.nowUs();
+
+    private final QuicPeer peer;
+    private final List<DatagramPacket> hello = new ArrayList<>();
+    private @Nullable QuicConnection connection;
+    private long sentUs = begunUs;
+    private boolean isOver;
+
+    private Dial(QuicPeer peer) {
+      this.peer = peer;
     }
-    QuicChannel.newBootstrap(socket.channel())
-        .attr(TLS, tls)
-        .option(ChannelOption.ALLOCATOR, buffers)
-        .remoteAddress(far)
-        .handler(
-            new ChannelInitializer<QuicChannel>() {
-              @Override
-              protected void initChannel(QuicChannel connection) {
-                connection.pipeline().addLast(dialled.wire);
-                dialled.attach(connection);
-                onConnection.accept(connection);
-              }
-            })
-        .connect()
-        .addListener(handshake -> {
-          if (handshake.isSuccess()) {
-            Udp.onHandshake();
-            onHandshake.run();
-          } else {
-            dialled.fail(Status.UNAVAILABLE.withDescription("QUIC").withCause(handshake.cause()));
-          }
-        });
+
+    /** QUIC's own repeats back off from a second. The far end ignores a packet that it has had. */
+    void repeatIfOlderThan(long ageUs) {
+      if (Udp.nowUs() - sentUs > ageUs) {
+        sentUs = Udp.nowUs();
+        hello.forEach(hellos::repeat);
+      }
+    }
+
+    void abandon() {
+      if (end() && connection != null) {
+        connection.close();
+      }
+    }
+
+    private boolean end() {
+      dials.values().remove(this);
+      boolean wasOver = isOver;
+      isOver = true;
+      return !wasOver;
+    }
+
+    private void connect(InetSocketAddress far, QuicSslContext tls) {
+      if (isOver) {
+        return;
+      }
+      if (far.isUnresolved() || !socket.channel().isActive()) {
+        end();
+        peer.onDialFailed(Status.UNAVAILABLE.withDescription("no route to " + far));
+        return;
+      }
+      dials.put(far, this);
+      QuicChannel.newBootstrap(socket.channel())
+          .attr(TLS, tls)
+          .option(ChannelOption.ALLOCATOR, buffers)
+          .remoteAddress(far)
+          .handler(
+              new ChannelInitializer<QuicChannel>() {
+                @Override
+                protected void initChannel(QuicChannel channel) {
+                  connection = new QuicConnection(channel, methods);
+                  onConnection.accept(channel);
+                }
+              })
+          .connect()
+          .addListener(handshake -> onHandshake(handshake.cause()));
+    }
+
+    private void onHandshake(@Nullable Throwable failure) {
+      if (!end()) {
+        if (connection != null) {
+          connection.close();
+        }
+      } else if (failure != null) {
+        peer.onDialFailed(Status.UNAVAILABLE.withDescription("QUIC").withCause(failure));
+      } else {
+        hasConnected = true;
+        requireNonNull(connection).keepUp();
+        peer.add(connection);
+      }
+    }
+  }
+
+  /** Keeps a copy of each dial's first packets. */
+  private final class Hellos extends ChannelOutboundHandlerAdapter {
+    private @Nullable ChannelHandlerContext own;
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      own = context;
+      if (message instanceof DatagramPacket packet && hasLongHeader(packet.content())) {
+        Dial dial = dials.get(packet.recipient());
+        if (dial != null && dial.hello.size() < HELLO_PACKETS) {
+          ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(packet.content()));
+          dial.hello.add(packet.replace(copy));
+        }
+      }
+      context.write(message, promise);
+    }
+
+    void repeat(DatagramPacket packet) {
+      requireNonNull(own).writeAndFlush(packet.retainedDuplicate());
+    }
+
+    private static boolean hasLongHeader(ByteBuf packet) {
+      return packet.getByte(packet.readerIndex()) < 0;
+    }
   }
 }

@@ -1,11 +1,8 @@
 package custody.transport.quic;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toMap;
 
-import io.grpc.MethodDescriptor;
-import io.grpc.ServerMethodDefinition;
-import io.grpc.ServerServiceDefinition;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -22,12 +19,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the services' two-way streams on a UDP port. Their handlers run on the UDP thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for a connection to close.
@@ -37,27 +36,26 @@ public final class QuicListener implements AutoCloseable {
 
   private static final int HANDSHAKE_SECONDS = 20;
 
-  private final Map<String, ServerMethodDefinition<?, ?>> methods;
+  private final Methods methods;
+  private final Function<SSLSession, @Nullable QuicPeer> peers;
   private final Consumer<Channel> onConnection;
   private final SequencedSet<Channel> handshakes = new LinkedHashSet<>();
   private final Channel socket;
 
+  /** A caller for which {@code peers} gives one can be called back on its own connection. */
   public QuicListener(
       InetSocketAddress address,
       ByteBufAllocator buffers,
       List<ChannelHandler> outer,
       KeyManager keys,
       TrustManager trust,
-      List<ServerServiceDefinition> services,
+      Methods methods,
+      Function<SSLSession, @Nullable QuicPeer> peers,
       Consumer<Channel> onConnection)
       throws IOException {
     this.onConnection = onConnection;
-    methods =
-        services.stream()
-            .flatMap(service -> service.getMethods().stream())
-            .filter(it ->
-                it.getMethodDescriptor().getType() == MethodDescriptor.MethodType.BIDI_STREAMING)
-            .collect(toMap(it -> it.getMethodDescriptor().getFullMethodName(), it -> it));
+    this.methods = methods;
+    this.peers = peers;
     var codec =
         Udp.configure(new QuicServerCodecBuilder())
             .sslContext(
@@ -96,6 +94,7 @@ public final class QuicListener implements AutoCloseable {
             deadline.cancel(false);
           };
       connection.closeFuture().addListener(_ -> over.run());
+      var calls = new QuicConnection(connection, methods);
       var onHandshake =
           new ChannelInboundHandlerAdapter() {
             @Override
@@ -103,9 +102,13 @@ public final class QuicListener implements AutoCloseable {
               over.run();
               onConnection.accept(connection);
               context.fireChannelActive();
+              QuicPeer caller = peers.apply(requireNonNull(connection.sslEngine()).getSession());
+              if (caller != null) {
+                caller.add(calls);
+              }
             }
           };
-      connection.pipeline().addLast(onHandshake, new ServedCalls(connection, methods).wire);
+      connection.pipeline().addFirst(onHandshake);
     }
   }
 }

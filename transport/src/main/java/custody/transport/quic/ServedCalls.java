@@ -1,5 +1,6 @@
 package custody.transport.quic;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Strings.nullToEmpty;
 import static java.util.Objects.requireNonNull;
 
@@ -12,69 +13,107 @@ import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.netty.handler.codec.quic.QuicChannel;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
-/** The server's end of a connection, which has one call at a time. */
-final class ServedCalls implements Wire.Owner {
-  final Wire wire = new Wire(this).waitingForPeer();
+/** The calls that the far end of a connection has made. Used on the UDP thread. */
+final class ServedCalls {
+  private static final int MOST_CALLS = 64;
 
-  private final QuicChannel connection;
-  private final Map<String, ServerMethodDefinition<?, ?>> methods;
-  private @Nullable Call<?, ?> call;
+  /** Each call is answered, so a caller that reads nothing may make only so many. */
+  private static final int MOST_UNREAD_CALLS = 1024;
 
-  ServedCalls(QuicChannel connection, Map<String, ServerMethodDefinition<?, ?>> methods) {
+  private final QuicConnection connection;
+  private final QuicChannel channel;
+  private final Methods methods;
+  private final Map<Integer, Call<?, ?>> calls = new HashMap<>();
+
+  /** The end of a call can overtake its start. */
+  private int highestEndedUnseen;
+
+  private int unreadCalls;
+
+  ServedCalls(QuicConnection connection, QuicChannel channel, Methods methods) {
     this.connection = connection;
+    this.channel = channel;
     this.methods = methods;
   }
 
-  @Override
-  public boolean wantsFrame() {
-    return call == null || call.wanted.get() > 0;
+  boolean isEmpty() {
+    return calls.isEmpty();
   }
 
-  @Override
-  public void onFrame(Frame frame) {
-    if (call == null && !frame.getMethod().isEmpty()) {
-      ServerMethodDefinition<?, ?> method = methods.get(frame.getMethod());
-      if (method == null || !wire.isReady()) {
-        throw new IllegalArgumentException("it calls an unknown method, or reads no answers");
+  boolean isFull() {
+    for (Call<?, ?> call : calls.values()) {
+      if (call.mailbox.isFull()) {
+        return true;
       }
+    }
+    return false;
+  }
+
+  void onFrame(Frame frame) {
+    Call<?, ?> call = calls.get(frame.getCall());
+    if (call == null) {
+      if (frame.hasStatus()) {
+        highestEndedUnseen = Math.max(highestEndedUnseen, frame.getCall());
+      } else if (!frame.getMethod().isEmpty()) {
+        open(frame);
+      }
+    } else if (frame.hasStatus()) {
+      call.onCancel();
+    } else {
+      if (frame.getHasHeaders()) {
+        call.headers = Map.of();
+      }
+      call.mailbox.add(frame);
+    }
+  }
+
+  void onReady() {
+    List.copyOf(calls.values()).forEach(call -> call.listener.onReady());
+  }
+
+  void onClosed() {
+    List.copyOf(calls.values()).forEach(Call::onCancel);
+  }
+
+  private void open(Frame frame) {
+    unreadCalls = connection.wire.isReady() ? 0 : unreadCalls + 1;
+    checkArgument(unreadCalls <= MOST_UNREAD_CALLS, "it reads no answers");
+    ServerMethodDefinition<?, ?> method = methods.named(frame.getMethod());
+    if (method == null) {
+      end(frame.getCall(), Status.UNIMPLEMENTED, new Metadata());
+    } else if (frame.getCall() <= highestEndedUnseen || calls.size() >= MOST_CALLS) {
+      end(frame.getCall(), Status.UNAVAILABLE.withDescription("call again"), new Metadata());
+    } else {
       start(method, frame);
-    } else if (call != null && frame.getCall() == call.number) {
-      call.onMessage(frame);
-    }
-  }
-
-  @Override
-  public void onReady() {
-    if (call != null) {
-      call.listener.onReady();
-    }
-  }
-
-  @Override
-  public void onClosed() {
-    if (call != null) {
-      call.isCancelled = true;
-      call.listener.onCancel();
-      call = null;
     }
   }
 
   private <I, O> void start(ServerMethodDefinition<I, O> method, Frame frame) {
     var started = new Call<>(method.getMethodDescriptor(), frame.getCall());
-    call = started;
+    calls.put(frame.getCall(), started);
     started.listener = method.getServerCallHandler().startCall(started, Frames.metadataOf(frame));
+  }
+
+  private void end(int call, Status status, Metadata trailers) {
+    connection.wire.send(
+        Frame.newBuilder()
+            .setCall(call)
+            .setAnswer(true)
+            .setStatus(status.getCode().value())
+            .setDescription(nullToEmpty(status.getDescription()))
+            .putAllMetadata(Frames.toMap(trailers)));
   }
 
   private final class Call<I, O> extends ServerCall<I, O> {
     private final MethodDescriptor<I, O> method;
     private final int number;
-    private final AtomicInteger wanted = new AtomicInteger();
+    private final Mailbox mailbox = new Mailbox(this::onMessage, this::deliverSoon);
     private Listener<I> listener = new Listener<>() {};
-    private Map<String, String> headers = Map.of();
+    private volatile Map<String, String> headers = Map.of();
     private volatile boolean isCancelled;
 
     Call(MethodDescriptor<I, O> method, int number) {
@@ -85,7 +124,7 @@ final class ServedCalls implements Wire.Owner {
     @Override
     public Attributes getAttributes() {
       return Attributes.newBuilder()
-          .set(Grpc.TRANSPORT_ATTR_SSL_SESSION, requireNonNull(connection.sslEngine()).getSession())
+          .set(Grpc.TRANSPORT_ATTR_SSL_SESSION, requireNonNull(channel.sslEngine()).getSession())
           .build();
     }
 
@@ -96,9 +135,7 @@ final class ServedCalls implements Wire.Owner {
 
     @Override
     public void request(int messages) {
-      if (wanted.getAndAdd(messages) == 0) {
-        wire.resume();
-      }
+      mailbox.request(messages);
     }
 
     @Override
@@ -108,12 +145,16 @@ final class ServedCalls implements Wire.Owner {
 
     @Override
     public void sendMessage(O message) {
-      wire.send(Frames.of(number, requireNonNull(message)).putAllMetadata(headers));
+      if (!isCancelled) {
+        Frame.Builder frame = Frames.of(number, requireNonNull(message)).setAnswer(true);
+        Map<String, String> owed = headers;
+        connection.wire.send(owed.isEmpty() ? frame : frame.putAllMetadata(owed));
+      }
     }
 
     @Override
     public boolean isReady() {
-      return wire.isReady();
+      return connection.wire.isReady();
     }
 
     @Override
@@ -124,22 +165,27 @@ final class ServedCalls implements Wire.Owner {
     @Override
     public void close(Status status, Metadata trailers) {
       Udp.LOOP.execute(() -> {
-        if (call == this) {
-          call = null;
+        if (calls.remove(number, this)) {
           listener.onComplete();
         }
       });
-      wire.send(
-          Frame.newBuilder()
-              .setCall(number)
-              .setStatus(status.getCode().value())
-              .setDescription(nullToEmpty(status.getDescription()))
-              .putAllMetadata(Frames.toMap(trailers)));
+      end(number, status, trailers);
     }
 
     private void onMessage(Frame frame) {
-      wanted.decrementAndGet();
-      listener.onMessage(method.parseRequest(frame.getMessage().newInput()));
+      if (calls.get(number) == this) {
+        listener.onMessage(method.parseRequest(frame.getMessage().newInput()));
+      }
+    }
+
+    private void onCancel() {
+      calls.remove(number);
+      isCancelled = true;
+      listener.onCancel();
+    }
+
+    private void deliverSoon() {
+      connection.deliverSoon(mailbox);
     }
   }
 }

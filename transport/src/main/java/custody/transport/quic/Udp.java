@@ -31,7 +31,7 @@ public final class Udp {
   static final String PROTOCOL = "custody/1";
 
   /** Its own, since a default socket buffer overflows if the reader is away for 10 ms. */
-  static final EventLoop LOOP =
+  public static final EventLoop LOOP =
       new MultiThreadIoEventLoopGroup(
               1, new DefaultThreadFactory("udp", true), EpollIoHandler.newFactory())
           .next();
@@ -49,28 +49,13 @@ public final class Udp {
 
   private static final long START_NANOS = System.nanoTime();
 
-  private static final long BUSY_US = 1_000_000;
-
   private static volatile int grantedBytes;
-  private static volatile long busyUntilUs;
 
   private Udp() {}
 
   /** What the kernel granted the sockets of the newest port. */
   public static int grantedBytes() {
     return grantedBytes;
-  }
-
-  /**
-   * Whether handshakes are being completed, so that a silent peer is more likely slow than gone,
-   * and another dial would slow it further. Over TCP its kernel would answer, however busy it was.
-   */
-  public static boolean isBusy() {
-    return nowUs() < busyUntilUs;
-  }
-
-  static void onHandshake() {
-    busyUntilUs = nowUs() + BUSY_US;
   }
 
   static long nowUs() {
@@ -107,7 +92,7 @@ public final class Udp {
                 ChannelPipeline pipeline = socket.pipeline();
                 pipeline.addLast(new Stripes(sockets(buffers)));
                 pipeline.addLast(
-                    new FlushConsolidationHandler(PACKETS_PER_READ, true), new Inbox());
+                    new FlushConsolidationHandler(PACKETS_PER_READ, true), new Inbox(() -> {}));
                 pipeline.addLast(handlers);
                 pipeline.addBefore(pipeline.lastContext().name(), null, new DelayedAcks());
               }

@@ -65,6 +65,11 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     return this;
   }
 
+  /** Whether the far end owes an answer, and has for a second. */
+  boolean isSilent() {
+    return link.isSilent(Udp.nowUs());
+  }
+
   /** Any thread may call this. */
   void send(Frame.Builder frame) {
     byte[] bytes = frame.build().toByteArray();

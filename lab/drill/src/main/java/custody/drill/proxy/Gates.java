@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Splitter;
 import custody.drill.DrillException;
+import custody.transport.quic.Inbox;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -14,6 +15,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -42,7 +44,8 @@ final class Gates implements AutoCloseable {
   private static final int ATTEMPTS = 100;
   private static final int SOCKET_BUFFER_BYTES = 16 << 20;
   private static final int READ_BYTES = 2048;
-  private static final int PACKETS_PER_READ = 64;
+  private static final int PACKETS_PER_READ = 16;
+  private static final int MOST_READ_AT_ONCE = 256;
 
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
@@ -86,16 +89,29 @@ final class Gates implements AutoCloseable {
 
   private ChannelFuture relay(InetSocketAddress address, PacketRelay.Ways ways) {
     var ipv4 = SocketProtocolFamily.INET;
-    return new Bootstrap()
-        .group(loops)
-        .channelFactory(() -> EPOLL ? new EpollDatagramChannel(ipv4) : new NioDatagramChannel(ipv4))
-        .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
-        .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
-        .option(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(PACKETS_PER_READ))
-        .handler(new PacketRelay(ways, unsent))
-        .bind(address);
+    Bootstrap socket =
+        new Bootstrap()
+            .group(loops)
+            .channelFactory(
+                () -> EPOLL ? new EpollDatagramChannel(ipv4) : new NioDatagramChannel(ipv4))
+            .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+            .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new FixedRecvByteBufAllocator(READ_BYTES * (EPOLL ? PACKETS_PER_READ : 1))
+                    .maxMessagesPerRead(MOST_READ_AT_ONCE))
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel gate) {
+                    gate.pipeline()
+                        .addLast(new Inbox(unsent::increment), new PacketRelay(ways, unsent));
+                  }
+                });
+    if (EPOLL) {
+      socket.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, READ_BYTES);
+    }
+    return socket.bind(address);
   }
 
   /** How many packets were lost here, and not by any link's settings. Only Linux tells of all. */

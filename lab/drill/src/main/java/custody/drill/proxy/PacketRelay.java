@@ -60,7 +60,8 @@ final class PacketRelay extends SimpleChannelInboundHandler<DatagramPacket> {
       long waitNanos =
           link.queuePacket(nowNanos, bytes.readableBytes() - RelayedDatagrams.HEADER_BYTES);
       if (waitNanos >= 0) {
-        var copy = new DatagramPacket(bytes.retainedDuplicate(), recipient);
+        // A slice would hold its whole batch's buffer for the length of the trip.
+        var copy = new DatagramPacket(bytes.copy(), recipient);
         flights.add(new Flight(nowNanos + waitNanos + link.delayNanos(), serial++, way, copy));
       }
     }

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import custody.transport.LeaderStream.Timing;
 
 /** Says when an accepted stream is due a heartbeat, and when its silence is suspect. */
-final class Pulse {
+final class Heartbeats {
   // A big message holds up the heartbeats behind it. Allow for a link of 1 MB/s.
   private static final long NANOS_PER_BYTE = 1000;
 
@@ -24,7 +24,7 @@ final class Pulse {
   private long heardNanos;
   private boolean expectingAnswer;
 
-  Pulse(Timing timing) {
+  Heartbeats(Timing timing) {
     heartbeatNanos = timing.heartbeat().toNanos();
     suspectNanos = timing.suspectAfter().toNanos();
   }
@@ -60,6 +60,10 @@ final class Pulse {
     expectingAnswer = true;
     quietSinceNanos = now;
     return true;
+  }
+
+  boolean isIdle() {
+    return heartbeatNanos == 0 && !expectingAnswer;
   }
 
   void beat(long now) {

@@ -1,0 +1,19 @@
+package custody.server;
+
+import com.google.protobuf.MessageLite;
+import java.util.Set;
+
+public final class NoSiblings implements Siblings {
+  @Override
+  public Set<Integer> others() {
+    return Set.of();
+  }
+
+  @Override
+  public void tell(int member, MessageLite message) {}
+
+  @Override
+  public Set<Integer> all() {
+    return Set.of();
+  }
+}

@@ -1,0 +1,203 @@
+package custody.transport.quic;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import custody.transport.coded.CodedLink;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.netty.handler.codec.quic.QuicSslContext;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Another site's replica, and the connection that all calls to it share, whichever end dialled.
+ *
+ * <p>A silent replica may be slow or gone, and a handshake would slow it further. So at first it is
+ * only probed, or sent a dial's first packets again, which costs it next to nothing. One signal,
+ * {@link #isUnreachable}, allows more: a dial beside the connection, and gRPC. A connection is
+ * given up only if it stays silent after a newer one has been made. A call needs an executor.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The timer ends itself.
+public final class QuicPeer extends Channel {
+  /** Where UDP has been seen to work, a silence is more often a cut or a load than a firewall. */
+  private static final long UNREACHABLE_US = 8_000_000;
+
+  private static final long UNREACHABLE_AT_FIRST_US = 2_000_000;
+  private static final long MEND_US = 250_000;
+
+  /** Where UDP is blocked for good, a dial's packets are repeated ever more seldom. */
+  private static final int SILENCE_PER_REPEAT = 20;
+
+  private static final long DIAL_LIFE_US = 10_000_000;
+
+  /** No process restarts this fast, so connections this close come of both ends dialling. */
+  private static final long TWINS_US = 1_000_000;
+
+  private final QuicDialer dialer;
+  private final Consumer<BooleanSupplier> pacer;
+  private final Supplier<CompletionStage<InetSocketAddress>> address;
+  private final Supplier<QuicSslContext> tls;
+  private volatile long silentSinceUs = Long.MAX_VALUE;
+  private volatile @Nullable QuicConnection newest;
+
+  // The rest belong to the UDP thread.
+  private final List<QuicConnection> present = new ArrayList<>();
+  private final List<QuicConnection> superseded = new ArrayList<>();
+  private final List<MadeCall<?, ?>> waiting = new ArrayList<>();
+  private QuicDialer.@Nullable Dial dial;
+  private long connectedUs;
+  private boolean isMending;
+
+  /** The pacer gives each dial and probe its turn, and is told whether the turn was used. */
+  public QuicPeer(
+      QuicDialer dialer,
+      Consumer<BooleanSupplier> pacer,
+      Supplier<CompletionStage<InetSocketAddress>> address,
+      Supplier<QuicSslContext> tls) {
+    this.dialer = dialer;
+    this.pacer = pacer;
+    this.address = address;
+    this.tls = tls;
+  }
+
+  @Override
+  public <O, I> ClientCall<O, I> newCall(MethodDescriptor<O, I> method, CallOptions options) {
+    return new MadeCall<>(this, method, requireNonNull(options.getExecutor()));
+  }
+
+  @Override
+  public String authority() {
+    return "";
+  }
+
+  /** Whether it has long owed an answer: it is down or cut off, or UDP is blocked. */
+  public boolean isUnreachable() {
+    return Udp.nowUs() - silentSinceUs
+        > (dialer.hasConnected() ? UNREACHABLE_US : UNREACHABLE_AT_FIRST_US);
+  }
+
+  /** Null while there is no connection. */
+  public CodedLink.@Nullable Health health() {
+    QuicConnection connection = newest;
+    return connection == null ? null : connection.wire.health();
+  }
+
+  void open(MadeCall<?, ?> call) {
+    if (present.isEmpty()) {
+      waiting.add(call);
+    } else {
+      present.getLast().open(call);
+    }
+    if (present.isEmpty() || silentSinceUs != Long.MAX_VALUE) {
+      onSilence();
+    }
+  }
+
+  void forget(MadeCall<?, ?> call) {
+    waiting.remove(call);
+  }
+
+  /** A handshake is done. */
+  void add(QuicConnection connection) {
+    var moving = new ArrayList<>(waiting);
+    waiting.clear();
+    if (Udp.nowUs() - connectedUs > TWINS_US) {
+      // It may have restarted, and UDP has no reset.
+      superseded.addAll(present);
+      for (QuicConnection old : List.copyOf(present)) {
+        old.madeCalls().stream().filter(call -> !call.isAccepted()).forEach(moving::add);
+        old.wire.keepAlive(0);
+      }
+      present.clear();
+    }
+    connectedUs = Udp.nowUs();
+    connection.belongTo(this);
+    present.add(connection);
+    newest = connection;
+    silentSinceUs = Long.MAX_VALUE;
+    endDial();
+    moving.forEach(connection::open);
+  }
+
+  void remove(QuicConnection connection) {
+    superseded.remove(connection);
+    present.remove(connection);
+    newest = present.isEmpty() ? null : present.getLast();
+  }
+
+  void onDialFailed(Status status) {
+    dial = null;
+    List.copyOf(waiting).forEach(call -> call.end(status, new Metadata()));
+  }
+
+  void onSilence() {
+    if (!isMending) {
+      isMending = true;
+      Udp.LOOP.execute(() -> pacer.accept(this::mend));
+    }
+  }
+
+  /** Repeats for as long as a call waits in a silence. */
+  private boolean mend() {
+    long now = Udp.nowUs();
+    // After a cut, the old connection's answer may be just behind the new one's.
+    if (now - connectedUs > TWINS_US) {
+      silent(superseded).forEach(QuicConnection::close);
+    }
+    List<QuicConnection> silent = silent(present);
+    boolean isWanted =
+        !waiting.isEmpty() || silent.stream().anyMatch(it -> !it.madeCalls().isEmpty());
+    if (isWanted) {
+      silentSinceUs = Math.min(silentSinceUs, now);
+      for (QuicConnection connection : silent) {
+        // Only an accepted call has work that waits for the end of a cut.
+        boolean isUrgent = connection.madeCalls().stream().anyMatch(MadeCall::isAccepted);
+        connection.wire.keepAlive(isUrgent ? 0 : (now - silentSinceUs) / 2);
+      }
+      if (present.isEmpty() || isUnreachable()) {
+        keepDialling(now);
+      }
+    } else {
+      endDial();
+      silentSinceUs = present.isEmpty() || !silent.isEmpty() ? silentSinceUs : Long.MAX_VALUE;
+    }
+    isMending = isWanted || !silent(superseded).isEmpty();
+    if (isMending) {
+      Udp.LOOP.schedule(() -> pacer.accept(this::mend), MEND_US, MICROSECONDS);
+    }
+    return isWanted;
+  }
+
+  private static List<QuicConnection> silent(List<QuicConnection> connections) {
+    return connections.stream().filter(it -> it.wire.isSilent()).toList();
+  }
+
+  private void keepDialling(long now) {
+    if (dial != null && now - dial.begunUs > DIAL_LIFE_US) {
+      endDial();
+    }
+    if (dial == null) {
+      dial = dialer.dial(this, address.get(), tls.get());
+    } else {
+      dial.repeatIfOlderThan(MEND_US + (now - silentSinceUs) / SILENCE_PER_REPEAT);
+    }
+  }
+
+  private void endDial() {
+    if (dial != null) {
+      dial.abandon();
+      dial = null;
+    }
+  }
+}

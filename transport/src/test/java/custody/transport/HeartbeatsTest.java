@@ -1,0 +1,35 @@
+package custody.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class HeartbeatsTest {
+  private static final long SECOND = SECONDS.toNanos(1);
+
+  private final Heartbeats heartbeats =
+      new Heartbeats(new LeaderStream.Timing(Duration.ofMillis(250), Duration.ofSeconds(1)));
+
+  @Test
+  void aFalseAlarmBuysPatienceThatWearsOff() {
+    heartbeats.restart(0);
+    assertThat(heartbeats.nanosUntilSuspect(0)).isEqualTo(SECOND);
+    heartbeats.heard(2 * SECOND);
+    assertThat(heartbeats.nanosUntilSuspect(2 * SECOND)).isEqualTo(3 * SECOND);
+    for (long now = 2 * SECOND; now <= 22 * SECOND; now += SECOND / 4) {
+      heartbeats.heard(now);
+    }
+    assertThat(heartbeats.nanosUntilSuspect(22 * SECOND)).isEqualTo(SECOND);
+  }
+
+  @Test
+  void patienceIsBoundedAndANewStreamHasNone() {
+    heartbeats.restart(0);
+    heartbeats.heard(60 * SECOND);
+    assertThat(heartbeats.nanosUntilSuspect(60 * SECOND)).isEqualTo(5 * SECOND);
+    heartbeats.restart(61 * SECOND);
+    assertThat(heartbeats.nanosUntilSuspect(61 * SECOND)).isEqualTo(SECOND);
+  }
+}

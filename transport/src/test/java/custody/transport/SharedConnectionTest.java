@@ -1,0 +1,176 @@
+package custody.transport;
+
+import static custody.transport.Fixture.next;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Replies;
+import custody.api.Request;
+import custody.api.Requests;
+import custody.api.SessionGrpc;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What streams cost in QUIC handshakes, as a relay sees them. */
+class SharedConnectionTest {
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+
+  /** Each end of each handshake names itself by an id of its own. */
+  private final Set<String> ends = ConcurrentHashMap.newKeySet();
+
+  private Fixture zone;
+  private UdpRelay relay;
+  private Route route;
+
+  @BeforeEach
+  void start(@TempDir Path home) throws Exception {
+    zone = new Fixture(home);
+    InetSocketAddress proxy = requireNonNull(zone.keep(new BlackHole()).route().proxy());
+    relay = zone.keep(new UdpRelay(proxy));
+    relay.tamper = this::watch;
+    route = new Route(proxy, false, true);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    zone.close();
+  }
+
+  @Test
+  void streamsInBothDirectionsShareOneHandshake() throws Exception {
+    Dialer caller = zone.dialer("z02/replica-1", route);
+    caller.udp().served().add(zone.guarded(zone.echo(zone.leader)));
+    // Nothing listens at z02's address, so only z02's own connection leads there.
+    Dialer callee = zone.dialer("z01/replica-3", Route.DIRECT);
+    zone.startReplica(3, callee);
+
+    echo(open(caller, "z01", zone.leader));
+    echo(open(caller, "z01", zone.leader));
+    echo(open(callee, "z02", zone.addresses.getFirst()));
+
+    assertThat(ends).hasSize(2);
+  }
+
+  @Test
+  void aReplicaThatIsSlowToAnswerIsAskedAgainForTheSameHandshake() throws Exception {
+    zone.startReplica(3);
+    var hellos = new Semaphore(0);
+    relay.delayMs = 700;
+    relay.tamper =
+        packet -> {
+          hellos.release(packet[0] < 0 ? 1 : 0);
+          return watch(packet);
+        };
+
+    echo(open(zone.dialer("z02/worker", route), "z01", zone.leader));
+
+    assertThat(hellos.tryAcquire(6, 0, SECONDS)).isTrue();
+    assertThat(ends).hasSize(2);
+  }
+
+  @Test
+  void aReplicaThatRestartedUnseenIsDialledAgain() throws Exception {
+    Listener first = zone.startReplica(3);
+    var stream = open(zone.dialer("z02/worker", route), "z01", zone.leader);
+    echo(stream);
+
+    relay.tamper = _ -> List.of();
+    first.close();
+    zone.startReplica(3);
+    relay.tamper = this::watch;
+    stream.send(Requests.getDefaultInstance());
+
+    awaitQuic(stream);
+    echo(stream);
+  }
+
+  @Test
+  void aCallThatIsNotReadHoldsUpNoOther() throws Exception {
+    String follower = zone.addresses.getFirst();
+    zone.startReplica(1);
+    Dialer dialer = zone.dialer("z02/worker", route);
+    var held =
+        dialer
+            .udp()
+            .connection("z01", follower)
+            .calls()
+            .newCall(SessionGrpc.getOpenMethod(), CallOptions.DEFAULT.withExecutor(Runnable::run));
+    var headers = new Metadata();
+    headers.put(Listener.STANDBY, "1");
+    held.start(new ClientCall.Listener<>() {}, headers);
+    assertThat(zone.standbysHeld.tryAcquire(60, SECONDS)).isTrue();
+    held.sendMessage(Requests.getDefaultInstance());
+
+    zone.leader = follower;
+    echo(open(dialer, "z01", follower));
+
+    held.cancel(null, null);
+    assertThat(zone.standbysDropped.tryAcquire(60, SECONDS)).isTrue();
+  }
+
+  /** RFC 9000, section 17.2: a long header has two ids, each after its length. */
+  private List<byte[]> watch(byte[] packet) {
+    if (packet[0] < 0) {
+      int source = 7 + packet[5];
+      ends.add(HexFormat.of().formatHex(packet, source, source + packet[source - 1]));
+    }
+    return List.of(packet);
+  }
+
+  private void echo(LeaderStream<Requests, Replies> stream) throws InterruptedException {
+    stream.send(Requests.newBuilder().addRequests(Request.newBuilder().setId(1)).build());
+    String event;
+    do {
+      event = next(events);
+    } while (!event.equals("reply"));
+  }
+
+  private void awaitQuic(LeaderStream<Requests, Replies> stream) throws InterruptedException {
+    do {
+      next(events);
+    } while (!stream.isOverQuic());
+  }
+
+  private LeaderStream<Requests, Replies> open(Dialer dialer, String site, String address)
+      throws InterruptedException {
+    var handler =
+        new LeaderStream.Handler<Replies>() {
+          @Override
+          public void onConnected() {
+            events.add("connected");
+          }
+
+          @Override
+          public void onMessage(Replies message) {
+            events.add("reply");
+          }
+
+          @Override
+          public void onDisconnected() {}
+        };
+    var timing = new LeaderStream.Timing(Duration.ZERO, Duration.ofMinutes(1));
+    var stream =
+        zone.keep(new LeaderStream<>(dialer, site, SessionGrpc.getOpenMethod(), timing, handler));
+    stream.callOnlyHinted(true);
+    stream.hint(address);
+    stream.start();
+    awaitQuic(stream);
+    return stream;
+  }
+}
