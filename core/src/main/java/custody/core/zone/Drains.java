@@ -197,11 +197,14 @@ public final class Drains {
 
   void onAdmitted(Job job, Transfer transfer) {
     long epoch = transfer.getSeal().getEpoch();
-    if (!transfer.getDrain().isEmpty()) {
+    if (transfer.getDrain().isEmpty()) {
+      return;
+    } else if (epoch <= job.endedEpoch) {
+      count(transfer.getDrain(), job, transfer.getLeaf());
+    } else {
       var move = UncountedMove.newBuilder().setDrain(transfer.getDrain()).setEpoch(epoch);
       job.uncounted = Few.with(job.uncounted, move.setLeaf(transfer.getLeaf()).build());
     }
-    countEnded(job);
   }
 
   /** R6: counts the job's admitted moves whose epochs the sink has ended. */
@@ -209,12 +212,14 @@ public final class Drains {
     for (int i = job.uncounted.size() - 1; i >= 0; i--) {
       UncountedMove move = job.uncounted.get(i);
       if (move.getEpoch() <= job.endedEpoch) {
-        moved
-            .computeIfAbsent(move.getDrain(), _ -> new ArrayList<>())
-            .add(new Counted(job.id, move.getLeaf()));
+        count(move.getDrain(), job, move.getLeaf());
         job.uncounted = Few.without(job.uncounted, i, i + 1);
       }
     }
+  }
+
+  private void count(String drain, Job job, long leaf) {
+    moved.computeIfAbsent(drain, _ -> new ArrayList<>()).add(new Counted(job.id, leaf));
   }
 
   /** Stores the counts, once for each entry. */

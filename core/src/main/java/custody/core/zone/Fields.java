@@ -1,77 +1,107 @@
 package custody.core.zone;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
-import java.io.IOException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.WireFormat;
 import java.util.Arrays;
 
 /**
- * Encodes a message field by field, for the few that a drain makes for every job: building one
- * first costs three times as much. Given fields in order, it writes what the message would.
+ * Encodes messages field by field, for the few that a drain makes for every job. Generated code
+ * would build each first, and copy each of its strings. Given fields in order, this writes what
+ * that would.
  */
 final class Fields {
-  private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+  private static final int MAX_VARINT_BYTES = 10;
 
-  private final byte[] bytes;
-  private final CodedOutputStream out;
+  private byte[] bytes = new byte[512];
+  private int size;
 
-  /** Has room for so many characters of text, and so many bytes of all else. */
-  Fields(int chars, int otherBytes) {
-    bytes = new byte[MAX_UTF8_BYTES_PER_CHAR * chars + otherBytes];
-    out = CodedOutputStream.newInstance(bytes);
+  /** Begins another message. */
+  Fields clear() {
+    size = 0;
+    return this;
   }
 
   Fields number(int field, long value) {
-    try {
-      if (value != 0) {
-        out.writeUInt64(field, value);
-      }
-      return this;
-    } catch (IOException e) {
-      throw tooLong(e);
+    if (value != 0) {
+      varint(field << 3);
+      varint(value);
     }
+    return this;
   }
 
   Fields text(int field, String value) {
-    try {
-      if (!value.isEmpty()) {
-        out.writeString(field, value);
-      }
-      return this;
-    } catch (IOException e) {
-      throw tooLong(e);
+    int start = size;
+    int length = value.length();
+    int at = begin(field, length);
+    int seen = 0;
+    for (int i = 0; i < length; i++) {
+      seen |= value.charAt(i);
+      bytes[at + i] = (byte) value.charAt(i);
     }
+    if (seen < 0x80) {
+      return this;
+    }
+    size = start;
+    byte[] encoded = value.getBytes(UTF_8);
+    return bytes(field, encoded, 0, encoded.length);
   }
 
   Fields bytes(int field, byte[] array, int from, int length) {
-    try {
-      if (length > 0) {
-        out.writeByteArray(field, array, from, length);
-      }
-      return this;
-    } catch (IOException e) {
-      throw tooLong(e);
-    }
+    int at = begin(field, length);
+    System.arraycopy(array, from, bytes, at, length);
+    return this;
   }
 
+  Fields bytes(int field, ByteString value) {
+    int at = begin(field, value.size());
+    value.copyTo(bytes, at);
+    return this;
+  }
+
+  /** An empty message is left out. */
   Fields message(int field, Fields inner) {
-    return bytes(field, inner.bytes, 0, inner.size());
+    return bytes(field, inner.bytes, 0, inner.size);
   }
 
-  int size() {
-    return out.getTotalBytesWritten();
+  Fields message(int field, MessageLite inner) {
+    return bytes(field, inner.toByteString());
   }
 
   byte[] toByteArray() {
-    return Arrays.copyOf(bytes, size());
+    return Arrays.copyOf(bytes, size);
   }
 
   ByteString toByteString() {
-    return UnsafeByteOperations.unsafeWrap(toByteArray());
+    return ByteString.copyFrom(bytes, 0, size);
   }
 
-  private static IllegalStateException tooLong(IOException cause) {
-    return new IllegalStateException("a message is longer than was allowed for", cause);
+  /** Returns where the field's bytes go. It may replace the array. */
+  private int begin(int field, int length) {
+    if (length > 0) {
+      varint((field << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      varint(length);
+      makeRoom(length);
+      size += length;
+    }
+    return size - length;
+  }
+
+  Fields varint(long value) {
+    makeRoom(MAX_VARINT_BYTES);
+    long rest = value;
+    for (; (rest & ~0x7f) != 0; rest >>>= 7) {
+      bytes[size++] = (byte) (rest | 0x80);
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  private void makeRoom(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * (size + more));
+    }
   }
 }

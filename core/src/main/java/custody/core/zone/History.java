@@ -19,12 +19,19 @@ import org.jspecify.annotations.Nullable;
  * the job's others. Those gather in the job's row, newest first, and are stored as a page when
  * there are enough. Any other episode has a row of its own.
  */
-public record History(Store store) {
+public final class History {
   /** About ten hops. Part of the stored format, in that all replicas must agree on it. */
   private static final int PAGE_BYTES = 96;
 
   private static final Comparator<ByteString> KEY_ORDER =
       ByteString.unsignedLexicographicalComparator();
+
+  private final Store store;
+  private final Fields scratch = new Fields();
+
+  public History(Store store) {
+    this.store = store;
+  }
 
   /** Returns false, having kept nothing, unless the hop is the job's latest. */
   boolean add(Job job, Hop hop) {
@@ -37,7 +44,7 @@ public record History(Store store) {
           Key.of(Keys.HOPS, job.id, latest / 2), BytesValue.of(ByteString.copyFrom(job.hops)));
       job.hops = new byte[0];
     }
-    job.hops = hop.before(job.hops);
+    job.hops = hop.before(job.hops, scratch);
     return true;
   }
 

@@ -1,4 +1,5 @@
 package custody.core.zone;
+import com.google.common.primitives.Bytes;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -18,8 +19,6 @@ import java.util.List;
  * @param rank twice the sealed epoch, and one more if the job left
  */
 record Hop(long rank, long leaf, long copy, long offset) {
-  private static final int MAX_BYTES = 40;
-
   static long rank(long epoch, boolean left) {
     return 2 * epoch + (left ? 1 : 0);
   }
@@ -45,20 +44,9 @@ record Hop(long rank, long leaf, long copy, long offset) {
     }
   }
 
-  byte[] before(byte[] earlier) {
-    var bytes = new byte[MAX_BYTES];
-    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
-    try {
-      for (long number : new long[] {rank, leaf, copy, offset}) {
-        out.writeUInt64NoTag(number);
-      }
-    } catch (IOException e) {
-      throw new AssertionError("there is room for four varints", e);
-    }
-    int size = out.getTotalBytesWritten();
-    byte[] all = Arrays.copyOf(bytes, size + earlier.length);
-    System.arraycopy(earlier, 0, all, size, earlier.length);
-    return all;
+  byte[] before(byte[] earlier, Fields scratch) {
+    scratch.clear().varint(rank).varint(leaf).varint(copy).varint(offset);
+    return Bytes.concat(scratch.toByteArray(), earlier);
   }
 
   long epoch() {

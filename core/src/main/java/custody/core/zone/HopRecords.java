@@ -9,19 +9,11 @@ import custody.lineage.Hashes;
 
 /** Encodes the two records of an admitted move, straight from the job. */
 final class HopRecords {
-  private static final int MAX_BYTES_BESIDE_TEXT = 192;
-
-  private HopRecords() {}
+  private final Fields fields = new Fields();
 
   /** Follows the job's head, and names its stay's state. */
-  static ByteString seal(Job job, SealJobs run, String requestId) {
-    int chars =
-        job.headChars()
-            + run.getTo().length()
-            + run.getRequestedBy().length()
-            + run.getReason().length()
-            + requestId.length();
-    return after(job, RecordType.SEAL, job.epoch, job.zone, chars)
+  ByteString seal(Job job, SealJobs run, String requestId) {
+    return after(job, RecordType.SEAL, job.epoch, job.zone)
         .number(CustodyRecord.TIME_MS_FIELD_NUMBER, run.getStoppedMs())
         .text(CustodyRecord.PEER_FIELD_NUMBER, run.getTo())
         .text(CustodyRecord.KIND_FIELD_NUMBER, job.kind)
@@ -36,17 +28,16 @@ final class HopRecords {
   }
 
   /** Follows the job's head, which is a peer's Seal. */
-  static ByteString admit(Job job, long timeMs, long policyVersion) {
-    int chars = job.id.length() + job.zone.length() + job.peer.length();
-    return after(job, RecordType.ADMIT, job.epoch + 1, job.peer, chars)
+  ByteString admit(Job job, long timeMs, long policyVersion) {
+    return after(job, RecordType.ADMIT, job.epoch + 1, job.peer)
         .number(CustodyRecord.TIME_MS_FIELD_NUMBER, timeMs)
         .text(CustodyRecord.PEER_FIELD_NUMBER, job.zone)
         .number(CustodyRecord.POLICY_VERSION_FIELD_NUMBER, policyVersion)
         .toByteString();
   }
 
-  private static Fields after(Job job, RecordType type, long epoch, String writer, int chars) {
-    return new Fields(chars, MAX_BYTES_BESIDE_TEXT)
+  private Fields after(Job job, RecordType type, long epoch, String writer) {
+    return fields.clear()
         .number(CustodyRecord.FORMAT_FIELD_NUMBER, HashedRecord.FORMAT)
         .number(CustodyRecord.TYPE_FIELD_NUMBER, type.getNumber())
         .text(CustodyRecord.JOB_FIELD_NUMBER, job.id)

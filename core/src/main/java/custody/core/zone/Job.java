@@ -71,12 +71,15 @@ public final class Job {
   boolean isStoredAsActive;
   boolean isHeldBack;
 
+  /** Its place among the jobs that have transfers. */
+  int unsettledAt;
+
   Job(String id) {
     this.id = id;
   }
 
   public JobRow row() {
-    return Store.parse(UnsafeByteOperations.unsafeWrap(JobRows.encode(this)), JobRow.parser());
+    return Store.parse(UnsafeByteOperations.unsafeWrap(new JobRows().encode(this)), JobRow.parser());
   }
 
   public String id() {
@@ -127,10 +130,6 @@ public final class Job {
     kind = head.getKind();
     labels = head.getLabels();
     head.getHash().copyTo(hashes, HASH);
-  }
-
-  int headChars() {
-    return id.length() + zone.length() + peer.length() + kind.length() + labels.length();
   }
 
   /** Of its head. */
@@ -232,6 +231,11 @@ public final class Job {
       }
     }
     return null;
+  }
+
+  /** Whether the transfer's Seal is still its head. */
+  boolean isStillAwayBy(Transfer transfer) {
+    return hash().equals(transfer.getSeal().getHash());
   }
 
   public long endedEpoch() {

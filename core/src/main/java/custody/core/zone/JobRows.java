@@ -1,4 +1,7 @@
 package custody.core.zone;
+import custody.core.rows.Place;
+import custody.core.rows.Unconfirmed;
+import custody.core.rows.Transfer;
 
 import com.google.common.primitives.Bytes;
 import custody.api.Head;
@@ -9,10 +12,9 @@ import java.util.List;
 
 /** A {@link Job} as its row, and back. */
 final class JobRows {
-  /** Of a head, a stay, or a row beside those and its hops. */
-  private static final int MAX_BYTES_BESIDE_TEXT = 128;
-
-  private JobRows() {}
+  private final Fields row = new Fields();
+  private final Fields inner = new Fields();
+  private final Fields place = new Fields();
 
   static Job decode(String id, JobRow row) {
     var job = new Job(id);
@@ -23,7 +25,14 @@ final class JobRows {
     }
     job.worker = row.getWorker();
     job.unconfirmed = List.copyOf(row.getUnconfirmedList());
-    job.transfers = List.copyOf(row.getTransfersList());
+    for (Transfer stored : row.getTransfersList()) {
+      job.transfers =
+          Few.with(
+              job.transfers,
+              stored.hasSeal()
+                  ? stored
+                  : stored.toBuilder().setSeal(row.getHead()).setStay(row.getStay()).build());
+    }
     job.uncounted = List.copyOf(row.getUncountedList());
     job.endedEpoch = row.getEndedEpoch();
     job.lastStep = row.getLastStep();
@@ -32,36 +41,56 @@ final class JobRows {
     return job;
   }
 
-  static byte[] encode(Job job) {
-    Fields head = job.hasHead() ? head(job) : new Fields(0, 0);
-    Fields stay = job.hasStay ? stay(job) : new Fields(0, 0);
-    int bytes = MAX_BYTES_BESIDE_TEXT + head.size() + stay.size() + job.hops.length;
-    byte[] row =
-        new Fields(job.worker.length(), bytes)
-            .number(JobRow.STANDING_FIELD_NUMBER, job.standing.getNumber())
-            .message(JobRow.HEAD_FIELD_NUMBER, head)
-            .message(JobRow.STAY_FIELD_NUMBER, stay)
-            .text(JobRow.WORKER_FIELD_NUMBER, job.worker)
-            .number(JobRow.ENDED_EPOCH_FIELD_NUMBER, job.endedEpoch)
-            .number(JobRow.LAST_STEP_FIELD_NUMBER, job.lastStep)
-            .number(JobRow.JUDGED_EPOCH_FIELD_NUMBER, job.judgedEpoch)
-            .bytes(JobRow.HOPS_FIELD_NUMBER, job.hops, 0, job.hops.length)
-            .toByteArray();
-    boolean isAtRest =
-        job.unconfirmed.isEmpty() && job.transfers.isEmpty() && job.uncounted.isEmpty();
-    return isAtRest ? row : Bytes.concat(row, whileMoving(job).toByteArray());
+  byte[] encode(Job job) {
+    row.clear()
+        .number(JobRow.STANDING_FIELD_NUMBER, job.standing.getNumber())
+        .message(JobRow.HEAD_FIELD_NUMBER, job.hasHead() ? head(job) : inner.clear())
+        .message(JobRow.STAY_FIELD_NUMBER, job.hasStay ? stay(job) : inner.clear())
+        .text(JobRow.WORKER_FIELD_NUMBER, job.worker)
+        .number(JobRow.ENDED_EPOCH_FIELD_NUMBER, job.endedEpoch)
+        .number(JobRow.LAST_STEP_FIELD_NUMBER, job.lastStep)
+        .number(JobRow.JUDGED_EPOCH_FIELD_NUMBER, job.judgedEpoch)
+        .bytes(JobRow.HOPS_FIELD_NUMBER, job.hops, 0, job.hops.length);
+    for (int i = 0; i < job.unconfirmed.size(); i++) {
+      row.message(JobRow.UNCONFIRMED_FIELD_NUMBER, unconfirmed(job.unconfirmed.get(i)));
+    }
+    for (int i = 0; i < job.transfers.size(); i++) {
+      row.message(JobRow.TRANSFERS_FIELD_NUMBER, transfer(job, job.transfers.get(i)));
+    }
+    for (int i = 0; i < job.uncounted.size(); i++) {
+      row.message(JobRow.UNCOUNTED_FIELD_NUMBER, job.uncounted.get(i));
+    }
+    return row.toByteArray();
   }
 
-  private static JobRow whileMoving(Job job) {
-    return JobRow.newBuilder()
-        .addAllUnconfirmed(job.unconfirmed)
-        .addAllTransfers(job.transfers)
-        .addAllUncounted(job.uncounted)
-        .build();
+  private Fields unconfirmed(Unconfirmed record) {
+    place
+        .clear()
+        .number(Place.COPY_FIELD_NUMBER, record.getPlace().getCopy())
+        .number(Place.INDEX_FIELD_NUMBER, record.getPlace().getIndex());
+    return inner
+        .clear()
+        .number(Unconfirmed.POSITION_FIELD_NUMBER, record.getPosition())
+        .bytes(Unconfirmed.HASH_FIELD_NUMBER, record.getHash())
+        .message(Unconfirmed.PLACE_FIELD_NUMBER, place);
   }
 
-  private static Fields head(Job job) {
-    return new Fields(job.headChars(), MAX_BYTES_BESIDE_TEXT)
+  private Fields transfer(Job job, Transfer transfer) {
+    inner
+        .clear()
+        .number(Transfer.LEAF_FIELD_NUMBER, transfer.getLeaf())
+        .number(Transfer.SEALED_MS_FIELD_NUMBER, transfer.getSealedMs())
+        .text(Transfer.DRAIN_FIELD_NUMBER, transfer.getDrain())
+        .number(Transfer.RECLAIM_FIELD_NUMBER, transfer.getReclaim() ? 1 : 0);
+    return job.standing == JobRow.Standing.SEALED && job.isStillAwayBy(transfer)
+        ? inner
+        : inner
+            .message(Transfer.SEAL_FIELD_NUMBER, transfer.getSeal())
+            .message(Transfer.STAY_FIELD_NUMBER, transfer.getStay());
+  }
+
+  private Fields head(Job job) {
+    return inner.clear()
         .text(Head.JOB_FIELD_NUMBER, job.id)
         .number(Head.TYPE_FIELD_NUMBER, job.type.getNumber())
         .number(Head.POSITION_FIELD_NUMBER, job.position)
@@ -73,8 +102,8 @@ final class JobRows {
         .text(Head.LABELS_FIELD_NUMBER, job.labels);
   }
 
-  private static Fields stay(Job job) {
-    return new Fields(0, MAX_BYTES_BESIDE_TEXT)
+  private Fields stay(Job job) {
+    return inner.clear()
         .number(Stay.ARRIVAL_FIELD_NUMBER, job.arrival)
         .number(Stay.STEP_FIELD_NUMBER, job.step)
         .bytes(Stay.STATE_HASH_FIELD_NUMBER, job.hashes, Job.STATE_HASH, Hashes.BYTES)

@@ -43,6 +43,7 @@ public final class Jobs {
   private final Map<Long, Job> awaiting = new HashMap<>();
 
   private final Lru<String, String> texts = new Lru<>(SHARED_TEXTS);
+  private final JobRows rows = new JobRows();
   private final List<Job> heldBack = new ArrayList<>();
   private final int[] counts = new int[Standing.values().length];
   private int unconfirmed;
@@ -230,7 +231,7 @@ public final class Jobs {
 
   private void write(Job job) {
     boolean isActive = job.countedStanding != null;
-    byte[] row = JobRows.encode(job);
+    byte[] row = rows.encode(job);
     if (!isActive && job.isStoredAsActive) {
       store.delete(Key.of(Keys.ACTIVE_JOBS, job.id));
     }

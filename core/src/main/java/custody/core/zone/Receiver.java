@@ -123,7 +123,7 @@ final class Receiver {
     scribe.leaveDispute(job, leaf);
     Parcel parcel = run.getEnvelopes().getParcels(seal.offset());
     takeOver(job, seal.record(), parcel, leaf);
-    ByteString admit = HopRecords.admit(job, scribe.timeMs(), run.getPolicyVersion());
+    ByteString admit = zone.hopRecords().admit(job, scribe.timeMs(), run.getPolicyVersion());
     var _ = scribe.writeHop(job, admit, scribe.timeMs(), admitted++ == 0);
     job.type = RecordType.ADMIT;
     job.epoch++;

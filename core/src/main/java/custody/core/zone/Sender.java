@@ -55,7 +55,7 @@ record Sender(ZoneState zone, Scribe scribe) {
       job.stoppedEpoch = job.epoch;
     }
     Unconfirmed seal =
-        scribe.writeHop(job, HopRecords.seal(job, run, requestId), run.getStoppedMs(), isFirst);
+        scribe.writeHop(job, zone.hopRecords().seal(job, run, requestId), run.getStoppedMs(), isFirst);
     job.type = RecordType.SEAL;
     job.peer = run.getTo();
     job.standing = Standing.SEALED;
@@ -116,7 +116,7 @@ record Sender(ZoneState zone, Scribe scribe) {
       Archive.Copy copy,
       int offset,
       Map<Integer, String> workers) {
-    boolean stillAway = isStillAway(job, transfer);
+    boolean stillAway = job.isStillAwayBy(transfer);
     if (job.standing == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
       HashedRecord abort = verdicts.records().get(offset);
       bringBack(job, transfer, abort, copy.place(offset), workers.getOrDefault(offset, ""));
@@ -172,7 +172,7 @@ record Sender(ZoneState zone, Scribe scribe) {
 
   private void depart(Job job, Transfer transfer) {
     zone.states().erase(transfer.getStay());
-    if (job.standing == Standing.SEALED && isStillAway(job, transfer)) {
+    if (job.standing == Standing.SEALED && job.isStillAwayBy(transfer)) {
       job.standing = Standing.DEPARTED;
       job.setSalt(ByteString.EMPTY);
     }
@@ -207,10 +207,6 @@ record Sender(ZoneState zone, Scribe scribe) {
   private void close(Job job, Transfer transfer) {
     zone.transfers().remove(job, transfer);
     scribe.changes().onSettled(job, transfer);
-  }
-
-  private static boolean isStillAway(Job job, Transfer transfer) {
-    return job.hash().equals(transfer.getSeal().getHash());
   }
 
   private static Place sealPlace(Transfer transfer) {

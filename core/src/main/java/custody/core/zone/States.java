@@ -65,6 +65,14 @@ final class States {
 
   /** Keeps the first state of the job's stay, which must already have its hash and step. */
   void put(Job job, ByteString state) {
+    hold(job, state);
+    // No more can arrive in this page, and the collector would only copy it.
+    if (job.arrival % STATES_IN_PAGE == STATES_IN_PAGE - 1) {
+      write(job.arrival / STATES_IN_PAGE);
+    }
+  }
+
+  private void hold(Job job, ByteString state) {
     change(job.arrival, state);
     job.stateBytes = state.size();
     job.isPaged = isPaged(state);
@@ -80,7 +88,7 @@ final class States {
         .copyTo(job.hashes, Job.STATE_HASH);
     job.step = next.getStep();
     job.dueMs = next.getDueMs();
-    put(job, next.getState());
+    hold(job, next.getState());
   }
 
   /** Residency rules apply to a job's state, so it goes when the job does. */
@@ -113,13 +121,13 @@ final class States {
 
   private void writeDownTo(int bytes) {
     while (heldBackBytes > bytes) {
-      var oldest = heldBack.pollFirstEntry();
-      heldBackBytes -= oldest.getValue().bytes;
-      write(oldest.getKey(), oldest.getValue());
+      write(heldBack.firstEntry().getKey());
     }
   }
 
-  private void write(long number, Page page) {
+  private void write(long number) {
+    Page page = requireNonNull(heldBack.remove(number));
+    heldBackBytes -= page.bytes;
     Page stored = Integer.bitCount(page.changed) == STATES_IN_PAGE ? null : read(number);
     var row = StatePage.newBuilder();
     boolean erases = false;

@@ -1,4 +1,5 @@
 package custody.core.zone;
+import java.util.ArrayList;
 
 import com.google.common.collect.Comparators;
 import custody.core.rows.Transfer;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Unsettled transfers. Each is in its job's row, with its own Seal and stay (R3). */
 public final class Transfers {
   private final Jobs jobs;
-  private final Set<Job> unsettled = new LinkedHashSet<>();
+  private final List<Job> unsettled = new ArrayList<>();
   private final Map<String, int[]> countByDestination = new HashMap<>();
 
   Transfers(Jobs jobs) {
     this.jobs = jobs;
     for (Job job : jobs.activeJobs()) {
-      job.transfers.forEach(transfer -> count(job, transfer, 1));
+      List<Transfer> stored = job.transfers;
+      job.transfers = List.of();
+      stored.forEach(transfer -> add(job, transfer));
     }
   }
 
@@ -71,8 +74,12 @@ public final class Transfers {
   }
 
   void add(Job job, Transfer transfer) {
+    if (job.transfers.isEmpty()) {
+      job.unsettledAt = unsettled.size();
+      unsettled.add(job);
+    }
     job.transfers = Few.with(job.transfers, transfer);
-    count(job, transfer, 1);
+    count(transfer, 1);
   }
 
   void remove(Job job, Transfer transfer) {
@@ -81,11 +88,16 @@ public final class Transfers {
       index++;
     }
     job.transfers = Few.without(job.transfers, index, index + 1);
-    count(job, transfer, -1);
+    if (job.transfers.isEmpty()) {
+      Job last = unsettled.getLast();
+      last.unsettledAt = job.unsettledAt;
+      unsettled.set(job.unsettledAt, last);
+      unsettled.removeLast();
+    }
+    count(transfer, -1);
   }
 
-  private void count(Job job, Transfer transfer, int change) {
+  private void count(Transfer transfer, int change) {
     countByDestination.computeIfAbsent(transfer.getSeal().getPeer(), _ -> new int[1])[0] += change;
-    var _ = job.transfers.isEmpty() ? unsettled.remove(job) : unsettled.add(job);
   }
 }

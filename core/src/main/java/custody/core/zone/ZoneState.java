@@ -47,6 +47,7 @@ public final class ZoneState {
   private final Drains drains;
   private final Dates dates;
   private final Pieces pieces;
+  private final HopRecords hopRecords = new HopRecords();
   private final Routing routing = new Routing(this);
   private final Format1 format1 = new Format1(this);
   private boolean changed;
@@ -344,6 +345,10 @@ public final class ZoneState {
 
   public Routing routing() {
     return routing;
+  }
+
+  HopRecords hopRecords() {
+    return hopRecords;
   }
 
   States states() {

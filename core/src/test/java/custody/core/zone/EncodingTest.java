@@ -24,6 +24,16 @@ class EncodingTest {
     assertThat(new Job("stranger").row()).isEqualTo(JobRow.getDefaultInstance());
   }
 
+  @Test
+  void theTransferOfAJobThatIsAwayIsStoredWithoutItsSealAndStay() {
+    JobRow.Builder row = ((JobRow) filled(JobRow.newBuilder(), "a")).toBuilder();
+    row.setStanding(JobRow.Standing.SEALED);
+    Job job = JobRows.decode(row.getHead().getJob(), row.build());
+
+    assertThat(job.row().getTransfers(0).hasSeal()).isFalse();
+    assertThat(JobRows.decode(job.id, job.row()).transfers()).isEqualTo(row.getTransfersList());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "a", "\u20ac\u20ac\u20ac\ud83d\ude00"})
   void aSealAndAnAdmitHaveTheirUsualBytes(String text) {
@@ -39,7 +49,7 @@ class EncodingTest {
             .setTimeMs(run.getStoppedMs())
             .setPolicyVersion(run.getPolicyVersion());
 
-    assertThat(HopRecords.admit(job, run.getStoppedMs(), run.getPolicyVersion()))
+    assertThat(new HopRecords().admit(job, run.getStoppedMs(), run.getPolicyVersion()))
         .isEqualTo(
             next.setType(RecordType.ADMIT)
                 .setEpoch(job.epoch + 1)
@@ -47,7 +57,7 @@ class EncodingTest {
                 .setPeer(job.zone)
                 .build()
                 .toByteString());
-    assertThat(HopRecords.seal(job, run, text))
+    assertThat(new HopRecords().seal(job, run, text))
         .isEqualTo(
             next.setType(RecordType.SEAL)
                 .setEpoch(job.epoch)
