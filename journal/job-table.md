@@ -7,7 +7,7 @@ operations, and its row was encoded five times. An erased state also stayed on d
 Figures are of `custody scenario drain` on one quiet 8-core AMD EPYC virtual machine, with steps a day apart so that
 only the drain shows. They are single runs unless several are given, and runs differ by about a tenth.
 
-## Rows
+## The first round: fewer encodings
 
 Microseconds of CPU for each job that a follower handled, by async-profiler:
 
@@ -53,6 +53,42 @@ These were weighed from the profile, and not built:
 | Ingesting each batch as a file | 3 | `SstFileWriter` drops its file from the page cache, and Java cannot turn that off, so the loop would read new rows from the disk |
 | Skipping an arrival's look-up while every departed job is in memory | 2 | It would help only a zone as young as a benchmark's |
 
+## The second round: jobs that change in place
+
+These are cold drains of 150,000 paying jobs into two zones, on one 8-core virtual machine, which they saturate. Its speed drifted by a quarter
+between runs. The decoder thread's work hardly changed, so its time is given as a yardstick. Microseconds for each job, at a follower of the sender:
+
+| Step | Applying | Collecting | RocksDB | Decoder | Applying, in decoders |
+| --- | --- | --- | --- | --- | --- |
+| Before | 7.9 | 2.1 | 9.1 | 1.3 | 6.1 |
+| 1. One object for a job, with its transfers and hops in its row, and states in pages | 6.7 | 2.6 | 6.4 | 1.3 | 5.2 |
+| 2. Its head and stay as plain fields, records and rows encoded from them, and no cache of departed jobs | 6.0 | 1.1 | 6.7 | 1.3 | 4.6 |
+| 3. Reused buffers, shorter rows for caught moves, and full pages written at once | 5.6 | 1.4 | 6.7 | 1.6 | 3.5 |
+
+A receiver's follower spent 8.6, 7.2, 7.4 and 7.2 on applying. A move now makes one put and one delete at the sender, and one look-up and
+one put at the receiver, where it made eight to thirteen operations. The larger gain from step 1 was the leader's, which keeps jobs in
+place of their ids ([runs.md](runs.md)).
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| A job in memory | Columns by slot; or an object | An object. A move touches most of one job's fields at once, which columns would spread over many cache lines. Slots would also have to be stored, to mean the same on every replica |
+| Transfers | A row each; a row for a run, with a bitmap; or in the job's row | In the job's row. A batch that catches a move must write that row anyway, so the transfer costs no operation, and an abort splits nothing |
+| Episodes | A row each; links between leaves; or packed in the job's row, and stored ten to a page | Packed. Links would make an old envelope walk the whole chain. Keeping only the last visit in the row would help only a zone as young as a benchmark's |
+| Small states | A row each; in memory; or 16 neighbouring arrivals to a row | Pages. A drain erases whole pages without reading them. A lone move rewrites one, of 32 KiB at most. A rewritten page is deleted first, so that the purge finds it |
+| Confirmations | By id and hash; or by leaf | By leaf: three varints a job, and no string to look up |
+| Old rows | Convert them; or stay able to read them | Old episodes and states are the same rows that an Abort or a big state still gets. Only transfers move, in the first batch |
+
+**Wrong guesses.**
+
+- We expected step 1 to remove most of the cost. But applying, on all six replicas, had been only 50 of a move's 465 µs, and the compilers 134. Without
+  on-stack replacement the optimising compiler fell from 120 to 78 µs, since it compiled every loop over a run two to four times.
+- Step 1 made collecting dearer. A departed job was already old, and so kept its new head and stay alive until they were old too. Step 2 changes it without pointing it at anything new.
+- Hand-written encoding through `CodedOutputStream`, in step 2, was little quicker than the builders: it copies each string, and needed three buffers a row. Step 3 has its own 100 lines.
+
+**What is left.** Applying is flat: a fifth is finding the job, a fifth its row, and a fifth hashing and appending. RocksDB's 6.7 follows
+bytes, of which history is half, so files beside it would save the memtable and one compaction: about 3 µs a replica, for a second kind of
+recovery, checksum and copy. We did not build that. An arrival's look-up, which nearly always misses, costs 1 to 2 µs.
+
 ## Memory
 
 `GrowthBenchmark`, with the launcher's flags, after 500,000 moves of 50,000 jobs in drains that never pause. MiB resident:
@@ -67,6 +103,8 @@ These were weighed from the profile, and not built:
 On a busy machine, through 3 million moves and several changes of leader, the highest peak was 462, and 435 with the second row's flags, which again
 cost 9% more CPU. So the flags stayed as they were. **The floor of 512 holds narrowly, and the target of 256 is missed.** A replica
 with no jobs takes 208: the class cache alone is 70. The live heap under drains was 81 to 86 before the chunks, of which the jobs are about 16.
+
+After the second round, the same benchmark gave 446 and 493 at the leader, and peaks of 419 and 431. A job takes about 400 bytes of heap, and a move 380 to 420 of disk.
 
 ## Erasing
 

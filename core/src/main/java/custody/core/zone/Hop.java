@@ -1,15 +1,13 @@
 package custody.core.zone;
-import com.google.common.primitives.Bytes;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import custody.api.RecordType;
 import custody.core.rows.Episode;
 import custody.core.rows.Place;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**

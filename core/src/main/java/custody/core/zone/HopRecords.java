@@ -37,7 +37,8 @@ final class HopRecords {
   }
 
   private Fields after(Job job, RecordType type, long epoch, String writer) {
-    return fields.clear()
+    return fields
+        .clear()
         .number(CustodyRecord.FORMAT_FIELD_NUMBER, HashedRecord.FORMAT)
         .number(CustodyRecord.TYPE_FIELD_NUMBER, type.getNumber())
         .text(CustodyRecord.JOB_FIELD_NUMBER, job.id)

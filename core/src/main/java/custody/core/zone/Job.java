@@ -79,7 +79,8 @@ public final class Job {
   }
 
   public JobRow row() {
-    return Store.parse(UnsafeByteOperations.unsafeWrap(new JobRows().encode(this)), JobRow.parser());
+    return Store.parse(
+        UnsafeByteOperations.unsafeWrap(new JobRows().encode(this)), JobRow.parser());
   }
 
   public String id() {

@@ -1,12 +1,11 @@
 package custody.core.zone;
-import custody.core.rows.Place;
-import custody.core.rows.Unconfirmed;
-import custody.core.rows.Transfer;
 
-import com.google.common.primitives.Bytes;
 import custody.api.Head;
 import custody.core.rows.JobRow;
+import custody.core.rows.Place;
 import custody.core.rows.Stay;
+import custody.core.rows.Transfer;
+import custody.core.rows.Unconfirmed;
 import custody.lineage.Hashes;
 import java.util.List;
 
@@ -90,7 +89,8 @@ final class JobRows {
   }
 
   private Fields head(Job job) {
-    return inner.clear()
+    return inner
+        .clear()
         .text(Head.JOB_FIELD_NUMBER, job.id)
         .number(Head.TYPE_FIELD_NUMBER, job.type.getNumber())
         .number(Head.POSITION_FIELD_NUMBER, job.position)
@@ -103,7 +103,8 @@ final class JobRows {
   }
 
   private Fields stay(Job job) {
-    return inner.clear()
+    return inner
+        .clear()
         .number(Stay.ARRIVAL_FIELD_NUMBER, job.arrival)
         .number(Stay.STEP_FIELD_NUMBER, job.step)
         .bytes(Stay.STATE_HASH_FIELD_NUMBER, job.hashes, Job.STATE_HASH, Hashes.BYTES)

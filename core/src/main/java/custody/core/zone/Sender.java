@@ -55,7 +55,8 @@ record Sender(ZoneState zone, Scribe scribe) {
       job.stoppedEpoch = job.epoch;
     }
     Unconfirmed seal =
-        scribe.writeHop(job, zone.hopRecords().seal(job, run, requestId), run.getStoppedMs(), isFirst);
+        scribe.writeHop(
+            job, zone.hopRecords().seal(job, run, requestId), run.getStoppedMs(), isFirst);
     job.type = RecordType.SEAL;
     job.peer = run.getTo();
     job.standing = Standing.SEALED;

@@ -1,16 +1,14 @@
 package custody.core.zone;
-import java.util.ArrayList;
 
 import com.google.common.collect.Comparators;
 import custody.core.rows.Transfer;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
