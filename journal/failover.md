@@ -195,6 +195,11 @@ Fourteen zones started and moved jobs on 8 cores, at a load average of 45. Their
 every 250 while all of another zone restarted. It handed over after 1.4 and 1.3 s. But the old code took 1.6 and 1.5 there, so the 12 s was not reproduced: that its
 causes are gone rests on reading, and on `IllLeaderTest`.
 
+**The first version was not enough.** A trial of compiler flags had 36 JVMs compile at once on 8 cores, and nine sites handed over 38 times. A typical leader ran for 5% of the time, waited
+for a core for 30%, and was *blocked* for 40%: not on its disk, so presumably on the JVM's locks, whose holders were waiting for cores too. So stalls are excused up to the wait that the heir would share. The last guard had failed as well. It asks whether a
+replica recovers once it is relieved, but counted from the decision to leave, and by a measure that no starved replica could pass. With both mended, the same flags and a lighter set-up gave one handover.
+The price is that at a sixfold slowdown a stalled leader takes 2 s to replace, not 1.2.
+
 ## What is left
 
 - A silent leader leaves little margin on the longest link, where the timeout of 0.4 s and one and a half round

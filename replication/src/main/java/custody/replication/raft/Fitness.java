@@ -11,6 +11,9 @@ final class Fitness {
   /** A replica that loses this share of its time is slow. */
   static final double SLOW = 1.0 / 3;
 
+  /** An heir to a slow leader loses this many times less of its time. */
+  static final int MARGIN = 4;
+
   /** The share is an average over about this long. */
   private static final int MEMORY_TICKS = 30;
 
@@ -32,6 +35,8 @@ final class Fitness {
   /** So that every wait which contention lengthens still ends. */
   private static final double MOST_SLOWDOWN = 20;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final Map<String, Long> heardAt = new HashMap<>();
   private final Set<String> unreported = new HashSet<>();
   private final Set<String> missed = new HashSet<>();
@@ -45,6 +50,7 @@ final class Fitness {
   private double waitingNow;
   private double waiting;
   private long leftAt;
+  private double heirSlowdown = 1;
   private double lostOnLeaving;
   private double stalledByOffice;
   private boolean wantsTurn;
@@ -77,11 +83,17 @@ final class Fitness {
     wantsTurn = false;
   }
 
-  /** It hands over, while losing that share of its time, and deaf to these sites. */
-  void onLeaving(double lost, Set<String> unheard) {
-    leftAt = now;
-    lostOnLeaving = lost >= SLOW ? lost : 0;
+  /** It hands over to a replica with that slowdown, while deaf to these sites. */
+  void onLeaving(double slowdown, Set<String> unheard) {
+    heirSlowdown = slowdown;
+    lostOnLeaving = lost(slowdown) >= SLOW ? lost(slowdown) : 0;
     missed.addAll(unheard);
+    leftAt = NEVER;
+  }
+
+  /** On a slow machine this comes long after it began to leave. */
+  void onDeposed() {
+    leftAt = Math.min(leftAt, now);
   }
 
   void tick() {
@@ -94,7 +106,7 @@ final class Fitness {
     delayTicks = 0;
     stallTicks = 0;
     now++;
-    if (now - leftAt == MEMORY_TICKS && stalled + waiting < RECOVERED * lostOnLeaving) {
+    if (now - leftAt == MEMORY_TICKS && lost(heirSlowdown) < RECOVERED * lostOnLeaving) {
       // It recovered as soon as it was relieved, so the work made it slow, and would do so again.
       stalledByOffice = lostOnLeaving / 2;
     } else if (now - leftAt == RECORD_TICKS) {
@@ -125,9 +137,13 @@ final class Fitness {
     return Math.min(MOST_SLOWDOWN, 1 + waiting / Math.max(LEAST_WORKING, working));
   }
 
-  /** The share of its time that it loses, but for waits for a core of that many times its work. */
-  double lost(double fairWait) {
-    return stalled + Math.max(0, waiting - fairWait * working);
+  /**
+   * The share of its time that it loses, and would not on a machine with that slowdown. A thread
+   * that waits for a core waits about as long again for others that do: for locks, and for syncs.
+   */
+  double lost(double otherSlowdown) {
+    double shared = Math.min(waiting, (otherSlowdown - 1) * working);
+    return Math.max(0, stalled - shared) + Math.max(0, waiting - MARGIN * otherSlowdown * working);
   }
 
   /** Whether another replica would probably lead better. */

@@ -19,9 +19,6 @@ import java.util.TreeSet;
  * site. So a fault that all replicas share moves nothing.
  */
 final class Heirs {
-  /** An heir to a slow leader loses this many times less of its time. */
-  private static final int MARGIN = 4;
-
   /** An older report says nothing of the follower now. */
   private static final int FRESH_TICKS = 10;
 
@@ -40,7 +37,7 @@ final class Heirs {
   /**
    * @param unheard the sites that the heir hears and the leader does not
    */
-  record Choice(Member heir, double lost, Set<String> unheard, String reason) {}
+  record Choice(Member heir, double slowdown, Set<String> unheard, String reason) {}
 
   /** A spell in which a follower has kept hearing a site, and the leader has not. */
   private record Spell(long first, long last, long waitTicks) {
@@ -122,7 +119,7 @@ final class Heirs {
   private Optional<Choice> judge(Member member) {
     Follower heir = follower(member);
     double shared = Math.min(own.slowdown(), heir.slowdown());
-    double lost = own.lost(MARGIN * heir.slowdown());
+    double lost = own.lost(heir.slowdown());
     boolean isSettled = now >= shared * SETTLING_TICKS;
     Set<String> unheard = heir.provenSites(shared);
     int gain = unheard.size() - heir.condition.getMissed();
@@ -131,17 +128,17 @@ final class Heirs {
         && heir.stalled() < Fitness.SLOW
         && (isSettled || !own.hearsAnySiteWithin(QUIET_TICKS))) {
       reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";
-    } else if (gain >= 0 && lost >= Fitness.SLOW && MARGIN * heir.stalled() <= lost) {
+    } else if (gain >= 0 && lost >= Fitness.SLOW && Fitness.MARGIN * heir.stalled() <= lost) {
       reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost));
     } else if (gain >= 0
         && heir.condition.getWantsTurn()
         && isSettled
-        && MARGIN * heir.stalled() < Fitness.SLOW) {
+        && Fitness.MARGIN * heir.stalled() < Fitness.SLOW) {
       reason = "that spreads the leaders over the machines";
     } else {
       return Optional.empty();
     }
-    return Optional.of(new Choice(member, lost, unheard, reason));
+    return Optional.of(new Choice(member, heir.slowdown(), unheard, reason));
   }
 
   private boolean hasEnded(String site, Spell spell) {

@@ -81,6 +81,7 @@ final class Leadership {
     if (change != null) {
       change.abandon();
     }
+    node.fitness.onDeposed();
     node.host.onDeposed();
   }
 
@@ -288,7 +289,7 @@ final class Leadership {
 
   private void handOver(Heirs.Choice choice) {
     node.host.onHandingOver(choice.heir(), choice.reason());
-    node.fitness.onLeaving(choice.lost(), choice.unheard());
+    node.fitness.onLeaving(choice.slowdown(), choice.unheard());
     chosen = choice.heir();
     leave();
   }

@@ -41,12 +41,13 @@ class IllLeaderTest {
   }
 
   @Test
-  void aLeaderThatAloneIsStalledOnABusyMachineIsReplacedAsQuickly() {
+  void aLeaderThatAloneIsStalledOnABusyMachineIsReplacedWithinTwoSeconds() {
     world.runs().forEach(run -> run.slowdown = 6);
     world.pass(5 * SECOND);
 
     first.stallsPerTick = () -> 4;
-    world.pass(6);
+    // Each of its ticks now lasts five.
+    world.pass(2 * SECOND / 5);
 
     assertThat(elections()).isEqualTo(1);
   }
@@ -57,6 +58,16 @@ class IllLeaderTest {
       world.runs().forEach(run -> run.slowdown = world.random.nextDouble(5, 20));
       world.pass(SECOND);
     }
+
+    assertThat(elections()).isZero();
+  }
+
+  @Test
+  void replicasThatAreAllStarvedKeepALeaderThatAlsoWaitsForItsOtherThreads() {
+    world.runs().forEach(run -> run.slowdown = 7);
+    world.pass(5 * SECOND);
+    world.runs().forEach(run -> run.stallsPerTick = () -> run.leads() ? 1 : 0);
+    world.pass(600 * SECOND);
 
     assertThat(elections()).isZero();
   }

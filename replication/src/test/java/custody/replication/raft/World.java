@@ -197,8 +197,9 @@ final class World {
     for (int i = 0; i < ticks; i++) {
       for (Run run : runs()) {
         runs().forEach(run::link);
-        run.raft.onStall(run.stallsPerTick.getAsDouble());
-        double working = run.leads() ? 0.9 / Math.max(3, run.slowdown) : 0.01;
+        double stall = run.stallsPerTick.getAsDouble();
+        run.raft.onStall(stall);
+        double working = (run.leads() ? 0.9 / Math.max(3, run.slowdown) : 0.01) / (1 + stall);
         run.raft.onCpu(working, working * (run.slowdown - 1));
         run.hears.forEach(run.raft::onHeardFrom);
         run.raft.tick();
