@@ -44,6 +44,20 @@ final class JobTableTest {
   }
 
   @Test
+  void rowsThatFitStayInMemoryAndTheRestAreForgotten() {
+    assertThat(keptOfAThousand(1 << 20)).isEqualTo(1000);
+    assertThat(keptOfAThousand(20 << 10)).isBetween(50L, 125L);
+  }
+
+  private long keptOfAThousand(long cacheBytes) {
+    var ledger = new Ledger(store, cacheBytes);
+    List<String> ids = IntStream.range(0, 1000).mapToObj(i -> "j" + i).toList();
+    ids.forEach(id -> ledger.putJob(SinkJob.newBuilder().setJob(id).build()));
+    store.rows().clear();
+    return ids.reversed().stream().filter(id -> ledger.job(id) != null).count();
+  }
+
+  @Test
   void paymentsShowInListingsAndAfterARestartWhetherOrNotItHasWarmedUp() {
     var sink = new PayingSink();
     List<String> ids = IntStream.range(1000, 3500).mapToObj(i -> "j" + i).toList();

@@ -3,6 +3,7 @@ package custody.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import custody.api.ListPaymentsReply;
@@ -56,6 +57,15 @@ final class SharedArchiveTest {
     write(start(shared, shared), PAYMENTS);
     assertThat(draft).doesNotExist();
     assertThat(folder).isDirectoryContaining("glob:**.zip");
+  }
+
+  @Test
+  void onlyItsOwnerCanReadAFile() throws IOException {
+    write(start(shared, shared), PAYMENTS);
+    try (var paths = Files.walk(shared)) {
+      Path file = paths.filter(Files::isRegularFile).findFirst().orElseThrow();
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-------");
+    }
   }
 
   @Test
