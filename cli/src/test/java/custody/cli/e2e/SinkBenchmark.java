@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 /**
  * Loads a sink of three processes a shard, with the launcher's flags, from stand-ins for the zones.
  * Takes the launcher, an empty directory, the numbers of shards, zones and jobs, and then loads. A
- * number offers so many payments a second for 20 s, "archive" archives them all, and each "drain",
+ * number offers so many payments a second for 20 s, "wide" adds a GB of big ones, "archive" archives them all, and each "drain",
  * after those, moves the jobs of one more zone to the next. "due" is a drain in which each also
  * pays its first step. "outage" and "rebuild" recover a follower beside 33,000 payments a second.
  * With "database" among them, the sink feeds PostgreSQL.
@@ -80,7 +80,8 @@ final class SinkBenchmark {
           case "drain", "due" -> drain(jobs / plan.zones(), load.equals("due"));
           case "archive" -> archive();
           case "outage", "rebuild" -> recover(load.equals("rebuild"));
-          default -> offer(Integer.parseInt(load));
+          case "wide" -> offer(DESIGN_RATE * 3 / 2, true);
+          default -> offer(Integer.parseInt(load), false);
         }
       }
     } finally {
@@ -92,7 +93,7 @@ final class SinkBenchmark {
     try (var client = operator()) {
       var recovery = CompletableFuture.runAsync(() -> replicas.recover(client.directory(), empty));
       while (!recovery.isDone()) {
-        offer(DESIGN_RATE);
+        offer(DESIGN_RATE, false);
       }
       recovery.join();
     }
@@ -141,7 +142,7 @@ final class SinkBenchmark {
         IntStream.of(0, 2, 4).mapToObj(at -> "127.0.0.1:" + (14_000 + 6 * index + at)).toList());
   }
 
-  private void offer(int perSecond) {
+  private void offer(int perSecond, boolean wide) {
     var advances = new ArrayList<CompletableFuture<Long>>();
     var firstPayments = new ArrayList<CompletableFuture<Long>>();
 
@@ -156,7 +157,7 @@ final class SinkBenchmark {
       firstPayments.add(microsOf(zones.get(tick % zones.size()).probeFirstPayment(shard)));
       for (int zone = tick % TICKS_PER_BATCH; zone < zones.size(); zone += TICKS_PER_BATCH) {
         int due = perSecond / zones.size() * TICKS_PER_BATCH / TICKS_PER_SECOND;
-        paid += zones.get(zone).pay(due);
+        paid += zones.get(zone).pay(due, wide);
       }
     }
     zones.forEach(StandInZone::awaitPayments);

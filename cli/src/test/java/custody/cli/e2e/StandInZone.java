@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static custody.api.Advanced.Result.TAKEN;
 import static custody.drill.job.SettlementJob.KIND;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.Base64;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -101,9 +103,9 @@ final class StandInZone implements AutoCloseable {
   }
 
   /** Pays the next step of so many jobs, in turn, and returns how many had room in the windows. */
-  int pay(int due) {
+  int pay(int due, boolean wide) {
     return IntStream.range(0, lanes.size())
-        .map(at -> lanes.get(at).pay((due + at) / lanes.size()))
+        .map(at -> lanes.get(at).pay((due + at) / lanes.size(), wide))
         .sum();
   }
 
@@ -155,7 +157,7 @@ final class StandInZone implements AutoCloseable {
       }
     }
 
-    int pay(int due) {
+    int pay(int due, boolean wide) {
       int sent = 0;
       while (sent < due) {
         int count = Math.min(Math.min(BATCH_PAYMENTS, windowPayments), due - sent);
@@ -164,18 +166,22 @@ final class StandInZone implements AutoCloseable {
         }
         // Room comes back in order, so that no job has two steps on their way.
         allPaid =
-            CompletableFuture.allOf(allPaid, write(count)).thenRun(() -> window.release(count));
+            CompletableFuture.allOf(allPaid, write(count, wide)).thenRun(() -> window.release(count));
         sent += count;
       }
       return sent;
     }
 
-    private CompletableFuture<?> write(int count) {
+    private CompletableFuture<?> write(int count, boolean wide) {
       var request = WriteRequest.newBuilder();
       int jobs = indexes.length;
       for (int i = 0; i < count; i++, written++) {
         int index = indexes[(int) (written % jobs * STRIDE % jobs)];
-        request.addWrites(step(job(index), 1, opening(index), written / jobs + 1, written + 1));
+        Write.Builder step = step(job(index), 1, opening(index), written / jobs + 1, written + 1);
+        if (wide) {
+          step.getEffectsBuilder(0).setReference(noise());
+        }
+        request.addWrites(step);
       }
       return write(request);
     }
@@ -244,6 +250,13 @@ final class StandInZone implements AutoCloseable {
         .setStep(step)
         .setStateHash(Hashes.sha256(next.state()))
         .addAllEffects(next.effects());
+  }
+
+  /** A KiB that does not compress. */
+  private static String noise() {
+    var bytes = new byte[768];
+    ThreadLocalRandom.current().nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
   }
 
   private HashedRecord create(int index) {
