@@ -29,10 +29,10 @@ import java.util.stream.IntStream;
 /**
  * Loads a sink of three processes a shard, with the launcher's flags, from stand-ins for the zones.
  * Takes the launcher, an empty directory, the numbers of shards, zones and jobs, and then loads. A
- * number offers so many payments a second for 20 s, "wide" adds a GB of big ones, "archive" archives them all, and each "drain",
- * after those, moves the jobs of one more zone to the next. "due" is a drain in which each also
- * pays its first step. "outage" and "rebuild" recover a follower beside 33,000 payments a second.
- * With "database" among them, the sink feeds PostgreSQL.
+ * number offers so many payments a second for 20 s, "wide" adds a GB of big ones, "archive"
+ * archives them all, and each "drain", after those, moves the jobs of one more zone to the next.
+ * "due" is a drain in which each also pays its first step. "outage" and "rebuild" recover a
+ * follower beside 33,000 payments a second. With "database" among them, the sink feeds PostgreSQL.
  */
 final class SinkBenchmark {
   private static final int SECONDS = 20;

@@ -10,15 +10,20 @@ import custody.drill.Footprint;
 import custody.drill.Node;
 import custody.drill.Observer;
 import custody.transport.Directory;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The replicas that {@link SinkBenchmark} loads. */
 final class SinkProcesses implements AutoCloseable {
@@ -108,8 +113,21 @@ final class SinkProcesses implements AutoCloseable {
     }
   }
 
-  long diskMib(Node replica) {
-    return Footprint.bytesIn(layout.data(replica).toFile()) >> 20;
+  private long diskMib(Node replica) {
+    var bytes = new HashMap<Object, Long>();
+    noteFiles(layout.data(replica).toFile(), bytes);
+    return bytes.values().stream().mapToLong(size -> size).sum() >> 20;
+  }
+
+  /** By inode, since a copy's files are linked and renamed meanwhile. */
+  private static void noteFiles(File file, Map<Object, Long> bytes) {
+    Stream.ofNullable(file.listFiles()).flatMap(Stream::of).forEach(it -> noteFiles(it, bytes));
+    try {
+      var attributes = Files.readAttributes(file.toPath(), BasicFileAttributes.class);
+      bytes.put(attributes.fileKey(), attributes.size());
+    } catch (IOException _) {
+      // It has gone.
+    }
   }
 
   List<Long> residentMib() {

@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static custody.api.Advanced.Result.TAKEN;
 import static custody.drill.job.SettlementJob.KIND;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.Base64;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -42,10 +40,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -166,7 +166,8 @@ final class StandInZone implements AutoCloseable {
         }
         // Room comes back in order, so that no job has two steps on their way.
         allPaid =
-            CompletableFuture.allOf(allPaid, write(count, wide)).thenRun(() -> window.release(count));
+            CompletableFuture.allOf(allPaid, write(count, wide))
+                .thenRun(() -> window.release(count));
         sent += count;
       }
       return sent;

@@ -3,7 +3,6 @@ package custody.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import custody.api.ListPaymentsReply;
@@ -16,6 +15,7 @@ import custody.server.Siblings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +64,8 @@ final class SharedArchiveTest {
     write(start(shared, shared), PAYMENTS);
     try (var paths = Files.walk(shared)) {
       Path file = paths.filter(Files::isRegularFile).findFirst().orElseThrow();
-      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-------");
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .isEqualTo("rw-------");
     }
   }
 
