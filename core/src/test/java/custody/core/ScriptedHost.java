@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Queue;
 
 /** A host whose clock, commits and barriers wait for the test. */
-final class ScriptedHost implements Host {
+public final class ScriptedHost implements Host {
   final List<Entry> proposed = new ArrayList<>();
   final Queue<Runnable> barriers = new ArrayDeque<>();
   long nowMs;

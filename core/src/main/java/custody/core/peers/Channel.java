@@ -89,8 +89,17 @@ public final class Channel<M extends MessageLite, A> {
     this.wire = wire;
   }
 
+  boolean isFull() {
+    return bytes >= MAX_BYTES;
+  }
+
+  /** Whether what room it has should be left to new calls. */
+  boolean isNearlyFull() {
+    return bytes >= MAX_BYTES - MAX_BYTES / 16;
+  }
+
   public boolean isOpen() {
-    return bytes < MAX_BYTES && clockMs.getAsLong() >= pausedUntilMs;
+    return !isFull() && clockMs.getAsLong() >= pausedUntilMs;
   }
 
   /** When the oldest unanswered call was sent, or the end of time if there is none. */

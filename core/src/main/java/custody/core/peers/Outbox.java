@@ -81,6 +81,11 @@ public final class Outbox<T, M extends MessageLite, A> {
       again.addAll(later);
       later.clear();
     }
+    if (channel.get().isFull()) {
+      // What piles up behind a cut must not hold up what comes after it.
+      again.addAll(fresh);
+      fresh.clear();
+    }
     while (channel.get().isOpen() && sendNext()) {
       if (host.monotonicMs() >= nowMs + TURN_MS) {
         host.askForTurn();
@@ -96,7 +101,7 @@ public final class Outbox<T, M extends MessageLite, A> {
       return true;
     }
     isAgainsTurn = sendFrom(fresh);
-    return isAgainsTurn || sendFrom(again);
+    return isAgainsTurn || (!channel.get().isNearlyFull() && sendFrom(again));
   }
 
   private boolean sendFrom(SequencedCollection<T> line) {
