@@ -51,10 +51,14 @@ Verdicts were always taken by what they say, which is why they did not suffer. W
 | New items and repeats take turns | New ones always went first |
 | Nothing is sealed while every shard is 3 s behind | The backlog then waits with its jobs running |
 
+With all five, the same run's longest stall was 3.8 s, where it had been 30.0, and its p99 was 43 s, which is the cuts' own length. The proxy dropped 30,000 packets that time, so the load was not quite the same.
+Later, what piles up behind a full channel was moved to the line of repeats, which leaves a sixteenth of the channel free. New moves had waited 2 to 3 s behind it after a cut.
+
 ## One window
 
 `Admission` told floods from bursts, `Outlet` sized a drain's window by Little's law, and neither knew the link's rate. Now each
-destination has one number: it doubles while runs are done within a round trip and 200 ms, and otherwise shrinks to what would have been.
+destination has one number: it doubles while runs are done in time, and otherwise shrinks to what would have been. "In time" was a round trip and 200 ms, until
+[that proved too little](#the-window-was-starving-the-pipeline).
 
 - We first timed a run from its sending. Most of a drain's stopped jobs were then waiting in the sender's own log, where the window
   could not see them. Timed from the Stop, the median handoff in a drain of 150,000 fell from 633 to 328 ms.
@@ -67,7 +71,7 @@ destination has one number: it doubles while runs are done within a round trip a
   was trusted like any requests and filled the log's urgent line. Sent as a drain is, behind new requests, it gave 271 ms, and cleared no later.
   The first of those runs shared its machine with another drill.
 - Over 2 Mbit/s, 20 states of 1 MiB took 151 s where the link needs 84, and none stopped for over 8.7 s. We blamed the backstop, which by its arithmetic
-  doubts every other one, and taught it the link's speed. That gave 150 s, so the guess was wrong or small. The cause has not been found.
+  doubts every other one, and taught it the link's speed. That gave 150 s, so the guess was wrong or small. [The cause](#a-narrow-link) was found later.
 - Overload is one count for each destination. A flood towards a slow zone waits longer before it is refused than it did under `Admission`.
   That has not been measured.
 
@@ -84,14 +88,52 @@ A move needs one entry in each zone. Settlements, confirmations and marks waited
 Between sites there are four messages and the sink's two replies, which is the least. Pings add about six a move at 40 zones; letting one exchange
 serve both directions would halve that, and was not built.
 
-## What is left
+## The leaders' share of a drain
 
-In a drain the sender's loop spends about 21 µs on a move, and a follower's 9. The profile is flat: applying is 37% (settling 17, sealing 15), choosing
-jobs 12%, verdicts 7%, envelopes 7%, the sink's answers 5% and advances 5%. Looking up a job's row by its id is 13%, spread over all of them. Twice batched
-etcd needs about 11 µs, so it needs the job table as columns, with transfers and confirmations stored by the run.
+**Problem.** A cold drain of 150,000 took 5.7 s on 32 cores, and we blamed the sender's loop. Figures here are single runs: on a 32-core machine that other
+work shared, so wall times vary by a fifth or more, or on a quiet one of 8.
 
-On a 32-core machine that other work shared, the drain took 5.8 s and, when that was busier, 9.5 s. A third run logged where its moves' 250 ms went: about 45
-stopping, 60 sealing, 30 signing and 110 for the verdict, so no one stage waits. On 8 cores `timeout-race` starves its leader, and the client refuses half of the moves.
+### The window was starving the pipeline
 
-The code did not shrink. What was `core.leader` had 4,773 lines and 78 numeric constants in 0.2.0. With all that this release adds it has
-6,267 and 66, and 2,954 and 41 more in `workers` and `queries`.
+With the loop down to 22 µs a job, which is 3.3 s, the drain still took 5.3. So we logged when each run entered each phase. A run took 230 to 300 ms through sites that were only
+busy: 45 stopping, 55 sealing, 22 signing and 120 for the verdict. The window aimed at 200, so it stayed near 1.5 MB, and on 8 cores at its least. The stages took turns.
+
+| Queue allowed | `drain-storm --per-minute 0` | Other moves' p99 there | Cold, 8 cores | Cold, 32 cores |
+| --- | --- | --- | --- | --- |
+| 200 ms | 5.0 s | 473 ms | 16.3 s | 5.2 s |
+| **600 ms** | 4.3 s | 462 ms, after the changes below | 14.8 s | 5.4 s |
+
+The 200 was there to keep a queue from the sink, where every move waits in one line. A backlog's advances now have their own outbox instead, so a lone move's is small and goes first.
+The window also grows by the room that a run shows, up to fourfold a round trip. Following a longer route (6c6da55a) is not what held the drain back: the window was as small with no link delay at all.
+The price is that a drained job stops for longer. With the wider window the sender's loop is 86% busy and 6% paused for the collector, the receivers' 63% and the sink's 55%, so the loop is the bound again.
+On 32 cores with no delay that left nothing to gain.
+
+### Each job's cost
+
+Microseconds of the sending leader's loop, by async-profiler. The first column is scaled from the 55% of a drain that its profile covered, on 8 cores, so only the proportions compare.
+
+| | Maps and rows | Notes on the job |
+| --- | --- | --- |
+| Choosing and stopping jobs | 6.1 | 1.0 |
+| Reviewing workers' jobs | 0.9 | Under 0.25 |
+| Packing envelopes and advances | 2.9 | 1.2 |
+| Verdicts | 2.7 | 1.8 |
+| The sink's answers | 1.3 | 0.4 |
+| Workers' states | 1.4 | 1.1 |
+| The drain's feed | 1.3 | 0.4 |
+| Applying, which changed at the same time | 10.4 | 5.7 |
+| The whole loop | 44 | 22 |
+
+- **Notes.** The zone keeps one object for each active job, and the leader hangs its move, placement, Stop and unlogged confirmation on it. Jobs that are alike are judged once a turn.
+  The sink answers by leaf, in columns, which are logged as they came.
+- **Hashing aside.** Opening a big run's verdicts and checking its states' receipts run on another thread. They were 1.2 µs of the loop. The gain in wall time is below our noise.
+- **Not built: a run as arrays, with no object for each move.** Verdicts, aborts and retries arrive by job, so each would still need a way back to its run, and what remains is mostly waiting for memory: a job is touched in eight passes, far apart.
+- **Not built: columns in the worker protocol.** Stops and their answers cost under 1 µs, which would not repay a second form of each.
+
+**The 11 µs that twice etcd needs is missed.** Of the 22, the log, TLS and the carrier take 4.5, applying 6.3 and the leader's own work about 9, in pieces of under 2.
+
+### A narrow link
+
+Over 2 Mbit/s, 20 states of 1 MiB took 150 s. The carrier alone, simulated, takes 102 to 106. A trace showed that every state was sent twice. One takes 5.5 s, and the backstop doubted it at 5.3. The bulk
+stream, having heard nothing for two seconds, was then replaced, which also erased the patience that had been learned. So our first guess had been right, and its cure was undone each time.
+Both lanes now share a stream that pings keep alive, and the first patience is doubled.

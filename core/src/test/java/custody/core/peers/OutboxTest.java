@@ -38,7 +38,10 @@ class OutboxTest {
   private static Outbox.Letter<String, Parcel, String> pack(SequencedCollection<String> line) {
     String item = line.removeFirst();
     var state = new byte[item.startsWith("big") ? Channel.MAX_BYTES / 64 : 0];
-    var call = Parcel.newBuilder().setSalt(ByteString.copyFromUtf8(item)).setState(ByteString.copyFrom(state));
+    var call =
+        Parcel.newBuilder()
+            .setSalt(ByteString.copyFromUtf8(item))
+            .setState(ByteString.copyFrom(state));
     return new Outbox.Letter<>(call.build(), List.of(item), _ -> true);
   }
 
