@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import custody.api.carrier.Datagram;
 import custody.api.carrier.Report;
 import custody.api.carrier.Shard;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -46,7 +45,7 @@ final class Receiver {
   private final TreeSet<Long> shortPieces = new TreeSet<>();
   private final Map<Long, Assembly> assemblies = new HashMap<>();
   private final Map<Long, Message> messages = new HashMap<>();
-  private final ArrayDeque<byte[]> unread = new ArrayDeque<>();
+  private final Delivery unread = new Delivery();
   private long pieces;
   private long heldWeight;
   private long takenWeight;
@@ -135,7 +134,7 @@ final class Receiver {
   }
 
   byte @Nullable [] take() {
-    byte[] message = unread.poll();
+    byte[] message = unread.take();
     if (message != null) {
       heldWeight -= Cut.weight(message.length);
       takenWeight += Cut.weight(message.length);

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The pieces that have shards to send, in lines by their message's size: the smallest go first. */
 final class Waiting {
-  private static final int[] LINE_BYTES = {8 << 10, 40 << 10, 100 << 10, 400 << 10};
+  static final int URGENT_BYTES = 8 << 10;
+
+  private static final int[] LINE_BYTES = {URGENT_BYTES, 40 << 10, 100 << 10, 400 << 10};
 
   /** What has missed its deadline goes behind what can still meet it. */
   private static final long LATE_US = 1_000_000;

@@ -9,6 +9,7 @@ import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -309,6 +310,19 @@ class CodedLinkTest {
     near.peer().flush();
     wan.run(20 * SECOND);
     assertThat(backlog.tookUs).hasSize(backlog.sent);
+  }
+
+  @Test
+  void aReaderThatIsBehindGetsSmallMessagesFirstButNotOnly() {
+    near.peer().reads = false;
+    near.sendBacklog(new Flow(), 4 << 20);
+    wan.run(2 * SECOND);
+    near.sendFor(SECOND, 500, () -> 8000);
+    wan.run(2 * SECOND);
+
+    var sizes = Stream.generate(near.peer().link::take).limit(100).map(it -> it.length).toList();
+    assertThat(sizes.getFirst().longValue()).isEqualTo(8000);
+    assertThat(sizes.stream().filter(size -> size > 8000).count()).isBetween(2L, 4L);
   }
 
   @Test
