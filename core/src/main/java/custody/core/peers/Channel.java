@@ -193,10 +193,13 @@ public final class Channel<M extends MessageLite, A> {
     } else if (nowMs - fencedMs >= 2 * GRACE_MS && isLate(oldest(), nowMs - GRACE_MS)) {
       fencedMs = nowMs;
       long arrived = oldest().id();
+      // Big calls cross one after another, so a late one says little of those behind it.
+      long queuedMs = 0;
       for (Call<A> call : calls.values()) {
-        if (call.sentMs() + crossingMs(call) >= nowMs - GRACE_MS) {
+        if (call.sentMs() + queuedMs + crossingMs(call) >= nowMs - GRACE_MS) {
           break;
         }
+        queuedMs = Math.min(queuedMs + leastCrossingMs(call), MOST_SLACK_MS / 2);
         arrived = call.id();
       }
       wire.fence(arrived + 1);
@@ -209,8 +212,12 @@ public final class Channel<M extends MessageLite, A> {
         && (call.bytes() <= SMALL_BYTES || timeMs > oldestSinceMs + crossingMs);
   }
 
+  private long leastCrossingMs(Call<A> call) {
+    return call.bytes() <= SMALL_BYTES ? 0 : call.bytes() / SLOW_BYTES_PER_MS;
+  }
+
   private long crossingMs(Call<A> call) {
-    long leastMs = call.bytes() <= SMALL_BYTES ? 0 : call.bytes() / SLOW_BYTES_PER_MS;
+    long leastMs = leastCrossingMs(call);
     return leastMs + Math.min((patience - 1) * leastMs + slackMs, MOST_SLACK_MS);
   }
 

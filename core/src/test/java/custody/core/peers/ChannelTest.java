@@ -89,6 +89,16 @@ class ChannelTest {
   }
 
   @Test
+  void norWhenTheFirstOfThemIsGivenUp() {
+    IntStream.range(0, 6).forEach(i -> send("run " + i, 200_000));
+    pass(2900);
+    channel.onAnswer(fences.getLast(), "", false);
+    pass(500);
+
+    assertThat(heard).containsExactly("run 0 lost");
+  }
+
+  @Test
   void aLinkThatHasShownItselfSlowIsNotDoubtedAgain() {
     for (int i = 0; i < 3; i++) {
       fences.clear();
