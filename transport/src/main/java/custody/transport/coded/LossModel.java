@@ -24,7 +24,7 @@ final class LossModel {
   private static final double MOST_SHARE = 0.1;
 
   /** A longer gap is an outage, which no parity would outlast. */
-  static final int LONGEST_BURST = 48;
+  private static final int LONGEST_BURST = 48;
 
   /** A new process is taken to have lost one datagram in this many. */
   private static final int GUESSED_DATAGRAMS = 50;
@@ -40,7 +40,9 @@ final class LossModel {
   }
 
   void learn(long sent, long lost, long gaps, long now) {
-    if (lost <= LONGEST_BURST * gaps) {
+    // These are a peer's word, and other links go by them too.
+    boolean isPossible = Math.abs((double) lost) <= sent && gaps >= 0 && gaps <= sent;
+    if (isPossible && lost <= LONGEST_BURST * gaps) {
       own.add(sent, lost, gaps, now);
       all.add(sent, lost, gaps, now);
     }

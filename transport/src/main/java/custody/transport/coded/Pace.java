@@ -7,7 +7,7 @@ package custody.transport.coded;
 final class Pace {
   static final double MBIT = 1 / 8.0;
 
-  /** A default socket buffer holds 10 ms of this, and it gets 1 MiB across in 45. */
+  /** It gets 1 MiB across in 45 ms. */
   private static final double FIRST_RATE = 200 * MBIT;
 
   private static final double LEAST_RATE = 0.2 * MBIT;
@@ -22,6 +22,7 @@ final class Pace {
   /** The rest of a narrow link is left to small messages, and to other people's flows. */
   private static final double SHARE = 0.92;
 
+  /** TCP keeps a queue whatever we do, so mild findings in a row leave us this much of the link. */
   private static final double LEAST_SHARE = 0.4;
 
   static final int MANY = 8;
@@ -92,8 +93,8 @@ final class Pace {
   }
 
   /** What was sent until now says nothing of the rate: the link was cut, or lost a long burst. */
-  void restart(Progress last, Progress latest, long now) {
-    losses.learn(latest.sentSince(last), latest.lostSince(last), latest.gapsSince(last), now);
+  void restart(Sample news, long now) {
+    learn(news, now);
     changedAt = now;
   }
 
@@ -103,67 +104,77 @@ final class Pace {
    * @param queueUs by how much its round trip was over the least
    * @param backlogs among how many the pace is divided now
    */
-  void onReport(Progress last, Progress latest, long queueUs, int backlogs, long now) {
+  void onReport(Sample news, long queueUs, int backlogs, long now) {
     int crowd = Math.max(1, backlogs);
-    flightBytes += 3.0 * crowd * (latest.bytes() - last.bytes());
-    // Datagrams that were sent before we knew of a crowd overflowed for that reason.
-    if (sampleStart.sent().at() < changedAt || 2 * sampleStart.sent().crowd() < crowd) {
-      startSample(latest);
-      return;
-    }
+    flightBytes += 3.0 * crowd * (news.end().bytes() - news.start().bytes());
     sampleQueueUs = Math.min(sampleQueueUs, queueUs);
-    long sent = latest.sentSince(sampleStart);
-    long lost = latest.lostSince(sampleStart);
-    long sentUs = latest.sent().at() - sampleStart.sent().at();
-    long gaps = latest.gapsSince(sampleStart);
-    double sentBytes = latest.sent().bytes() - sampleStart.sent().bytes();
-    // A trickle of small messages is not what fills a link, and must not yield to what does.
-    boolean mayBeOurs =
-        2 * (latest.sent().pacedBytes() - sampleStart.sent().pacedBytes()) > sentBytes;
-    boolean hasQueue = sampleQueueUs > QUEUE_US / 2;
-    if (lost > 0 && gaps <= 2 && backlogs == 0 && !mayBeOurs && !hasQueue) {
-      // Nothing is filling the link, so this is its usual loss, and the next message needs to know.
-      losses.learn(sent, lost, gaps, now);
-      startSample(latest);
-      return;
+    // Datagrams that were sent before we knew of a crowd overflowed for that reason.
+    boolean isStale = sampleStart.sent().at() < changedAt || 2 * sampleStart.sent().crowd() < crowd;
+    if (isStale || judge(new Sample(sampleStart, news.end()), queueUs, backlogs, now)) {
+      sampleStart = news.end();
+      sampleQueueUs = Long.MAX_VALUE;
     }
-    double usualLoss = losses.share();
-    boolean wasFull = sentBytes > 0.7 * sentUs * rate / crowd;
-    boolean isLossy = lost > ((wasFull && hasQueue ? 0.02 : 0.08) + 1.5 * usualLoss) * sent;
+  }
+
+  /** Returns false if it is too soon to tell. */
+  private boolean judge(Sample sample, long queueUs, int backlogs, long now) {
+    int crowd = Math.max(1, backlogs);
+    boolean hasQueue = sampleQueueUs > QUEUE_US / 2;
+    // A trickle of small messages is not what fills a link, and must not yield to what does.
+    boolean mayBeOurs = sample.isMostlyPaced();
+    if (sample.lost() > 0 && sample.gaps() <= 2 && backlogs == 0 && !mayBeOurs && !hasQueue) {
+      // Nothing is filling the link, so this is its usual loss, and the next message needs to know.
+      learn(sample, now);
+      return true;
+    }
+    boolean wasFull = sample.usedMostOf(rate / crowd);
+    double usuallyLost = losses.share() * sample.sent();
+    boolean isLossy =
+        sample.lost() > (wasFull && hasQueue ? 0.02 : 0.08) * sample.sent() + 1.5 * usuallyLost;
     // An overflow makes many gaps, with little between them. A burst or a stall makes one.
-    boolean overflowed = isLossy && gaps >= 8 + 2 * usualLoss * sent;
-    boolean lostARun = isLossy && lost >= 64;
-    boolean isShort = sentUs < SAMPLE_US || sent < (crowd < MANY ? SAMPLE_DATAGRAMS : MANY);
+    boolean overflowed = isLossy && sample.gaps() >= 8 + 2 * usuallyLost;
+    boolean lostARun = isLossy && sample.lost() >= 64;
+    boolean isShort =
+        sample.sentUs() < SAMPLE_US || sample.sent() < (crowd < MANY ? SAMPLE_DATAGRAMS : MANY);
     // A queue that stands is not left to grow while its losses are counted.
     if (!overflowed && !lostARun && (isShort || (isLossy && sampleQueueUs <= QUEUE_US))) {
-      return;
+      return false;
     }
-    double stretch = (latest.arrivedAt() - sampleStart.arrivedAt()) / (sentUs + 1.0);
-    double arrived = (latest.bytes() - sampleStart.bytes()) / sentBytes / (1 - usualLoss);
-    // A stall delays some reports, and a queue all of them. One that outlasts our cuts is not ours.
-    queuedUs = wasFull && sampleQueueUs > QUEUE_US ? queuedUs + sentUs : 0;
-    boolean stands = queuedUs > 2 * SAMPLE_US && stretch > (warnings < 3 ? 0.95 : 1.1);
-    boolean grows = wasFull && queueUs > QUEUE_US / 2 && stretch > 1.15;
-    boolean queued = crowd < MANY ? stands : grows || (queuedUs > 0 && warnings < 3);
-    if (mayBeOurs && (overflowed || queued || (lostARun && sent - lost < 4 * gaps))) {
-      double carried = rate * Math.min(1, arrived) / Math.max(1, stretch);
-      // TCP keeps a queue whatever we do, so mild findings in a row take only part of the link.
-      double recalled = crowd > 1 ? 0 : arrived < 0.7 ? 0.5 : overflowed ? 0.9 : 1;
-      widestRate = Math.max(recalled * widestRate, carried);
-      slowDown(carried, crowd, now);
+    queuedUs = wasFull && sampleQueueUs > QUEUE_US ? queuedUs + sample.sentUs() : 0;
+    boolean trickled = lostARun && sample.arrived() < 4 * sample.gaps();
+    if (mayBeOurs && (overflowed || trickled || (wasFull && isOurQueue(sample, queueUs, crowd)))) {
+      slowDown(sample, overflowed, crowd, now);
     } else if (!isLossy) {
       // Parity for what an overflow loses would only add to it.
       if (!hasQueue || !(wasFull || backlogs > 0)) {
-        losses.learn(sent, lost, gaps, now);
+        learn(sample, now);
       }
       // Only a backlog is worth a rate at which a socket's buffer holds less than it does at first.
-      boolean mayRise = !hasQueue && stretch < 1.08 && (backlogs > 0 || rate < FIRST_RATE);
+      boolean mayRise = !hasQueue && sample.stretch() < 1.08 && (backlogs > 0 || rate < FIRST_RATE);
       onClear(wasFull, mayRise, crowd, now);
     }
-    startSample(latest);
+    return true;
   }
 
-  private void slowDown(double carried, int crowd, long now) {
+  /**
+   * A stall delays some reports, and a queue all of them. One that outlasts our cuts is not ours.
+   */
+  private boolean isOurQueue(Sample sample, long queueUs, int crowd) {
+    if (crowd < MANY) {
+      return queuedUs > 2 * SAMPLE_US && sample.stretch() > (warnings < 3 ? 0.95 : 1.1);
+    }
+    return (queueUs > QUEUE_US / 2 && sample.stretch() > 1.15) || (queuedUs > 0 && warnings < 3);
+  }
+
+  private void learn(Sample sample, long now) {
+    losses.learn(sample.sent(), sample.lost(), sample.gaps(), now);
+  }
+
+  private void slowDown(Sample sample, boolean overflowed, int crowd, long now) {
+    double arrived = sample.arrivedShareOfBytes() / (1 - losses.share());
+    double carried = rate * Math.min(1, arrived) / Math.max(1, sample.stretch());
+    double recalled = crowd > 1 ? 0 : arrived < 0.7 ? 0.5 : overflowed ? 0.9 : 1;
+    widestRate = Math.max(recalled * widestRate, carried);
     // A stall passes, but a narrow link gives the same finding again. Each probe of it costs its
     // other users, so the finding is then trusted for longer.
     boolean isSame = Math.abs(carried - measuredRate) < 0.2 * measuredRate;
@@ -199,10 +210,5 @@ final class Pace {
     rate = Math.clamp(wanted, LEAST_RATE, MOST_RATE);
     changedAt = now;
     queuedUs = 0;
-  }
-
-  private void startSample(Progress start) {
-    sampleStart = start;
-    sampleQueueUs = Long.MAX_VALUE;
   }
 }

@@ -97,11 +97,12 @@ final class Path {
     long tripUs = Math.max(0, now - covered.at() - report.getHeldUs());
     leastTripUs.add(tripUs, now);
     long queueUs = tripUs - leastTripUs();
+    var news = new Sample(reported, latest);
     if (wasCut) {
-      pace.restart(reported, latest, now);
+      pace.restart(news, now);
     } else {
-      counted.add(latest.sentSince(reported), latest.lostSince(reported), 0, now);
-      pace.onReport(reported, latest, queueUs, backlogs(), now);
+      counted.add(news.sent(), news.lost(), 0, now);
+      pace.onReport(news, queueUs, backlogs(), now);
     }
     if (report.getPeakIntake() > 0 && 2 * covered.crowd() < backlogsThere) {
       pace.onJoining(report.getPeakIntake() / 1000.0, now);

@@ -12,16 +12,4 @@ record Progress(Sent sent, long arrivedAt, long datagrams, long bytes, long gaps
   record Sent(long sequence, long at, long bytes, long pacedBytes, int crowd) {}
 
   static final Progress NONE = new Progress(new Sent(0, 0, 0, 0, 1), 0, 0, 0, 0);
-
-  long sentSince(Progress earlier) {
-    return sent.sequence - earlier.sent.sequence;
-  }
-
-  long lostSince(Progress earlier) {
-    return sentSince(earlier) - (datagrams - earlier.datagrams);
-  }
-
-  long gapsSince(Progress earlier) {
-    return gaps - earlier.gaps;
-  }
 }

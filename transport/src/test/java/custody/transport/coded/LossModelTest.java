@@ -6,6 +6,20 @@ import org.junit.jupiter.api.Test;
 
 class LossModelTest {
   @Test
+  void aPeerThatReportsTheImpossibleMisleadsNoOtherLink() {
+    var all = new LossModel.History();
+    var honest = new LossModel(all);
+    honest.learn(1000, 30, 30, 0);
+    double share = honest.share();
+
+    var lying = new LossModel(all);
+    lying.learn(10, Long.MIN_VALUE, 0, 0);
+    lying.learn(10, -5, Long.MIN_VALUE, 0);
+    lying.learn(10, 1 << 30, 1 << 30, 0);
+    assertThat(honest.share()).isEqualTo(share);
+  }
+
+  @Test
   void oneStallIsSoonForgottenAndBurstsThatRecurAreNot() {
     var all = new LossModel.History();
     for (int link = 0; link < 40; link++) {
