@@ -94,8 +94,8 @@ The promise is that an erased state leaves every file in five minutes. Reading t
 | Where | For how long | Now |
 | --- | --- | --- |
 | The log, pinned for a member that is copying | An hour with no progress, and for ever with a little | A pin raises the disk budget, and no longer the age |
-| The source's hard links | The whole copy | A zone's copy ends after 90 s, and goes on by difference from newer files. A purge is at most 180 s old |
-| The adopted rows | Until the next purge | Adopting them starts one |
+| The source's hard links | The whole copy | A zone's copy ends after 75 s, and goes on by difference from newer files. A purge is at most 210 s old |
+| The adopted rows | Until the next purge | It falls due when the source's does. Purging at once was tried: it rewrote the tables, so the next copy was whole again |
 | `damaged/` | For ever | Erased once the replica has caught up and knows a leader. A report, the vote and RocksDB's log stay |
 | A removed replica | For ever | Erased as it exits |
 

@@ -8,6 +8,7 @@ import custody.replication.rows.WriteBehind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -125,12 +126,12 @@ final class Applier<E> {
   }
 
   /** Replaces the rows with a copy that holds the entries up to the index, if that is news. */
-  CompletableFuture<Boolean> adopt(Path copy, long index) {
+  CompletableFuture<Boolean> adopt(Path copy, long index, Instant purged) {
     var done = new CompletableFuture<Boolean>();
     then(() -> {
       boolean news = index > appliedIndex && leadingTerm == 0;
       if (news) {
-        replaceRows(copy);
+        replaceRows(copy, purged);
       }
       done.complete(news);
     });
@@ -146,10 +147,10 @@ final class Applier<E> {
     }
   }
 
-  private void replaceRows(Path copy) {
+  private void replaceRows(Path copy, Instant purged) {
     try {
       database.flush().run();
-      rows.adopt(copy);
+      rows.adopt(copy, purged);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot install a copy of the rows", e);
     }

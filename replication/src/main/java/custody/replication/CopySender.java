@@ -62,9 +62,11 @@ final class CopySender {
 
   private void send(Set<ByteString> held, ServerCallStreamObserver<FilePart> out, Semaphore ready)
       throws IOException {
+    Duration sincePurge = rows.sincePurge();
     Path checkpoint = rows.checkpoint();
     try {
-      Listing listing = Listings.of(checkpoint);
+      Listing listing =
+          Listings.of(checkpoint).toBuilder().setSincePurgeMs(sincePurge.toMillis()).build();
       out.onNext(FilePart.newBuilder().setListing(listing).build());
       var age = Stopwatch.createStarted();
       for (RowFile file : listing.getFilesList()) {

@@ -20,7 +20,7 @@ record Retention(long logBytes, Duration logAge, Duration purgeAge) {
 
   /** How long a copy's links may keep files, which a purge would have replaced, on the disk. */
   Duration copyAge() {
-    return purgeAge.dividedBy(5).multipliedBy(3);
+    return purgeAge.dividedBy(2);
   }
 
   /** Even where nothing is secret, rows that are deleted to make room must give it back. */

@@ -22,6 +22,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -151,11 +152,16 @@ final class RowCopier {
     ManagedChannel channel = peers.dial(source.getNumber(), source.getAddress());
     Path copy = rows.scratchName();
     try {
-      incoming.assemble(receive(channel, source), copy);
+      Instant began = Instant.now();
+      Listing listing = receive(channel, source);
+      incoming.assemble(listing, copy);
       Snapshot snapshot = rows.verify(copy);
       var _ =
           applier
-              .adopt(copy, snapshot.getPosition().getIndex())
+              .adopt(
+                  copy,
+                  snapshot.getPosition().getIndex(),
+                  began.minusMillis(listing.getSincePurgeMs()))
               .thenAccept(adopted -> inBackground(() -> conclude(copy, snapshot, adopted)));
     } catch (Broken | CorruptionException e) {
       LOG.warn("will try again to copy replica {}'s rows: {}", source.getNumber(), e.getMessage());

@@ -132,10 +132,10 @@ public final class RowStore implements AutoCloseable {
   }
 
   /** Replaces the rows with a verified copy. A crash leaves one or the other. */
-  public synchronized void adopt(Path copy) throws IOException {
+  public synchronized void adopt(Path copy, Instant copyPurged) throws IOException {
     if (!closed) {
-      // The copy may hold values that were erased long ago, so a purge is due.
-      Files.setLastModifiedTime(purged, FileTime.from(Instant.EPOCH));
+      // Its purge falls due when the source's does. A sooner one would spoil the next difference.
+      Files.setLastModifiedTime(purged, FileTime.from(copyPurged));
       Durable.rename(copy, next);
       rocks.close();
       rocks = open();
