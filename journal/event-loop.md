@@ -84,8 +84,8 @@ talking. A key in a token or with a rate limit is still asked about the newest r
 their own to those zones. At 40 zones that would be 6,200 more connections, each with a keep-alive every 10 s.
 
 **Compiling at the start.** At these rates a move's code stays interpreted or profiled for minutes, and a production replica sees fewer
-moves still. The start-up cache now records which methods were hot while 80 lone moves were made, and a server compiles those as it
-starts. The cache grew from 76 to 92 MB. These runs have both compilers. The cold load is the first 600 moves of 3 zones, with no delay.
+moves still. The start-up cache now records which methods were hot while 80 lone moves were made, and a server compiles those
+sooner ([not at its start](cpu.md#compilers), as we first thought). The cache grew from 76 to 92 MB. These runs have both compilers. The cold load is the first 600 moves of 3 zones, with no delay.
 
 | Flags | Cold: p50, p99, CPU (ms) | Delayed, one run |
 | --- | --- | --- |
@@ -101,7 +101,7 @@ seconds of traffic. None of this was measured on separate machines. Local cluste
 
 | Option | Result |
 | --- | --- |
-| Syncing before sending when syncs are quick, so that the entry and the news of the sync are one message ("Send an entry after its sync, when that is quick") | Half the messages, and no gain: 28, 84, 62 against 25, 83, 61. Taken out |
+| Syncing before sending when syncs are quick, so that the entry and the news of the sync are one message ("Send an entry after its sync, when that is quick") | Half the messages, and no gain: 28, 84, 62 against 25, 83, 61. Taken out, and [later restored](cpu.md#what-changed) |
 | Every sync on the loop | With both compilers, a delayed p50 of 46 against 49, and the same p99. A slow disk would then hold up every message |
 | Giving gRPC's calls to the handshake threads until they are looked up | A request's first bytes could arrive before its meter began. One executor now tells the two kinds of task apart |
 

@@ -58,7 +58,7 @@ final class WarmUp {
     System.exit(Main.run("--help"));
   }
 
-  /** Often enough that the cache lists a move's methods, which a server then compiles at once. */
+  /** Often enough that the cache lists a move's methods, which a server then compiles sooner. */
   private static void moveJobs(ClusterLayout layout) {
     try (var client =
         CustodyClient.open(

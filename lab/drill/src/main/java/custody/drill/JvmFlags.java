@@ -17,8 +17,7 @@ final class JvmFlags {
   private static final long MOST_JOBS_IN_FLOOR_HEAP = 200_000;
 
   private static final int CORES_FOR_SOME_INLINING = 5;
-  private static final int CORES_FOR_FULL_INLINING = 7;
-  private static final int CORES_FOR_COMPILING_AT_START = 8;
+  private static final int CORES_FOR_TRAINED_COMPILING = 8;
   private static final int ZONES_FOR_EARLY_COMPILING = 8;
 
   private JvmFlags() {}
@@ -57,7 +56,7 @@ final class JvmFlags {
               "-XX:MaxInlineLevel=4",
               "-XX:InlineSmallCode=400",
               "-XX:LoopOptsCount=5"));
-    } else if (processors < CORES_FOR_FULL_INLINING) {
+    } else {
       // A burst of a few seconds is over before fully inlined code has been compiled.
       flags.addAll(
           List.of("-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=7", "-XX:InlineSmallCode=1000"));
@@ -71,7 +70,7 @@ final class JvmFlags {
         // Its code would take long to earn compiling. This doubles the compiler's cost at a start.
         flags.add("-XX:CompileThresholdScaling=0.1");
       }
-    } else if (cores >= CORES_FOR_COMPILING_AT_START) {
+    } else if (cores >= CORES_FOR_TRAINED_COMPILING) {
       flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:+AOTReplayTraining"));
     }
     if (node.isReplica()) {
