@@ -66,7 +66,7 @@ between runs. The decoder thread's work hardly changed, so its time is given as 
 | 3. Reused buffers, shorter rows for caught moves, and full pages written at once | 5.6 | 1.4 | 6.7 | 1.6 | 3.5 |
 
 A receiver's follower spent 8.6, 7.2, 7.4 and 7.2 on applying. A move now makes one put and one delete at the sender, and one look-up and
-one put at the receiver, where it made eight to thirteen operations. The larger gain from step 1 was the leader's, which keeps jobs in
+one put at the receiver, where it made seven operations, or more if a batch caught it. The larger gain from step 1 was the leader's, which keeps jobs in
 place of their ids ([runs.md](runs.md)).
 
 | Question | Options | Choice and reason |
@@ -80,10 +80,11 @@ place of their ids ([runs.md](runs.md)).
 
 **Wrong guesses.**
 
-- We expected step 1 to remove most of the cost. But applying, on all six replicas, had been only 50 of a move's 465 µs, and the compilers 134. Without
-  on-stack replacement the optimising compiler fell from 120 to 78 µs, since it compiled every loop over a run two to four times.
+- We expected step 1 to remove most of the cost. But applying, on all six replicas, had been only 50 of a move's 465 µs, and the compilers 134.
+- The optimising compiler compiles each loop over a run two to four times, so we tried `-XX:-UseOnStackReplacement`. It cut that compiler from 120 to 78 µs, but the drain took
+  as long. On 32 cores, to the end of settling, full inlining gave 4.9 to 6.4 s with replacement and 4.4 to 6.2 without, in four runs each. Halfway inlining gave 4.6 and 4.8 with it, and 4.9 and 5.0 without. So it stays on.
 - Step 1 made collecting dearer. A departed job was already old, and so kept its new head and stay alive until they were old too. Step 2 changes it without pointing it at anything new.
-- Hand-written encoding through `CodedOutputStream`, in step 2, was little quicker than the builders: it copies each string, and needed three buffers a row. Step 3 has its own 100 lines.
+- Hand-written encoding through `CodedOutputStream`, in step 2, was little quicker than the builders: it copies each string, and needed three buffers a row. Step 3 writes the bytes itself, and a test compares them with the builders'.
 
 **What is left.** Applying is flat: a fifth is finding the job, a fifth its row, and a fifth hashing and appending. RocksDB's 6.7 follows
 bytes, of which history is half, so files beside it would save the memtable and one compaction: about 3 µs a replica, for a second kind of
@@ -121,6 +122,8 @@ The tables of active jobs and transfers are purged too, since they hold salts. T
 kept, and a minute until the next round. On real processes, with one replica stopped, a state that was only in the rows left the others'
 files 33 s after its move. The price is that a zone's replica needs a copy after 150 s away, and that a zone with
 gigabytes of states rewrites them that often while jobs leave. A stopped replica's disk keeps what it had. For copies and damaged data, see [catching-up.md](catching-up.md#erasure-outranks-a-copy).
+
+With states in pages, we moved one of two jobs that shared a page. Its state had left every file of the three replicas after 90 s, and the other's was still there.
 
 ## Big states in pieces
 
