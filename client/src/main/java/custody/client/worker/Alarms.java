@@ -30,6 +30,10 @@ final class Alarms {
 
   void set(Run run, long nowMs, long waitMs) {
     long slotMs = waitMs >= 100 * WIDE_SLOT_MS ? WIDE_SLOT_MS : SLOT_MS;
+    if (run.arriving && waitMs < SLOT_MS) {
+      // Its move has delayed it already.
+      slotMs = 1;
+    }
     Slot slot = slots.computeIfAbsent(Math.ceilDiv(nowMs + waitMs, slotMs) * slotMs, Slot::new);
     run.alarm = slot;
     run.alarmIndex = slot.runs.size();

@@ -56,7 +56,7 @@ final class Run {
   /** Whether a replay shows the sink every step, and not only the last. */
   boolean comparesEachStep;
 
-  /** Whether it was due at its Start, or had steps to replay, and has yet to pay. */
+  /** Whether it was due or nearly so at its Start, or had steps to replay, and has yet to pay. */
   boolean arriving = true;
 
   boolean hasPaid;

@@ -395,7 +395,7 @@ public final class WorkerCore {
     }
     announce(run);
     if (waitMs > 0) {
-      run.arriving = false;
+      run.arriving &= waitMs < Alarms.SLOT_MS;
       endTrial(run);
       sleep(run, waitMs, nowMs);
     } else {

@@ -9,11 +9,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class AlarmsTest {
   @ParameterizedTest
-  @CsvSource({"1, 50", "24751, 24800", "25001, 25250", "60000, 60000"})
-  void aRunWakesNeverEarlyAndOnlyALongSleepMuchLate(long dueMs, long wakesMs) {
+  @CsvSource({"false, 1, 50", "false, 24751, 24800", "false, 25001, 25250", "false, 60000, 60000", "true, 1, 1", "true, 51, 100"})
+  void aRunWakesNeverEarlyAndOnlyALongSleepMuchLate(boolean arriving, long dueMs, long wakesMs) {
     var alarms = new Alarms();
     var run = new Run(Start.getDefaultInstance(), "kind", 0);
+    run.arriving = arriving;
     var cancelled = new Run(Start.getDefaultInstance(), "kind", 0);
+    cancelled.arriving = arriving;
     alarms.set(cancelled, 0, dueMs);
     alarms.set(run, 0, dueMs);
     alarms.cancel(cancelled);
