@@ -77,6 +77,9 @@ a cap, so that an outage would not pass for the job's pace. That paid early when
 logs its guess, so the rule can change. The delay after that counts from a fresh reading, so the hours of an upgrade
 cause no burst of steps.
 
+A state is past the last step only if a checkpoint, taken every 100 steps, or a Seal was the last thing that 0.2.0 did. The state before it is gone, so that step cannot be run again. Looking at more gaps than eight
+would cover rarer long delays, but make more jobs late by an old outage, and it is still a guess.
+
 ## Cost
 
 `SinkBenchmark`, with 100,000 jobs and 33,000 payments a second, once each, on a 32-core machine at a load of about 100.

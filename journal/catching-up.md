@@ -75,6 +75,20 @@ A saturated sink paid 132,000 to 138,000 a second either way. Its first payments
 
 RocksDB's `SstFileManager` can put off compactions that do not fit. We did not try it: level 0 would grow until writes stall in silence, and erased states would stay.
 
+## A sink's replica, beside its payments
+
+`SinkBenchmark`'s loads `outage` and `rebuild`, once each, with three replicas and the load on one 8-core virtual machine. Payments kept their 33,000 a second in every 20 s, and an advance's p99 was at most 47 ms.
+
+| The follower | Jobs | Ledger before | Voting after its start | Fetched, MiB | Its most disk, against the other follower's, MiB |
+| --- | --- | --- | --- | --- | --- |
+| Away for two minutes | 500,000 | About 0.4 GB | 10.8 s | 521 | 914, 1,181 |
+| The same | 500,000 | 4.7 GB | 8.1 s | 529 | 5,279, 5,698 |
+| The same | 2 million | About 0.6 GB | 11.5 s | 533 | 1,065, 1,164 |
+| Empty | 500,000 | 5.4 GB | 21.9 s | 5,227 | Not known: a file that was renamed or linked counted twice |
+| The same, counting each file once | 500,000 | 1.6 GB | 9.3 s | 1,567 | 1,560, 1,671 |
+
+The one that was away is fed from the log, so it fetches what it missed whatever the ledger's size. The others pay for that: they keep those 520 MiB of log meanwhile, which is a tenth only of a ledger of 5 GB.
+
 ## Scrubbing
 
 One table at a time, at 31 MB/s, each once a day. A table's time of modification says when it was last checked, so there is no cursor to store, and a
@@ -85,7 +99,7 @@ replica that restarts often still reaches every table. Only that table is linked
 - The first copy from a source is whole, whatever the replica already has.
 - Damage to one table still condemns the whole replica, since no other replica has that file.
 - Only the leader pins. After an election during a copy, the new leader has a quarter of its free disk, or 150 s in a zone.
-- Copies are not paced, and were not measured beside payments or at gigabytes.
+- Copies are not paced.
 
 ## Erasure outranks a copy
 

@@ -41,3 +41,17 @@ which is most of what is left above the two trips. A first try, with 6,000 payme
 
 Two later runs of the early start were on QUIC, after moves had been rebuilt around runs. The first gave a first payment of 197 / 311 ms, with a handoff overhead of 200 ms at p99. Its
 cause was not traced, though the host had taken 8% of that machine's busy time since it started. The second, in which the host took 0.5%, gave 116 / 134 ms for 89 jobs, and a blackout of 63 / 73 ms.
+
+## At peak
+
+The same 8 cores then ran three zones with 100 ms round trips, and 10,000 jobs that paid every 2 s. Times are above the 100 ms of the two trips.
+
+| Moves a minute | First payment p50 / p99 | Jobs that were due | Handoff's overhead p50 / p99 |
+| --- | --- | --- | --- |
+| 30,000 | 27 / 130 | 163 | 25 / 99 |
+| 30,000, waking arrivals on time | 57 / 140 | 219 | 42 / 126 |
+| 12,000, the same | 44 / 139 | 70 | 28 / 107 |
+
+**The floor of 100 ms is missed there,** mostly by what delays the handoff itself. That was not traced, and a lower rate did not cure it. Five zones saturated the machine.
+
+By reading, a job that arrived a few milliseconds before it was due slept until the worker's next 50 ms slot, and then queued with periodic payments. It now wakes on time. These runs are too noisy to show that gain.

@@ -25,6 +25,7 @@ that count in Raft before it answered. A copy "afterwards" had been turned down,
 - **Two leaders.** Both write only committed payments, so the only harm is a double insert. The cursor moves by compare-and-set, first in the transaction.
 - **A paused leader that holds that row.** `idle_in_transaction_session_timeout` covers only a session between statements, so a new connection also ends earlier ones, once the database's mark has shown that it is this sink's.
 - **Standbys.** The session commits with `synchronous_commit = local`. Waiting would buy nothing, and with the standby down would let through one transaction each timeout.
+- **A pooler** may give the session to another program, so each setting lasts one transaction. None was tried.
 - **A database that is ahead** means that the sink was restored. Its [mark](marks.md) halts the sink, which leaves the rows as evidence.
 - **A wrong password at start** used to stop the replica. Now it would stop payments for the sake of a copy, so it is only reported.
 - **Text.** `text` cannot hold NUL, so one such payment would block the feed for ever. The sink refuses it.
@@ -42,6 +43,8 @@ A statement carries up to 1 MiB of payments as arrays, over one connection. `Fee
 | 2,000,000 | 4,000,000 | 60,000 |
 
 The target is 33,000. `COPY` was not tried. The index on (job, step) takes inserts all over, so expect less once it outgrows memory.
+
+Under `SinkBenchmark`'s load `database`, with 500,000 jobs and everything on 8 cores, the feed kept up with 33,000 a second for 80 s. At three looks the database lacked 0, 0 and 412 payments.
 
 ## Taking over a 0.2.0 database
 

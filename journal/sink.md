@@ -27,7 +27,7 @@ sequence, and keep the sink's jobs in memory".
 **Jobs are cached whole.** Each pays once a minute, in turn, which is the worst case for a cache that holds
 only some. A `HashMap` of messages was the obvious choice and was not built: it would be over ten million
 long-lived objects, with one row in 60 replaced every second, and a full collection would outlast the 400 ms
-election timeout. `RowCache` keeps the encoded rows in a few large arrays and rewrites them in place. It fills as jobs
+election timeout. A cache kept the encoded rows in a few large arrays and rewrote them in place, [until later](#jobs-as-objects). It fills as jobs
 are read, so a start takes no longer, and followers are warm because they apply every entry. A replica that
 has just started pays the old price for a minute.
 
@@ -172,6 +172,66 @@ A whole `drain` scenario there did not change: 24.1 and 25.2 s, at 1.21 and 1.20
 - With the launcher's flags the same drain took 6.0 s, twice, and 45% of its CPU was the optimizing compiler. The figures above have the drill's shallow inlining
   and huge pages. The launcher was not changed, since the two were not told apart, or tried on separate machines.
 
-**Left.** Replies still have one result for each job, since zones log them as they are. A payment still rewrites its job's row, which is most of its 5 µs
-in RocksDB. Holding that row back gains nothing, because a job pays once a minute and a batch lasts a second. It would take each job's step, sequence and due time in pages by job number,
-swept out in turn and redone from the payments at a start. That keeps every job ever made in memory, and makes a start grow with them, for about 4% of a federation's CPU.
+## Jobs as objects
+
+**Problem.** A drain allows each replica about 10 µs a move, and at 40 zones the sink's payments take a fifth of the CPU that a move may cost. Each record and payment still parsed its job's row and built it again.
+
+Figures are from an 8-core AMD EPYC virtual machine whose speed drifts by a quarter, so work that did not change is given beside them.
+
+| A follower in `custody scenario drain`, µs a move, by async-profiler | Applying advances | Decoding, unchanged | Sorting, flushing and compacting rows |
+| --- | --- | --- | --- |
+| Rows cached as bytes | 5.7 | 3.1 | 5.4 |
+| **One object for each job, changed in place** | 2.9 | 2.3 | 3.1 |
+
+So about a third of the loop's work went. The objection to objects, above, was to ten million of them and to their churn. A job is now two objects that are never replaced, with names that are shared, in buckets that are made once.
+Young collections with 2 million jobs take 2 to 7 ms. A zone also asks to be answered by leaf, in three columns, which it logs as they are. That was not measured alone.
+
+`SinkBenchmark ./custody DIR 1 4 600000 drain drain due due` drains 150,000 four times. In `due`, each job also pays as it arrives. The figures are seconds, and µs of CPU a move for each replica, leader included.
+
+| | Cold | Warm | All due, first | All due, second |
+| --- | --- | --- | --- | --- |
+| The compiler's defaults | 2.31, 31.5 | 1.69, 22.5 | 2.76, 34.0 | 2.13, 23.4 |
+| With huge pages | 2.43, 32.1 | 1.70, 23.0 | 2.83, 34.6 | 2.14, 24.2 |
+| And shallow inlining | 1.85, 18.7 | 2.03, 22.3 | 2.77, 28.2 | 2.50, 25.9 |
+| The launcher an hour later, with the faster carrier and the heap below | 1.45, 19.8 | 1.02, 13.3 | 2.12, 27.8 | 1.50, 17.8 |
+
+So the launcher's slow cold drain came from inlining, not from pages. **The aim of 10 µs is missed.** With every job due, a follower took 18 and the leader 36, of which its UDP thread had 9.
+
+### A payment's row
+
+At 2 million jobs, compactions were the largest cost of a payment: 6.8 µs of a follower's 18. Every job's row changes once a minute, so each round of compaction rewrote the whole table. A throwaway harness paid 6 million steps into real rows, with the four layouts side by side.
+
+| For each payment | Compacting | Bytes written |
+| --- | --- | --- |
+| It rewrites its job's row | 5.0 µs | 1,095 |
+| The same, with files cut between tables | 5.1 | 1,076 |
+| **It rewrites a row of 30 bytes, in a table of its own** | 4.0 | 678 |
+| The same, with files cut between tables | 3.5 | 643 |
+
+We expected the small rows to save 5 µs, and they saved 1: a compaction pays for each key, more than for its bytes. They stayed for the disk's sake. Cutting files was not worth another option.
+A job that is not in memory now takes two reads, so after a start a replica reads its jobs in order, a thousand with each entry.
+
+In `SinkBenchmark` at 33,000 a second, a payment went from 28 to 33 µs on each replica to 21 to 26, but unchanged work was a quarter cheaper in the second run too. About half of it is the cost of entries and packets.
+
+### Weighed and not built
+
+| Option | Measured or computed |
+| --- | --- |
+| Parse records by hand | Protobuf takes 0.36 µs a record, so at most 2 µs a move in all processes together |
+| Touch a request's jobs in a tight loop first, so that cache misses overlap | 1.1 µs a look-up became 0.6, among 2 million. That is 4% of a payment, for code that exists only to defeat the compiler |
+| Write jobs' rows seldom, and redo them from the payments at a start | It saves most of the compacting, but a start would replay minutes of payments |
+| Let an Admit wait for the next entry | A lone move costs a follower 0.26 ms, of which signatures are 0.06. It could save 0.5 ms of a move's 22, and would delay first payments |
+
+## Memory that kept rising
+
+In a [soak](separate-machines.md#a-soak) the sink grew by 20 MiB a minute. We suspected RocksDB's filters and glibc's arenas. A run with native memory tracking, which also read the heap's own resident pages, cleared both:
+over 13 minutes at 15,000 payments a second, all that is not heap stayed between 177 and 226 MiB, while the heap's pages rose from 762 to 940. The heap began at a tenth of the machine, and the collector does not look at old garbage until about half of it is full.
+Each replica also made a second, unused cache, for a migration that it did not need: 85 MiB.
+
+| Heap | Result |
+| --- | --- |
+| A zone's ratios, with 256 MiB young | The ratios leave no room for the young generation: five pauses a second, and marking without end |
+| Half to 60% free after marking | Level, but a burst or a catch-up left a follower at 1.7 to 2.2 GiB |
+| **The same, and no growth for frequent pauses** | With 500,000 jobs, a follower stayed between 547 and 614 MiB for six minutes, floods included |
+
+A leader that is flooded still holds what its callers have sent, 1.9 GiB in that run, and gives it back only when it next marks.

@@ -9,7 +9,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class AlarmsTest {
   @ParameterizedTest
-  @CsvSource({"false, 1, 50", "false, 24751, 24800", "false, 25001, 25250", "false, 60000, 60000", "true, 1, 1", "true, 51, 100"})
+  @CsvSource({
+    "false, 1, 50",
+    "false, 24751, 24800",
+    "false, 25001, 25250",
+    "false, 60000, 60000",
+    "true, 1, 1",
+    "true, 51, 100"
+  })
   void aRunWakesNeverEarlyAndOnlyALongSleepMuchLate(boolean arriving, long dueMs, long wakesMs) {
     var alarms = new Alarms();
     var run = new Run(Start.getDefaultInstance(), "kind", 0);

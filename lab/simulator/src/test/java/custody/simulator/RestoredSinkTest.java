@@ -20,12 +20,7 @@ final class RestoredSinkTest extends Script {
 
   @Test
   void aZonesLogHaltsItBeforeANewWorkerPaysOldStepsAgain() {
-    network.cut("z2", SINK);
-    network.cut("z3", SINK);
-    SimulatedSite.Backup old = sink.backUp();
-    awaitPayment(JOB);
-    z1.workers().getFirst().pause();
-    seconds(2);
+    SimulatedSite.Backup old = backUpAndPayWithOnlyZ1Hearing();
     SimulatedSite.Backup whole = sink.backUp();
     z1.workers().getFirst().kill();
     z1.depose().loop().kill();
@@ -43,12 +38,7 @@ final class RestoredSinkTest extends Script {
 
   @Test
   void aNewWorkerShowsTheMarkOfAZoneThatCannotReachTheSink() {
-    network.cut("z2", SINK);
-    network.cut("z3", SINK);
-    SimulatedSite.Backup old = sink.backUp();
-    awaitPayment(JOB);
-    z1.workers().getFirst().pause();
-    seconds(2);
+    SimulatedSite.Backup old = backUpAndPayWithOnlyZ1Hearing();
     SimulatedSite.Backup whole = sink.backUp();
     network.cut("z1", SINK);
     z1.workers().getFirst().kill();
@@ -179,6 +169,16 @@ final class RestoredSinkTest extends Script {
     within(15_000, () -> stranger.epochOf(JOB) == 0);
     assertPaysIn(z1);
     stranger.kill();
+  }
+
+  private SimulatedSite.Backup backUpAndPayWithOnlyZ1Hearing() {
+    network.cut("z2", SINK);
+    network.cut("z3", SINK);
+    SimulatedSite.Backup old = sink.backUp();
+    awaitPayment(JOB);
+    z1.workers().getFirst().pause();
+    seconds(2);
+    return old;
   }
 
   private Reply probe(Mark mark) {
