@@ -42,7 +42,9 @@ public final class Udp {
   private static final int PACKET_BYTES = 1200;
 
   static final int RECEIVE_BYTES = 1500;
-  private static final int PACKETS_PER_READ = 32;
+
+  /** Their buffer must stay within the 32 KiB that the allocator caches for a thread. */
+  private static final int PACKETS_PER_READ = 20;
 
   /** Outlasts the longest cut. */
   private static final int IDLE_SECONDS = 100;

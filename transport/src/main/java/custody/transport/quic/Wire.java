@@ -40,6 +40,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(Wire.class);
   private static final int READY_BYTES = 256 << 10;
   private static final long LEAST_SLEEP_US = 500;
+  private static final long EARLY_US = 2000;
 
   /** QUIC would put two such datagrams in one packet, and lose data and parity together. */
   private static final int HALF_PACKET_BYTES = 600;
@@ -206,7 +207,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void sleepUntil(long dueAt, long now) {
     // A timer that is a little early is left alone, or each datagram would set a new one.
-    if (wakeAt <= dueAt && dueAt != Long.MAX_VALUE) {
+    if (wakeAt <= dueAt && dueAt - wakeAt < EARLY_US && dueAt != Long.MAX_VALUE) {
       return;
     }
     if (timer != null) {
