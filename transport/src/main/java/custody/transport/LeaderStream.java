@@ -92,7 +92,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.search =
         new LeaderSearch<>(
             this::replicas, this::dial, standbys::covers, it -> dialer.udp().reaches(site, it));
-    this.udp = dialer.udp().mayReach(site) ? new UdpStandbys<>(this::call) : null;
+    this.udp = dialer.udp().mayReach(site) ? new UdpStandbys<>(this::call, dialer.udp()::mayAskFollowers) : null;
     search.setFallback(udp != null);
   }
 

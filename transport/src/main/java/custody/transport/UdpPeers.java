@@ -1,5 +1,6 @@
 package custody.transport;
 
+import com.google.common.util.concurrent.RateLimiter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas that a process reaches over QUIC. Thread-safe. */
 final class UdpPeers implements AutoCloseable {
+  private static final int QUESTIONS_PER_SECOND = 5;
+
   private record Replica(String site, String address) {}
 
   private final Credentials credentials;
@@ -32,6 +35,7 @@ final class UdpPeers implements AutoCloseable {
   private final Connections connections;
   private final Map<Replica, QuicPeer> peers = new ConcurrentHashMap<>();
   private final Map<String, QuicSslContext> tlsBySite = new ConcurrentHashMap<>();
+  private final RateLimiter questions = RateLimiter.create(QUESTIONS_PER_SECOND);
   private final Methods served = new Methods();
   private @Nullable QuicDialer socket;
 
@@ -71,6 +75,11 @@ final class UdpPeers implements AutoCloseable {
   /** Whether UDP is still the carrier to wait for. */
   boolean reaches(String site, String address) {
     return mayReach(site) && !peer(site, address).isUnreachable();
+  }
+
+  /** A process that misses many leaders at once is slow or cut off itself, and must not add load. */
+  boolean mayAskFollowers() {
+    return questions.tryAcquire();
   }
 
   Connection connection(String site, String address) {

@@ -1,5 +1,6 @@
 package custody.transport;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -26,6 +27,7 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
   private static final long ASK_MAX_NANOS = SECONDS.toNanos(1);
 
   private final Function<String, Attempt<O, I>> newAttempt;
+  private final BooleanSupplier mayAsk;
   private final Map<String, Attempt<O, I>> held = new HashMap<>();
   private final Map<String, Attempt<O, I>> asked = new HashMap<>();
   private final Map<String, Long> openedNanos = new HashMap<>();
@@ -34,7 +36,8 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
   private long wantedNanos;
   private long askNanos;
 
-  UdpStandbys(Function<String, Attempt<O, I>> newAttempt) {
+  UdpStandbys(Function<String, Attempt<O, I>> newAttempt, BooleanSupplier mayAsk) {
+    this.mayAsk = mayAsk;
     this.newAttempt = newAttempt;
   }
 
@@ -81,10 +84,17 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
   private long askAll(@Nullable Attempt<O, I> current, long now) {
     if (now - askNanos >= 0) {
       askNanos = now + Math.clamp(now - wantedNanos, ASK_MIN_NANOS, ASK_MAX_NANOS);
-      if (current != null && !current.isGrpc()) {
-        current.prod();
+      List<String> connected =
+          held.values().stream()
+              .filter(it -> it.health() != null && !asked.containsKey(it.address))
+              .map(it -> it.address)
+              .toList();
+      if (!connected.isEmpty() && mayAsk.getAsBoolean()) {
+        connected.forEach(this::ask);
+        if (current != null && !current.isGrpc()) {
+          current.prod();
+        }
       }
-      held.values().stream().filter(it -> it.health() != null).forEach(it -> ask(it.address));
     }
     return askNanos - now;
   }

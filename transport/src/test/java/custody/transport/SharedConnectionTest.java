@@ -1,5 +1,8 @@
 package custody.transport;
 
+import java.util.HashSet;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import static custody.transport.Fixture.next;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -82,6 +85,28 @@ class SharedConnectionTest {
 
     assertThat(hellos.tryAcquire(6, 0, SECONDS)).isTrue();
     assertThat(ends).hasSize(2);
+  }
+
+  @Test
+  void aHelloIsRepeatedOnADirectRouteToo() throws Exception {
+    try (var late = new DatagramSocket(Addresses.resolve(zone.leader))) {
+      late.setSoTimeout(60_000);
+      zone.dialer("z02/worker", Route.DIRECT)
+          .udp()
+          .connection("z01", zone.leader)
+          .calls()
+          .newCall(SessionGrpc.getOpenMethod(), CallOptions.DEFAULT.withExecutor(Runnable::run))
+          .start(new ClientCall.Listener<>() {}, new Metadata());
+
+      // QUIC's own repeats are encrypted afresh. Only a packet's last bytes are not QUIC's.
+      var seen = new HashSet<String>();
+      var packet = new DatagramPacket(new byte[2000], 2000);
+      for (int i = 0; i < 6; i++) {
+        late.receive(packet);
+        seen.add(HexFormat.of().formatHex(packet.getData(), 0, 1000));
+      }
+      assertThat(seen).hasSizeLessThan(6);
+    }
   }
 
   @Test

@@ -200,11 +200,10 @@ public final class Neighbour {
     // All neighbours keep the same beat, so that their pings leave together.
     long beat = Math.floorDiv(nowMs, IDLE_PING_MS);
     if (beat > lastBeat) {
+      boolean isDue = beat % beatsPerPing == 0 || lastBeat == Long.MIN_VALUE;
       lastBeat = beat;
-      long askedMs =
-          Math.min(channel(Lane.EXPRESS).oldestSentMs(), channel(Lane.BULK).oldestSentMs());
-      boolean isDue = beat % beatsPerPing == 0 || room.isStale() || !hasAdvert;
-      if (isDue || !pulse.rest(pingedMs, askedMs, IDLE_PING_MS)) {
+      // A second ping would only add to a load that has made the first late.
+      if (isDue || (isInDoubt() && pulse.echoedMs() >= pingedMs)) {
         ping(0);
       }
     } else if (hasUnheardPolicy()) {
@@ -215,6 +214,11 @@ public final class Neighbour {
       var ask = GetConsistencyRequest.newBuilder().setOldSize(row().getWitnessed().getSize());
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setWitness(ask).build());
     }
+  }
+
+  private boolean isInDoubt() {
+    long askedMs = Math.min(channel(Lane.EXPRESS).oldestSentMs(), channel(Lane.BULK).oldestSentMs());
+    return room.isStale() || !pulse.rest(pingedMs, askedMs, IDLE_PING_MS);
   }
 
   private void ping(int unlessWithinMs) {

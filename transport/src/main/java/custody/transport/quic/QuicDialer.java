@@ -1,5 +1,6 @@
 package custody.transport.quic;
 
+import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Status;
@@ -39,6 +40,8 @@ public final class QuicDialer implements AutoCloseable {
 
   /** TLS's first message fits in this many. */
   private static final int HELLO_PACKETS = 2;
+
+  private record Sent(ByteString bytes, InetSocketAddress to) {}
 
   private final ByteBufAllocator buffers;
   private final Methods methods;
@@ -97,7 +100,7 @@ public final class QuicDialer implements AutoCloseable {
     final long begunUs = Udp.nowUs();
 
     private final QuicPeer peer;
-    private final List<DatagramPacket> hello = new ArrayList<>();
+    private final List<Sent> hello = new ArrayList<>();
     private @Nullable QuicConnection connection;
     private long sentUs = begunUs;
     private boolean isOver;
@@ -178,15 +181,15 @@ public final class QuicDialer implements AutoCloseable {
       if (message instanceof DatagramPacket packet && hasLongHeader(packet.content())) {
         Dial dial = dials.get(packet.recipient());
         if (dial != null && dial.hello.size() < HELLO_PACKETS) {
-          ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(packet.content()));
-          dial.hello.add(packet.replace(copy));
+          dial.hello.add(new Sent(ByteString.copyFrom(packet.content().nioBuffer()), packet.recipient()));
         }
       }
       context.write(message, promise);
     }
 
-    void repeat(DatagramPacket packet) {
-      requireNonNull(own).writeAndFlush(packet.retainedDuplicate());
+    void repeat(Sent sent) {
+      ByteBuf copy = buffers.directBuffer(sent.bytes().size()).writeBytes(sent.bytes().toByteArray());
+      requireNonNull(own).writeAndFlush(new DatagramPacket(copy, sent.to()));
     }
 
     private static boolean hasLongHeader(ByteBuf packet) {
