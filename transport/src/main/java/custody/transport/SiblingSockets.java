@@ -110,14 +110,17 @@ final class SiblingSockets {
       if (SERVER_NAME.equals(serverName)) {
         return own.executor().newSucceededFuture(true);
       }
-      passedOn = own.executor().newPromise();
+      Promise<Boolean> answer = own.executor().newPromise();
+      passedOn = answer;
+      // The hello's buffer is held until there is an answer.
+      own.channel().closeFuture().addListener(_ -> answer.trySuccess(false));
       own.deregister()
           .addListener(_ -> {
             if (own.channel().isActive()) {
               others.accept(own.channel());
             }
           });
-      return passedOn;
+      return answer;
     }
 
     @Override
@@ -135,7 +138,9 @@ final class SiblingSockets {
         SslHandler tls = context.newHandler(own.alloc(), Network.HANDSHAKES);
         own.pipeline().addLast(tls, new Identify(tls));
       }
-      own.pipeline().remove(this);
+      if (!own.isRemoved()) {
+        own.pipeline().remove(this);
+      }
     }
 
     @Override

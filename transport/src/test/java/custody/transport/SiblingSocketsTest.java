@@ -1,5 +1,11 @@
 package custody.transport;
 
+import io.netty.channel.Channel;
+import custody.api.Site;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslContext;
 import static custody.transport.Fixture.next;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +32,21 @@ class SiblingSocketsTest {
         2,
         caller ->
             caller.site().equals("z01") && caller.name().equals("replica-1") ? new Echo() : null);
+  }
+
+  @Test
+  void aCallerThatHangsUpAfterItsHelloLeavesNoBuffer() throws Exception {
+    SslContext tls = SslContextBuilder.forClient().build();
+    var caller = new EmbeddedChannel(tls.newHandler(UnpooledByteBufAllocator.DEFAULT));
+    ByteBuf hello = caller.readOutbound();
+    Trust nobody = Trust.of(Site.getDefaultInstance());
+    var socket = new EmbeddedChannel(new SiblingSockets.Sorter(tls, nobody, _ -> null, Channel::close));
+
+    socket.pipeline().fireChannelRead(hello);
+    socket.finishAndReleaseAll();
+    caller.finishAndReleaseAll();
+
+    assertThat(hello.refCnt()).isZero();
   }
 
   @Test
