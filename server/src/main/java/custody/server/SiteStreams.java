@@ -1,5 +1,7 @@
 package custody.server;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -45,6 +47,9 @@ final class SiteStreams implements AutoCloseable {
       new LeaderStream.Timing(Duration.ofSeconds(1), TIMING.suspectAfter());
 
   private static final int TELL_FOLLOWERS_SECONDS = 2;
+
+  /** Followers that restart together would deafen each leader with their handshakes. */
+  private static final int NEW_STREAMS_AT_ONCE = 8;
 
   private record Owner(ZoneLeader leader, Executor loop, Future<?> telling) {}
 
@@ -98,7 +103,14 @@ final class SiteStreams implements AutoCloseable {
     if (owner != null) {
       return;
     }
-    leaders.getAddressesMap().forEach(this::expect);
+    List<String> zones = new ArrayList<>(leaders.getAddressesMap().keySet());
+    Collections.shuffle(zones);
+    int most = peers.size() + NEW_STREAMS_AT_ONCE;
+    for (String zone : zones) {
+      if (peers.containsKey(zone) || peers.size() < most) {
+        expect(zone, leaders.getAddressesOrThrow(zone));
+      }
+    }
     for (String zone : List.copyOf(peers.keySet())) {
       if (!leaders.containsAddresses(zone)) {
         requireNonNull(peers.remove(zone)).close();

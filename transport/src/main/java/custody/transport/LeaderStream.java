@@ -1,5 +1,6 @@
 package custody.transport;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -89,10 +90,11 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());
     this.heartbeats = new Heartbeats(timing);
     this.standbys = new Standbys<>(this::replicas, this::dial);
+    Predicate<String> udpReaches = address -> dialer.udp().reaches(site, address);
     this.search =
         new LeaderSearch<>(
-            this::replicas, this::dial, standbys::covers, it -> dialer.udp().reaches(site, it));
-    this.udp = dialer.udp().mayReach(site) ? new UdpStandbys<>(this::call, dialer.udp()::mayAskFollowers) : null;
+            this::replicas, this::dial, standbys::covers, udpReaches);
+    this.udp = dialer.udp().mayReach(site) ? new UdpStandbys<>(this::call, udpReaches, dialer.udp()::mayAskFollowers) : null;
     search.setFallback(udp != null);
   }
 

@@ -1,5 +1,6 @@
 package custody.transport;
 
+import java.util.function.Predicate;
 import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -27,6 +28,7 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
   private static final long ASK_MAX_NANOS = SECONDS.toNanos(1);
 
   private final Function<String, Attempt<O, I>> newAttempt;
+  private final Predicate<String> reaches;
   private final BooleanSupplier mayAsk;
   private final Map<String, Attempt<O, I>> held = new HashMap<>();
   private final Map<String, Attempt<O, I>> asked = new HashMap<>();
@@ -36,7 +38,8 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
   private long wantedNanos;
   private long askNanos;
 
-  UdpStandbys(Function<String, Attempt<O, I>> newAttempt, BooleanSupplier mayAsk) {
+  UdpStandbys(Function<String, Attempt<O, I>> newAttempt, Predicate<String> reaches, BooleanSupplier mayAsk) {
+    this.reaches = reaches;
     this.mayAsk = mayAsk;
     this.newAttempt = newAttempt;
   }
@@ -89,7 +92,8 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
               .filter(it -> it.health() != null && !asked.containsKey(it.address))
               .map(it -> it.address)
               .toList();
-      if (!connected.isEmpty() && mayAsk.getAsBoolean()) {
+      // A leader that has yet to be dialled must not seem deaf.
+      if (!connected.isEmpty() && held.values().stream().noneMatch(this::isConnecting) && mayAsk.getAsBoolean()) {
         connected.forEach(this::ask);
         if (current != null && !current.isGrpc()) {
           current.prod();
@@ -119,6 +123,8 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
     if (!leader.isGrpc() && held.containsKey(leader.address)) {
       held.remove(leader.address).close();
     }
+    // Dials to other sites' leaders must not wait behind these.
+    held.values().stream().filter(this::isConnecting).toList().forEach(this::discard);
     wantsLeader = false;
     leisureNanos = now + ThreadLocalRandom.current().nextLong(LEISURE_MIN_NANOS, LEISURE_MAX_NANOS);
   }
@@ -138,6 +144,10 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
     Attempt<O, I> attempt = newAttempt.apply(address);
     kept.put(address, attempt);
     attempt.startNow(asStandby);
+  }
+
+  private boolean isConnecting(Attempt<O, I> attempt) {
+    return attempt.health() == null && reaches.test(attempt.address);
   }
 
   private static boolean carries(@Nullable Attempt<?, ?> current, String address) {
