@@ -40,7 +40,7 @@ The carrier implements gRPC's own `ClientCall` and `ServerCall`. So the search f
 flow control are the same code on both carriers, and no class above `transport` knows which one it has. The one difference is order.
 In order, a piece that needs a second trip stalls all behind it: at 170 messages a second, one failure in 1,000 would make 6% late.
 
-Each stream has a connection of its own, as it has over TCP. There is no flag for bulk: size and age choose the line.
+At first each stream had a connection of its own, as it has over TCP; [now they share one](connections.md). There is no flag for bulk: size and age choose the line.
 
 Choosing a carrier first raced the two. One dead replica, or a cut, then sends a live site's streams to TCP by chance, so an upgrade
 is needed anyway. With that, the rule is one line: gRPC to an address whose handshake has gone unanswered for a second.
@@ -87,6 +87,8 @@ that redials go over gRPC, since a cut looks like blocked UDP. Dialling both at 
 Even stopping, sealing and signing take 100 to 460 ms each meanwhile, so the sender is probably busy with the 46,000 Returns.
 
 ## Forty zones on one machine
+
+[One connection for a pair of processes](connections.md) has since replaced these remedies.
 
 Every test of the carrier had eight zones or fewer. The first 40-zone drill took 63 to 231 s to start, where 0.2.0 took 25, with all 32 cores busy. It was a
 failure that feeds itself, with three loops in it. We guessed the first, and found the others only by counting terms in the logs and connections in a heap. One run each:

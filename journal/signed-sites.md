@@ -69,3 +69,11 @@ description keeps the address at which a replica joined as its name in Raft, and
 
 A replica states its version in a header of each stream. 0.2.0 ignores headers, so refusing its streams is not enough: the dialling end
 also ends a stream whose answer states none. Unary calls are left alone, since only people and scripts make them.
+
+## Removed replicas, and running workers
+
+Only other sites checked present membership, so that a leader which was being removed could still serve. That left clients and workers trusting its certificate for good. Now the exception is as narrow
+as its reason: the bare sockets and copies between siblings, where Raft judges. A client is still only as current as its federation file.
+
+`revoke-old-tls` could not see workers. Having each report its certificate would have missed those in other languages, so replicas name the open connections that only an older authority vouches for. A connection keeps its certificate,
+so a Java worker redials once it is renewed, unless its federation file would then lock it out. A thief's worker would block the revocation for ever, hence `--lock-out-workers`.

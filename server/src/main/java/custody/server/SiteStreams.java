@@ -1,7 +1,5 @@
 package custody.server;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,6 +19,8 @@ import custody.transport.Dialer;
 import custody.transport.LeaderStream;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package custody.transport;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,10 +91,11 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.heartbeats = new Heartbeats(timing);
     this.standbys = new Standbys<>(this::replicas, this::dial);
     Predicate<String> udpReaches = address -> dialer.udp().reaches(site, address);
-    this.search =
-        new LeaderSearch<>(
-            this::replicas, this::dial, standbys::covers, udpReaches);
-    this.udp = dialer.udp().mayReach(site) ? new UdpStandbys<>(this::call, udpReaches, dialer.udp()::mayAskFollowers) : null;
+    this.search = new LeaderSearch<>(this::replicas, this::dial, standbys::covers, udpReaches);
+    this.udp =
+        dialer.udp().mayReach(site)
+            ? new UdpStandbys<>(this::call, udpReaches, dialer.udp()::mayAskFollowers)
+            : null;
     search.setFallback(udp != null);
   }
 

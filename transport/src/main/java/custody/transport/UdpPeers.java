@@ -1,10 +1,10 @@
 package custody.transport;
 
-import com.google.common.util.concurrent.RateLimiter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.RateLimiter;
 import custody.api.Caller;
 import custody.api.Site;
 import custody.transport.quic.Methods;
@@ -77,7 +77,9 @@ final class UdpPeers implements AutoCloseable {
     return mayReach(site) && !peer(site, address).isUnreachable();
   }
 
-  /** A process that misses many leaders at once is slow or cut off itself, and must not add load. */
+  /**
+   * A process that misses many leaders at once is slow or cut off itself, and must not add load.
+   */
   boolean mayAskFollowers() {
     return questions.tryAcquire();
   }

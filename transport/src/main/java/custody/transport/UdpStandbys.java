@@ -1,7 +1,5 @@
 package custody.transport;
 
-import java.util.function.Predicate;
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,10 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
   private long wantedNanos;
   private long askNanos;
 
-  UdpStandbys(Function<String, Attempt<O, I>> newAttempt, Predicate<String> reaches, BooleanSupplier mayAsk) {
+  UdpStandbys(
+      Function<String, Attempt<O, I>> newAttempt,
+      Predicate<String> reaches,
+      BooleanSupplier mayAsk) {
     this.reaches = reaches;
     this.mayAsk = mayAsk;
     this.newAttempt = newAttempt;
@@ -93,7 +96,9 @@ final class UdpStandbys<O extends MessageLite, I extends MessageLite> {
               .map(it -> it.address)
               .toList();
       // A leader that has yet to be dialled must not seem deaf.
-      if (!connected.isEmpty() && held.values().stream().noneMatch(this::isConnecting) && mayAsk.getAsBoolean()) {
+      if (!connected.isEmpty()
+          && held.values().stream().noneMatch(this::isConnecting)
+          && mayAsk.getAsBoolean()) {
         connected.forEach(this::ask);
         if (current != null && !current.isGrpc()) {
           current.prod();

@@ -1,8 +1,5 @@
 package custody.transport;
 
-import java.util.HashSet;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
 import static custody.transport.Fixture.next;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -15,9 +12,12 @@ import custody.api.SessionGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;

@@ -1,20 +1,20 @@
 package custody.transport;
 
-import io.netty.channel.Channel;
-import custody.api.Site;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslContext;
 import static custody.transport.Fixture.next;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
+import custody.api.Site;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -40,7 +40,8 @@ class SiblingSocketsTest {
     var caller = new EmbeddedChannel(tls.newHandler(UnpooledByteBufAllocator.DEFAULT));
     ByteBuf hello = caller.readOutbound();
     Trust nobody = Trust.of(Site.getDefaultInstance());
-    var socket = new EmbeddedChannel(new SiblingSockets.Sorter(tls, nobody, _ -> null, Channel::close));
+    var socket =
+        new EmbeddedChannel(new SiblingSockets.Sorter(tls, nobody, _ -> null, Channel::close));
 
     socket.pipeline().fireChannelRead(hello);
     socket.finishAndReleaseAll();

@@ -217,7 +217,8 @@ public final class Neighbour {
   }
 
   private boolean isInDoubt() {
-    long askedMs = Math.min(channel(Lane.EXPRESS).oldestSentMs(), channel(Lane.BULK).oldestSentMs());
+    long askedMs =
+        Math.min(channel(Lane.EXPRESS).oldestSentMs(), channel(Lane.BULK).oldestSentMs());
     return room.isStale() || !pulse.rest(pingedMs, askedMs, IDLE_PING_MS);
   }
 

@@ -156,7 +156,9 @@ final class Sender {
   /** Draws a report, which exposes a lost tail, the end of a cut, or a peer that has gone. */
   void probe(long now) {
     // A peer that is only slow must not be sent more the slower it gets.
-    ask(isAsking() && !isSilent(now) ? Math.max(PROBE_US, (now - askingSince) * 2 / 3) : PROBE_US, now);
+    ask(
+        isAsking() && !isSilent(now) ? Math.max(PROBE_US, (now - askingSince) * 2 / 3) : PROBE_US,
+        now);
     isProbeUnanswered = true;
     write(withReport(Datagram.newBuilder(), now), false, now);
     if (waitsForPeer && isSilent(now)) {

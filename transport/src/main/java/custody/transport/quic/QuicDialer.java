@@ -1,13 +1,11 @@
 package custody.transport.quic;
 
-import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -181,14 +179,16 @@ public final class QuicDialer implements AutoCloseable {
       if (message instanceof DatagramPacket packet && hasLongHeader(packet.content())) {
         Dial dial = dials.get(packet.recipient());
         if (dial != null && dial.hello.size() < HELLO_PACKETS) {
-          dial.hello.add(new Sent(ByteString.copyFrom(packet.content().nioBuffer()), packet.recipient()));
+          dial.hello.add(
+              new Sent(ByteString.copyFrom(packet.content().nioBuffer()), packet.recipient()));
         }
       }
       context.write(message, promise);
     }
 
     void repeat(Sent sent) {
-      ByteBuf copy = buffers.directBuffer(sent.bytes().size()).writeBytes(sent.bytes().toByteArray());
+      ByteBuf copy =
+          buffers.directBuffer(sent.bytes().size()).writeBytes(sent.bytes().toByteArray());
       requireNonNull(own).writeAndFlush(new DatagramPacket(copy, sent.to()));
     }
 

@@ -1,0 +1,56 @@
+# One connection for a pair of processes
+
+**Problem.** Forty zones at 30,000 moves a minute no longer fitted one 32-core machine. `full-size --jobs 200000` took 71 s to start and never settled, with 7 to 9 cores in
+the UDP threads. [The first attempt](carrier.md#forty-zones-on-one-machine) had added a guess for each loop that it found, six in all, about whether a silent peer was slow or gone.
+
+We counted first, from the code. Each stream had a connection: two lanes each way, two standbys and two followers' streams, 9,360 in all. Each search dialled three replicas and kept one, which makes about
+19,000 handshakes, and two thirds of them fell due as moves began. Pings were 1,560 exchanges a second, three times the moves.
+
+## The shape
+
+| | Before | Now |
+| --- | --- | --- |
+| Connections between zones | 9,360 | About 4,500. The least is 3,900, but two leaders often dial at once |
+| Who dials | Leaders and followers, by searching | Leaders. A follower hears from its own leader where the others are, and calls back on their connections |
+| Finding a leader | Rounds of dials, and standbys for busy zones | Each replica holds a call until it leads |
+| Bulk lane | A stream of its own | The same stream, since small messages overtake anyway. Only gRPC keeps two |
+| A dial with no answer | A new handshake every 375 ms | The same first packets again, which the far end ignores if it has them |
+| Slow or gone? | Six guesses | `QuicPeer.isUnreachable` allows a second dial and gRPC. Only a newer connection ends an old one |
+| Idle pings a second | 1,560 | 312: eight for each leader, however many zones there are |
+
+A ping is left out only while the last was answered and no call is late, and silence counts from the oldest unanswered call. So a cut of a route in use is noticed in 3 s, as before. On an idle route among 40 zones it takes up to 8 s, in which
+the first moves can be sealed into it. Up to nine zones, nothing changes.
+
+| Not built | Why |
+| --- | --- |
+| Standbys only on long links | An idle connection costs a probe every 20 s, and it would bring back a rule about who is busy |
+| Every replica to every replica | 7,020 connections, which help only when both ends lose their leaders at once |
+| Resumed handshakes | TLS and its certificate checks were 15% of the UDP threads at a start |
+| The UDP socket on the replica's loop | It would save two wake-ups a message, but a loop that stalls overflows a default socket buffer. Workers' streams did move to the UDP thread |
+
+## What each step gave
+
+One run each of `full-size --jobs 200000`, on 32 cores of which other work took up to 13.
+
+| Added in turn | Start | What the counts showed |
+| --- | --- | --- |
+| Shared connections, with a second dial after 1 s of silence and gRPC after 2 | 83 s, and did not settle | 71,000 packets a second and 1,000 TCP dials. We had thought the handshakes were the load |
+| Fewer packets for a message, fewer pings, the first datagrams saved, and 4 s | Not in 75 s | 17,000 probes a second for 100 reports, and then 53,000 TCP dials |
+| Dials and probes take turns by the thread's lag. 8 s, and one TCP dial an address in 5 s. The drill's processes yield to its proxies | 27 s, with 41 leaders | 12,700 packets a second at peak, and 3.5 cores in the UDP threads |
+| The same, with eight sockets a port and fewer free cores | Not in 70 s | 27,000 packets a second |
+| Nothing more is sent as peers get slower | 35 s, with 47 leaders | At most 1,500 probes a second |
+
+**The first datagrams.** With no loss set, ten zones sent each small message 6 to 10 times. The server's handshake ended only when its whole read did, and until then QUIC dropped the datagrams behind it. So every
+connection began with a burst of losses, and the process learned that its links were bursty. Ending the read after each handshake packet took 10,000 packets a second to 4,000.
+
+**Load that grows with delay** was the real fault, each time. Once answers took 700 ms, each stream asked two followers, prodded its leader and pinged every second, and each of those drew ten probes: twenty times the
+exchanges, at five times the packets. Now a process asks followers five times a second in all, never pings twice, and spaces its probes by how long it has waited.
+
+**Timers.** A timer that was early used to be left to fire, which cost 1,900 wake-ups a second. Setting it again leaves 400 to 750.
+
+**The price.** Where UDP has worked and is then blocked, gRPC takes over after about 9 s, where it took a few. A restarted replica of the sink is dialled again as late, if its callers saw no close.
+
+## All forty leaders at once
+
+Moves paused for 1.2 to 3.5 s in each zone. The slowest single move took 14 s, between two new leaders that were late in each other's line of 78 dials. A zone's other dials now leave that line once its leader is found.
+When the 40 came back, 26 leaders handed over: each was busy with 39 handshakes while its idle followers heard the callers. A follower now opens eight streams at a time, and nobody asks followers before it has dialled their leader.
