@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
 import custody.api.Limits;
 import custody.transport.coded.CodedLink;
+import custody.transport.quic.QuicPeer;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
@@ -41,7 +42,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   private final AtomicLong bufferedBytes = new AtomicLong();
   private volatile @Nullable Connection connection;
   private long writtenBytes;
-  private @Nullable ClientCall<O, I> call;
+  private volatile @Nullable ClientCall<O, I> call;
   private long askedNanos = dialledNanos;
   private boolean standby;
   private long term;
@@ -143,7 +144,8 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   /** Null unless it is over QUIC, and connected. Any thread may call this. */
   CodedLink.@Nullable Health health() {
-    return connection == null ? null : connection.health();
+    ClientCall<O, I> open = call;
+    return open == null || isGrpc() ? null : open.getAttributes().get(QuicPeer.HEALTH);
   }
 
   /** The term in which the replica accepted the stream, or 0. */
@@ -182,11 +184,10 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   void close() {
     closed = true;
-    if (call != null && !isGrpc()) {
+    if (connection instanceof Connection.Grpc(var channel)) {
+      channel.shutdownNow();
+    } else if (call != null) {
       call.cancel(null, null);
-    }
-    if (connection != null) {
-      connection.close();
     }
   }
 

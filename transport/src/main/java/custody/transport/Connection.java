@@ -1,39 +1,15 @@
 package custody.transport;
 
-import custody.transport.coded.CodedLink;
-import custody.transport.quic.QuicPeer;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
-import org.jspecify.annotations.Nullable;
 
-/** The way to one replica, by either carrier. Over gRPC each stream has a connection of its own. */
+/** The way to one replica, by either carrier. */
 sealed interface Connection {
   Channel calls();
 
-  /** Null over gRPC. */
-  CodedLink.@Nullable Health health();
+  /** One stream's own. */
+  record Grpc(ManagedChannel calls) implements Connection {}
 
-  void close();
-
-  record Grpc(ManagedChannel calls) implements Connection {
-    @Override
-    public CodedLink.@Nullable Health health() {
-      return null;
-    }
-
-    @Override
-    public void close() {
-      calls.shutdownNow();
-    }
-  }
-
-  record Quic(Channel calls, QuicPeer peer) implements Connection {
-    @Override
-    public CodedLink.@Nullable Health health() {
-      return peer.health();
-    }
-
-    @Override
-    public void close() {}
-  }
+  /** Shared, so it outlives a stream. */
+  record Quic(Channel calls) implements Connection {}
 }

@@ -89,8 +89,7 @@ final class UdpPeers implements AutoCloseable {
     return new Connection.Quic(
         credentials.caller().role() == Caller.Role.PEER
             ? ClientInterceptors.intercept(peer, new Protocol.Towards(site))
-            : peer,
-        peer);
+            : peer);
   }
 
   /** The one at the far end of a connection, if that is a listed replica of another site. */

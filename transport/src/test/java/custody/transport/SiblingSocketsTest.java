@@ -9,7 +9,6 @@ import custody.api.Site;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -41,7 +40,9 @@ class SiblingSocketsTest {
     ByteBuf hello = caller.readOutbound();
     Trust nobody = Trust.of(Site.getDefaultInstance());
     var socket =
-        new EmbeddedChannel(new SiblingSockets.Sorter(tls, nobody, _ -> null, Channel::close));
+        new EmbeddedChannel(
+            new SiblingSockets.Sorter(
+                tls, nobody, _ -> null, it -> it.close().syncUninterruptibly()));
 
     socket.pipeline().fireChannelRead(hello);
     socket.finishAndReleaseAll();

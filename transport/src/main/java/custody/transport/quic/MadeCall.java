@@ -3,6 +3,7 @@ package custody.transport.quic;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.carrier.Frame;
+import io.grpc.Attributes;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -50,6 +51,15 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
   public boolean isReady() {
     Place now = place;
     return now != null && now.connection.wire.isReady();
+  }
+
+  @Override
+  public Attributes getAttributes() {
+    Place now = place;
+    var health = now == null ? null : now.connection.wire.health();
+    return health == null
+        ? Attributes.EMPTY
+        : Attributes.newBuilder().set(QuicPeer.HEALTH, health).build();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import custody.transport.coded.CodedLink;
+import io.grpc.Attributes;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timer ends itself.
 public final class QuicPeer extends Channel {
+  /** An attribute of a call that has a connection. It need not be the peer's newest. */
+  public static final Attributes.Key<CodedLink.Health> HEALTH = Attributes.Key.create("health");
+
   /** Where UDP has been seen to work, a silence is more often a cut or a load than a firewall. */
   private static final long UNREACHABLE_US = 8_000_000;
 
@@ -49,7 +53,6 @@ public final class QuicPeer extends Channel {
   private final Supplier<CompletionStage<InetSocketAddress>> address;
   private final Supplier<QuicSslContext> tls;
   private volatile long silentSinceUs = Long.MAX_VALUE;
-  private volatile @Nullable QuicConnection newest;
 
   // The rest belong to the UDP thread.
   private final List<QuicConnection> present = new ArrayList<>();
@@ -87,12 +90,6 @@ public final class QuicPeer extends Channel {
         > (dialer.hasConnected() ? UNREACHABLE_US : UNREACHABLE_AT_FIRST_US);
   }
 
-  /** Null while there is no connection. */
-  public CodedLink.@Nullable Health health() {
-    QuicConnection connection = newest;
-    return connection == null ? null : connection.wire.health();
-  }
-
   void open(MadeCall<?, ?> call) {
     if (present.isEmpty()) {
       waiting.add(call);
@@ -124,7 +121,6 @@ public final class QuicPeer extends Channel {
     connectedUs = Udp.nowUs();
     connection.belongTo(this);
     present.add(connection);
-    newest = connection;
     silentSinceUs = Long.MAX_VALUE;
     endDial();
     moving.forEach(connection::open);
@@ -133,7 +129,6 @@ public final class QuicPeer extends Channel {
   void remove(QuicConnection connection) {
     superseded.remove(connection);
     present.remove(connection);
-    newest = present.isEmpty() ? null : present.getLast();
   }
 
   void onDialFailed(Status status) {
