@@ -33,10 +33,10 @@ a roster remembers what it has checked. So there was no entry or signature left 
 | The stall meter keeps its file open | Half of a tick |
 | A sync no longer waits for a poll | A timer and a system call for each entry |
 
-Together they took the loops from 24.4 to 22.5 ms, and two later runs gave 18.8 and 24.0. **So the gain is about a twelfth, and within the noise;** none was measured alone. The first had been
-[tried and taken out](event-loop.md#what-did-not-pay). It is back because a count shows what one run's time could not.
+Together they took the loops from 24.4 to 22.5 ms, and later runs gave 18.8, 24.0 and 22.8. Their context switches did not fall. **So the gain is about a twelfth, and within the noise;** none was measured alone. The first had been
+[tried and taken out](event-loop.md#what-did-not-pay). It is back for the messages that it spares. Its cost in latency was not measured again.
 
-**The floor is missed.** With the carrier's own changes, 40 zones on 32 cores took 40 ms a move, of which the zones' loops were 18. Only reasoned, and not built:
+**The floor is missed.** With the carrier's own changes the lone model takes 35 ms, and 1,158 ms a second when idle. Forty zones on 32 cores took 40 ms a move, of which the zones' loops were 18. Only reasoned, and not built:
 
 | Option | Estimated gain, of 40 ms | Why not |
 | --- | --- | --- |
@@ -86,3 +86,4 @@ Shallower still took 558 against this setting's 628, once, on an earlier commit.
 and so have drills with five cores or more for each site. That was not measured warm, on 32 cores or on separate machines.
 
 **The target of 256 MiB is out of reach.** A replica with no jobs holds 220, of which the start-up cache is 87 and the JVM and RocksDB's code 30. After drains the heap is 150 to 200, and native memory 90 to 155.
+Over 100 of that heap survives a marking. Compact object headers changed nothing: a peak of 474 against 475, and 506 µs against 527.
