@@ -70,7 +70,7 @@ Only the last was built. In the next drill one read found 963 packets waiting af
 | What happened | Cause | Now |
 | --- | --- | --- |
 | Drains used 51 to 63% of 2 and 10 Mbit/s, though the simulated link gave 78% | Not the carrier. A run of 256 KiB takes longer to cross than the leader's window aimed at, so the window shrank to one run, and the link idled while its verdict came back | The window has one run more |
-| At 2 Mbit/s a drain still used only 58 to 64% | After a second a message was late, and the next overtook it, so they ended together. And the leader gave up its first six runs while the rate was being found, and sent copies | A big message has longer before it is late, and the leader starts twice as patient |
+| At 2 Mbit/s a drain still used only 58 to 64% | After a second a message was late, and the next overtook it, so they ended together. And the leader gave up its first six runs while the rate was being found, and sent copies | A big message has longer before it is late, and the leader starts twice as patient, which still left six copies. It now gives up only the runs that have had their turn: 75% |
 | With stalls, one message in 15,000 took 3 to 5 s, and we took that for chance | After 256 shards a piece's indexes come round, and top-ups crawled through shards that had arrived | It is then sent whole: at most 1.5 s |
 | A steady flow of small messages starved all others | They were charged to the pace without limit | They leave a quarter of it, and late messages have one turn in four |
 | On a narrow link with a short queue, loss was learned as 7 to 10%, and parity fed it | A mild overflow passed for usual loss | Nothing is learned behind a queue that we may be causing |
@@ -79,3 +79,35 @@ Only the last was built. In the next drill one read found 963 packets waiting af
 | With stalls, the mix raised the rate to 400 Mbit/s, at which a socket's buffer holds 4 ms | Any 50 busy milliseconds doubled it | Only a backlog does |
 | Fan-in from 39 at 340 ms through 100 Mbit/s: 3.5% of small messages late | We blamed the blind first flight, which is 0.5%. The rest came a second later, when all 39 raised their guess by half together | The receiver reports what that first flight brought it, and senders start from there: 1.2%. With steps of 2.5% near a known rate, 0.6 to 0.8% |
 | Fan-out: 0.7 to 1.6% | The same step | Steps of a quarter at most: 0.1 to 0.7%. Over 1,000 Mbit/s that drain takes 5.7 s, where it took 5.1 |
+
+## Measured
+
+Drills as above, at 9,000 moves a minute for 25 s, at about 5778176e. The first 8 s are left out. Datagrams and bytes are all that crossed between sites, pings and payments too, with IP headers, but without
+QUIC's lone acknowledgements. The mix averages 14.6 KB a state. In the runs with bursts the drill's proxy also lost 19 to 163 packets of its own, and so failed the drill.
+
+| States, loss | Handoff p50 / p99 / p99.9, ms | Datagrams a move | KB a move |
+| --- | --- | --- | --- |
+| 256 B, none | 358 / 378 / 388 | 13 | 7.9 |
+| The mix, none | 363 / 395 / 407 | 25 | 23.8 |
+| The mix, 1% | 362 / 388 / 403 | 26 | 24.3 |
+| The mix, 1% in bursts of 6 | 372 / 420 / 436 | | |
+| The mix, 3% in bursts of 10 | 372 / 427 / 459 | 106 | 78.5 |
+
+We had looked for 120 ms in the path of a state of 256 KiB. It takes only about 30 ms longer than a small one, of which the pace is 11. The rest was a second trip after an overflow, or the cold start.
+
+| | Before | Now |
+| --- | --- | --- |
+| Sixteen lone states of 1 MiB from cold, at 1%: median, slowest | 445, 838 ms | 447, 526 ms |
+| A drain's share of 2, 10 and 100 Mbit/s, over 15 to 20 s of work | 63%, 56%, and 73% in an earlier drill | 75%, 81%, 77% |
+| What a simulated CUBIC flow keeps beside a backlog | | 14 to 66% |
+
+On separate machines at 30,000 a minute, with 1% loss and from cold, 03ade17c had 262 / 465 / 542 ms.
+
+## Missed
+
+- **The first 3 s.** With them the runs above have 2 to 8% of moves over 480 ms, with or without loss. Twelve processes compile at once on 8 cores, and stopping and sealing are slow too. On separate
+  machines two thirds of the late moves were in the first 2 s. Bursts were not run there.
+- **The target** of 25 ms over the round trip with no loss, and of 50 in bursts. A small move is already 18 ms over at the median.
+- **After a cut** of 25 s with 50,000 transfers and 1% loss, all ran again in 6.8 s, and new moves to that zone were late throughout. Striping cut the packets that sockets dropped from 28,000 to 4,300, and the time from 7.9 s. New moves
+  then still waited up to 3 s in the sender's outbox behind the backlog, and 3 s for a receiver that was short of cores. `Delivery` now lets small messages pass in the carrier, and was not measured there.
+- Fan-out, fan-in and TCP beside a drain were only simulated.
