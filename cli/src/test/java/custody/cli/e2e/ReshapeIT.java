@@ -163,7 +163,7 @@ class ReshapeIT {
   }
 
   private Frame greet(int holder, int claimed, int callee) throws Exception {
-    var hello = Hello.newBuilder().setVersion(3).setFrom(Member.newBuilder().setNumber(claimed));
+    var hello = Hello.newBuilder().setVersion(4).setFrom(Member.newBuilder().setNumber(claimed));
     byte[] frame = Frame.newBuilder().setHello(hello).build().toByteArray();
     var answer = new CompletableFuture<Frame>();
     var greeter =
