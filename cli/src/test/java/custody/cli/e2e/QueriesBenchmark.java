@@ -1,5 +1,6 @@
 package custody.cli.e2e;
 
+import static java.util.Objects.requireNonNull;
 import static custody.client.CustodyClient.await;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -31,7 +32,7 @@ import java.util.stream.IntStream;
 /**
  * Measures what reads and big states add to small moves between z01 and z02, on real processes
  * whose jobs pay once a minute. The arguments are the numbers of zones, jobs, runs and moves a
- * second.
+ * second, and then the loads to put beside them in turn.
  */
 final class QueriesBenchmark {
   private static final int ROVERS = 50;
@@ -60,23 +61,26 @@ final class QueriesBenchmark {
         CustodyClient operator = cluster.client();
         CustodyClient reader = cluster.client()) {
       var benchmark = new QueriesBenchmark(cluster, operator, Integer.parseInt(args[3]));
-      benchmark.populate(zones, Integer.parseInt(args[1]));
+      Map<String, Supplier<String>> loads =
+          Map.of(
+              "nothing", QueriesBenchmark::idle,
+              "big-states", benchmark::bigStates,
+              "lineages", () -> lineages(new Auditor(reader)),
+              "audit", () -> cluster.ok("audit").out().lines().findFirst().orElse(""),
+              "departures", benchmark::departures);
+      List<String> chosen = List.of(args).subList(4, args.length);
+      benchmark.populate(zones, Integer.parseInt(args[1]), chosen.contains("lineages") ? ROVERS : 0);
       benchmark.beside("warm-up", QueriesBenchmark::idle);
       for (int run = 0; run < Integer.parseInt(args[2]); run++) {
-        benchmark.beside("nothing", QueriesBenchmark::idle);
-        benchmark.beside("a big state a second", benchmark::bigStates);
-        benchmark.beside("ten lineages a second", () -> lineages(new Auditor(reader)));
-        benchmark.beside(
-            "an audit", () -> cluster.ok("audit").out().lines().findFirst().orElse(""));
-        benchmark.beside("departures", benchmark::departures);
+        chosen.forEach(name -> benchmark.beside(name, requireNonNull(loads.get(name), name)));
       }
     }
   }
 
-  private void populate(int zones, int jobs) {
+  private void populate(int zones, int jobs, int rovers) {
     String[] route =
         IntStream.rangeClosed(0, HOPS).mapToObj(hop -> zone(hop, 2)).toArray(String[]::new);
-    each(ROVERS, rover -> Journeys.travel(client, "rover-" + rover, "", route));
+    each(rovers, rover -> Journeys.travel(client, "rover-" + rover, "", route));
     each(SHUTTLES, shuttle -> create("z01", "shuttle-" + shuttle, 256));
     each(BIG_JOBS, big -> create("z01", "big-" + big, Limits.STATE_BYTES));
     // Scattered, as real ids are, so that a page of jobs is spread over every zone's whole tree.
@@ -183,20 +187,11 @@ final class QueriesBenchmark {
 
   private String departures() {
     Instant until = Instant.now().minusSeconds(2);
-    return cluster
-            .ok(
-                "lineage",
-                "departures",
-                "z01",
-                "--csv",
-                "--from",
-                until.minusSeconds(20),
-                "--until",
-                until)
-            .out()
-            .lines()
-            .count()
-        + " lines for 20 s";
+    String sender = zone((moves - 5 * perSecond / 2) / SHUTTLES, 2);
+    var result =
+        cluster.ok(
+            "lineage", "departures", sender, "--csv", "--from", until.minusSeconds(1), "--until", until);
+    return result.out().lines().count() + " lines for one second";
   }
 
   private static void each(int count, IntConsumer action) {

@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import com.google.common.math.Quantiles;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -18,11 +19,11 @@ import java.util.function.Function;
 
 /**
  * Measures one worker process, over TLS, against a zone and a sink that answer at once. The
- * arguments are a number of jobs, the seconds to watch them pay, and the worker's JVM flags.
+ * arguments are a number of jobs (5,000 or more), the seconds to watch them pay, and the worker's JVM flags.
  */
 final class WorkerBenchmark {
   private static final int PERIOD_MS = 60_000;
-  private static final int ORDERS_PER_MESSAGE = 1000;
+  private static final int ORDERS_PER_MESSAGE = 512;
   private static final ByteString STATE = ByteString.copyFrom(new byte[256]);
 
   private final StandIns sites;
@@ -103,11 +104,19 @@ final class WorkerBenchmark {
     List<WorkerOrders> orders =
         orders(job -> Order.newBuilder().setStop(Stop.newBuilder().setJob(job).setEpoch(epoch)));
     Span span = new Span();
-    orders.forEach(sites::order);
-    for (int stopped = 0; stopped < jobs; ) {
-      stopped += sites.reports.take().getJobsCount();
+    var answerMs = new ArrayList<Double>();
+    for (WorkerOrders run : orders) {
+      long sentNanos = System.nanoTime();
+      sites.order(run);
+      for (int stopped = 0; stopped < run.getOrdersCount(); ) {
+        stopped += sites.reports.take().getJobsCount();
+      }
+      answerMs.add((System.nanoTime() - sentNanos) / 1e6);
     }
     span.print("stop", jobs);
+    System.out.printf(
+        "  a run is answered in %.1f ms at first, %.1f the tenth time, and %.1f at the median%n",
+        answerMs.getFirst(), answerMs.get(9), Quantiles.median().compute(answerMs));
   }
 
   private List<WorkerOrders> orders(Function<String, Order.Builder> order) {
