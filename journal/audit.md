@@ -62,6 +62,9 @@ The first index went by each entry's time, and its test fed it times directly. B
 entry, so an honest zone's Seal was missed if a thousand later leaves lay between. The index now takes each record's own time. It starts afresh under a new key, and older
 leaves count as undated.
 
+In a zone with 500,000 records, one second with 100 Seals now takes the command 0.7 to 0.8 s, its start included, in three runs on 8 cores
+(`QueriesBenchmark 2 1000000 3 100 departures`). Pages end 16 leaves past the period, and not at the next thousand; that was not timed by itself.
+
 ## The start of `verify`
 
 Under that load an empty command takes 0.8 s, loading the native Ed25519 library 0.3 s, and 2,001 records 0.2 s. The

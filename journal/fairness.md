@@ -11,7 +11,7 @@ site's auditor may make these calls.
 | Refuse reads while moves wait | Needs a guess at "busy", and an audit then never ends at peak |
 | Another thread, on a snapshot of the rows | The newest rows, tiles and leaves are in the loop's memory, so each would need a safe copy. Listings and dry runs need the leader's own state anyway |
 | Followers | They have no certificate, and a read must cover what the sink has confirmed. Clients would need a second stream to each site |
-| **Slices on the loop, in turns** | Chosen: one mechanism for every read, at the sink too |
+| **Slices on the loop, in turns** | Chosen at first for every read, at the sink too. History has since [left the loop](#history-on-another-thread) |
 
 Only the last was built. Every second turn of the loop ends with reads until the clock's next millisecond, and then asks for another
 turn. So a message of a move waits a millisecond at most, and an idle loop gives reads all of its time. The price is that a zone
@@ -60,3 +60,34 @@ limit, at roughly 100 µs a record. In a profile nearly all of that was RocksDB:
 share that work ten times wider. For one zone the cure is history in files that another thread can read.
 
 In a drill with 580 audits of 1,200 hops, 300 of them at once, beside 300 moves a second over a link of 60 ms, p99 was 177 ms on a heavily loaded machine. It had been 27 s.
+
+## History on another thread
+
+Beside 500 moves a second on 8 cores, slices gave reads 0.3 of a core, at about 50 µs a record. Ten lineages of 1,000 hops a second need half a core in each zone, so they
+queued for 9 s. The first table rejected another thread because the newest rows are in the loop's memory. But the loop can simply store them.
+
+| Option | Verdict |
+| --- | --- |
+| Make the overlay and the caches thread-safe | Every apply would pay for the readers |
+| Find the places on the loop, and prove them elsewhere | Finding them was a third of the cost |
+| Stream each zone's tree in order, and sort it at the auditor | About ten times less for the zones, by estimate, but it needs temporary files and helps no single lineage. Not built |
+| **Hand the loop's batch to the writer early, and read a RocksDB snapshot** | Chosen, for records and for the sink's heads. One batch serves every query that is waiting |
+
+A page is now one plain function, where it was a machine of small steps. Listings and dry runs need the leader's own state, and stay in slices.
+
+The first version took no snapshot, since history only grows. But a job's latest hops are in its row, which moves between two tables, and a reader could miss it in both. A snapshot
+in turn keeps deleted states in the files, so a purge waits for the one that is open.
+
+`QueriesBenchmark ZONES JOBS 3 RATE nothing lineages audit`. Cells are the p99 of small moves in ms, run by run, with the auditor on the same machine.
+
+| Machine and load | Reads | No reads | Ten lineages a second | An audit |
+| --- | --- | --- | --- | --- |
+| 8 cores, 3 zones, 150,000 jobs, 200 moves a second | In slices, one run | 36 | 47; each took 363 ms | 56; 17.6 s |
+| | Off the loop, one run with only this and the worker's changes | 29 | 51; 119 ms | 113; 12.3 s |
+| | Off the loop, with the round's other changes | 24, 17, 19 | 39, 28, 30; 65 to 88 ms | 94, 80, 61; 9 to 11 s |
+| 32 cores, shared, 4 zones, 400,000 jobs, 500 a second | Off the loop | 22, 32, 25 | 22, 24, 27; 70 ms | 33, 32, 33; 12 s |
+| The same with 2 million jobs, one run on a busier machine | Off the loop | 53 | | 47; **48 s** |
+
+So the change makes reads fast, and by itself did not lower p99 on 8 cores. There moves already take five cores, and an audit now takes the rest: the readers one and the auditor
+1.6. **With cores to spare both goals are met. On 8 an audit adds 63 ms, which misses the bound, and is worse than in slices.** A lower priority for the reader was not tried,
+nor an audit over long links, where it waits a round trip for each 5,000 heads.

@@ -142,4 +142,4 @@ order, so there is one unfinished command at most, and a new leader erases it. T
 
 The third row's machine was disturbed, as its first figure shows. So pieces save perhaps 40 ms on a real network, and nothing on loopback, where they
 cost the big move 27 ms for each MiB. States of up to 1.25 MiB therefore stay whole. **The target of 25 ms added is missed.** A big state takes under 10 ms of a loop's apply.
-We suspect the worker's one stream and the UDP thread, which small moves share with it, but have not shown that.
+We suspected the worker's one stream and the UDP thread. [It was the socket and the collector](big-states.md).

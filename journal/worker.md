@@ -143,3 +143,26 @@ blamed at its second lone death. That costs a fourth worker; the figure below is
 | 60 states of 4 MB that step every 10 ms | Small moves take 0.1 s, as without them |
 
 A worker of 0.2.0 was run against these sites: it paid, took and gave up jobs in drains with old and new workers, and finished a loan.
+
+## Pauses, log lines and wake-ups
+
+These came from profiles of real clusters on an 8-core virtual machine, and none from where we had looked. The table's own work for a Stop or a Start is under 2 µs, so messages in columns
+would have gained little, and the protocol is unchanged.
+
+| Change | By itself |
+| --- | --- |
+| **One log line a turn,** where a stand-in worker wrote one for each arrival | In a cold drain, logging fell from 14 µs a job to under 1. It had been three quarters of the table's thread. Workers with real jobs never paid it |
+| **A payment overwrites its job's small state and receipt,** and alarms are lists. Before, each left about 450 bytes alive for a minute | With 50,000 jobs and the serial collector, young pauses went from 45 to 105 ms to means of 16 to 39. A Stop waits out each. States that vary in size still allocate |
+| **The table runs on the thread of the sockets** | We expected to save a third. At 200 lone moves a second a worker took 0.142 of a core against 0.145, or a tenth less as a share of that run's total: within the noise |
+
+In a cold drain a worker now takes about 7 µs to stop a job and 9 to start one, where it took 8 and 25. These are from samples of part of one drain, with its periodic payments and collections. The JIT compiler adds 4 and 15
+on other threads. `WorkerBenchmark 150000 60`, with G1 and no start-up cache, sends one run of 512 Stops at a time:
+
+| | Cold | Warm |
+| --- | --- | --- |
+| A Stop's CPU, compiler included | 12.7 µs | 4.3 to 5.3 µs |
+| A run's round trip, at the median | 3.5 ms; 29 for the very first | 1.5 to 1.7 ms |
+| A Start and its payment | 53 µs | 15 to 24 µs |
+| A periodic payment | 47 µs | 24 µs |
+
+**A run is answered in under 2 ms only once the code is compiled.**

@@ -1,8 +1,8 @@
 package custody.cli.e2e;
 
-import static java.util.Objects.requireNonNull;
 import static custody.client.CustodyClient.await;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
@@ -69,7 +69,8 @@ final class QueriesBenchmark {
               "audit", () -> cluster.ok("audit").out().lines().findFirst().orElse(""),
               "departures", benchmark::departures);
       List<String> chosen = List.of(args).subList(4, args.length);
-      benchmark.populate(zones, Integer.parseInt(args[1]), chosen.contains("lineages") ? ROVERS : 0);
+      benchmark.populate(
+          zones, Integer.parseInt(args[1]), chosen.contains("lineages") ? ROVERS : 0);
       benchmark.beside("warm-up", QueriesBenchmark::idle);
       for (int run = 0; run < Integer.parseInt(args[2]); run++) {
         chosen.forEach(name -> benchmark.beside(name, requireNonNull(loads.get(name), name)));
@@ -190,7 +191,14 @@ final class QueriesBenchmark {
     String sender = zone((moves - 5 * perSecond / 2) / SHUTTLES, 2);
     var result =
         cluster.ok(
-            "lineage", "departures", sender, "--csv", "--from", until.minusSeconds(1), "--until", until);
+            "lineage",
+            "departures",
+            sender,
+            "--csv",
+            "--from",
+            until.minusSeconds(1),
+            "--until",
+            until);
     return result.out().lines().count() + " lines for one second";
   }
 

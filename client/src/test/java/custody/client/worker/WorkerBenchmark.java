@@ -1,8 +1,8 @@
 package custody.client.worker;
 
-import com.google.common.math.Quantiles;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
 import custody.api.Effect;
 import custody.api.Order;
@@ -19,7 +19,8 @@ import java.util.function.Function;
 
 /**
  * Measures one worker process, over TLS, against a zone and a sink that answer at once. The
- * arguments are a number of jobs (5,000 or more), the seconds to watch them pay, and the worker's JVM flags.
+ * arguments are a number of jobs (5,000 or more), the seconds to watch them pay, and the worker's
+ * JVM flags.
  */
 final class WorkerBenchmark {
   private static final int PERIOD_MS = 60_000;

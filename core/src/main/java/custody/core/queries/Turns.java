@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * Shares the time that moves leave over. Every second turn of the loop ends with a slice, so a
- * message of a move waits for a millisecond of queries at most, however many there are.
+ * message of a move waits for a millisecond of queries at most, however many there are. Those that
+ * need only stored rows go to a {@link Reader} instead.
  */
 public final class Turns {
   static final int WAITING_BYTES = 8 << 20;

@@ -106,10 +106,6 @@ public final class ZoneState {
     return pieces;
   }
 
-  public Dates dates() {
-    return dates;
-  }
-
   private void writeRow() {
     if (changed) {
       row.setTreeSize(archive.tree().size()).setCopies(archive.copies());

@@ -38,7 +38,7 @@ class DatesTest {
             .addCheckpoints(Checkpoint.getDefaultInstance());
     apply(zone, START_MS + 10_000, Command.newBuilder().setSeal(seal));
 
-    assertThat(zone.dates().leavesOf(span(START_MS + 2000, START_MS + 3000), 11))
+    assertThat(new Dates(store).leavesOf(span(START_MS + 2000, START_MS + 3000), 11))
         .isEqualTo(span(2, 11));
   }
 
