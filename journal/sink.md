@@ -234,4 +234,7 @@ Each replica also made a second, unused cache, for a migration that it did not n
 | Half to 60% free after marking | Level, but a burst or a catch-up left a follower at 1.7 to 2.2 GiB |
 | **The same, and no growth for frequent pauses** | With 500,000 jobs, a follower stayed between 547 and 614 MiB for six minutes, floods included |
 
+With 2 million jobs at 33,000 payments a second, each replica stayed between 1,096 and 1,149 MiB for nine minutes, but for one that took a single step to 1,350. The likely cause is a marking that
+counted a full young generation as in use. The soak with moves was not run again.
+
 A leader that is flooded still holds what its callers have sent, 1.9 GiB in that run, and gives it back only when it next marks.
