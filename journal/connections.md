@@ -54,3 +54,20 @@ exchanges, at five times the packets. Now a process asks followers five times a 
 
 Moves paused for 1.2 to 3.5 s in each zone. The slowest single move took 14 s, between two new leaders that were late in each other's line of 78 dials. A zone's other dials now leave that line once its leader is found.
 When the 40 came back, 26 leaders handed over: each was busy with 39 handshakes while its idle followers heard the callers. A follower now opens eight streams at a time, and nobody asks followers before it has dialled their leader.
+
+## Results
+
+At f73d875e or just before it, one run each. The 40-zone runs shared their 32 cores with other work.
+
+| | 0.2.0 | Before | Now | Floor |
+| --- | --- | --- | --- | --- |
+| `full-size --jobs 200000 --seconds 20`: start | 25 s | 71 s | 30 s | |
+| Handoff, p50 and p99 | 204 and 468 ms | Did not settle | 196 and 383 ms | 500 ms |
+| CPU for a move, from the threads' counters over 8 s | 42 ms | Saturated | 36 ms | **22 ms, missed** |
+| Of which the UDP threads | | 14 to 18 ms | 7.7 ms | **3 ms, missed** |
+| Forty zones of five replicas start in | Never | Not run | 56 s, with 57 leaders | |
+
+Three zones at 1% loss and 6,000 moves a minute paused for 100 to 457 ms when a leader was killed, 866 when it was stopped, and 1,310 to 1,360 when it was cut off from other sites.
+
+**What is left.** A move is about eight messages between sites, and each wakes a UDP thread at both ends. A wake-up costs 340 µs in a process that runs only quickly compiled code, from cold caches. Its profile is flat: 15% in the kernel,
+8% in QUIC itself, and the rest in Netty's layers and ours. So the floor needs fewer messages or fewer threads. The zones' loops take 17 ms of the 36, for the same reason.

@@ -79,6 +79,10 @@ final class QuicConnection implements Wire.Owner {
     });
   }
 
+  boolean isOpen() {
+    return peer != null;
+  }
+
   /** Its calls end now, though QUIC may linger. */
   void close() {
     onClosed();

@@ -41,12 +41,15 @@ public final class QuicPeer extends Channel {
   private static final long MEND_US = 250_000;
 
   /** Where UDP is blocked for good, a dial's packets are repeated ever more seldom. */
-  private static final int SILENCE_PER_REPEAT = 20;
+  private static final int SILENCE_PER_REPEAT = 100;
 
   private static final long DIAL_LIFE_US = 10_000_000;
 
   /** No process restarts this fast, so connections this close come of both ends dialling. */
   private static final long TWINS_US = 1_000_000;
+
+  /** An old connection that leaves a probe unanswered is silent by then. */
+  private static final long TRIAL_US = 1_200_000;
 
   private final QuicDialer dialer;
   private final Consumer<BooleanSupplier> pacer;
@@ -56,7 +59,6 @@ public final class QuicPeer extends Channel {
 
   // The rest belong to the UDP thread.
   private final List<QuicConnection> present = new ArrayList<>();
-  private final List<QuicConnection> superseded = new ArrayList<>();
   private final List<MadeCall<?, ?>> waiting = new ArrayList<>();
   private QuicDialer.@Nullable Dial dial;
   private long connectedUs;
@@ -111,10 +113,10 @@ public final class QuicPeer extends Channel {
     waiting.clear();
     if (Udp.nowUs() - connectedUs > TWINS_US) {
       // It may have restarted, and UDP has no reset.
-      superseded.addAll(present);
       for (QuicConnection old : List.copyOf(present)) {
         old.madeCalls().stream().filter(call -> !call.isAccepted()).forEach(moving::add);
         old.wire.keepAlive(0);
+        Udp.LOOP.schedule(() -> judge(old), TRIAL_US, MICROSECONDS);
       }
       present.clear();
     }
@@ -126,8 +128,15 @@ public final class QuicPeer extends Channel {
     moving.forEach(connection::open);
   }
 
+  private void judge(QuicConnection old) {
+    if (old.wire.isSilent()) {
+      old.close();
+    } else if (old.isOpen()) {
+      present.addFirst(old);
+    }
+  }
+
   void remove(QuicConnection connection) {
-    superseded.remove(connection);
     present.remove(connection);
   }
 
@@ -146,11 +155,7 @@ public final class QuicPeer extends Channel {
   /** Repeats for as long as a call waits in a silence. */
   private boolean mend() {
     long now = Udp.nowUs();
-    // After a cut, the old connection's answer may be just behind the new one's.
-    if (now - connectedUs > TWINS_US) {
-      silent(superseded).forEach(QuicConnection::close);
-    }
-    List<QuicConnection> silent = silent(present);
+    List<QuicConnection> silent = present.stream().filter(it -> it.wire.isSilent()).toList();
     boolean isWanted =
         !waiting.isEmpty() || silent.stream().anyMatch(it -> !it.madeCalls().isEmpty());
     if (isWanted) {
@@ -167,15 +172,11 @@ public final class QuicPeer extends Channel {
       endDial();
       silentSinceUs = present.isEmpty() || !silent.isEmpty() ? silentSinceUs : Long.MAX_VALUE;
     }
-    isMending = isWanted || !silent(superseded).isEmpty();
+    isMending = isWanted;
     if (isMending) {
       Udp.LOOP.schedule(() -> pacer.accept(this::mend), MEND_US, MICROSECONDS);
     }
     return isWanted;
-  }
-
-  private static List<QuicConnection> silent(List<QuicConnection> connections) {
-    return connections.stream().filter(it -> it.wire.isSilent()).toList();
   }
 
   private void keepDialling(long now) {
