@@ -19,7 +19,7 @@ public enum Setting {
   DRAIN_PATIENCE_MS(120_000, 1),
   WITNESS_EVERY_MS(30_000, 100),
   ELECTION_TIMEOUT_MS(400, 300),
-  CACHE_MIB(32, 1),
+  CACHE_MIB(16, 1),
   /** The sink's cache of jobs, which takes at most a third of the heap, and only as it fills. */
   JOB_CACHE_MIB(1280, 1);
 
