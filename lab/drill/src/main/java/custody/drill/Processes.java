@@ -41,8 +41,10 @@ final class Processes implements AutoCloseable {
 
   private List<String> command(Node node, Route route) {
     var command = new ArrayList<String>();
-    if (route.proxy() != null && plan.zones() > Runtime.getRuntime().availableProcessors()) {
-      // The proxies stand for a network, which so many busy processes would not slow.
+    if (route.proxy() != null
+        && !node.isOfSink()
+        && plan.zones() > Runtime.getRuntime().availableProcessors()) {
+      // So many busy processes would starve the proxies and the sink, which all of them wait for.
       command.addAll(List.of("nice", "-n", "8"));
     }
     command.addAll(List.of(launcher.java().toString(), marker(node)));

@@ -47,11 +47,11 @@ final class Gates implements AutoCloseable {
   private static final int PACKETS_PER_READ = 16;
   private static final int MOST_READ_AT_ONCE = 256;
 
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
-          new DefaultThreadFactory("proxy", true),
-          EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private final EventLoopGroup loops = loops(/* coresEach= */ 4, "proxy");
+
+  /** Apart, or gates would take threads in turn with their TCP twins, and use only every other. */
+  private final EventLoopGroup packetLoops = loops(/* coresEach= */ 2, "packets");
+
   private final LongAdder unsent = new LongAdder();
 
   /** As /proc/net/udp writes their ports. */
@@ -69,6 +69,13 @@ final class Gates implements AutoCloseable {
       var _ = listener.close();
     }
     throw new DrillException("No loopback port is free for both TCP and UDP. Stop other drills.");
+  }
+
+  private static EventLoopGroup loops(int coresEach, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        Math.clamp(Runtime.getRuntime().availableProcessors() / coresEach, 1, 32 / coresEach),
+        new DefaultThreadFactory(name, true),
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   private Channel listen(Function<String, @Nullable Way> wayTo) {
@@ -91,7 +98,7 @@ final class Gates implements AutoCloseable {
     var ipv4 = SocketProtocolFamily.INET;
     Bootstrap socket =
         new Bootstrap()
-            .group(loops)
+            .group(packetLoops)
             .channelFactory(
                 () -> EPOLL ? new EpollDatagramChannel(ipv4) : new NioDatagramChannel(ipv4))
             .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
@@ -130,6 +137,7 @@ final class Gates implements AutoCloseable {
 
   @Override
   public void close() {
+    var _ = packetLoops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     var _ = loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
   }
 }
