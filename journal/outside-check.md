@@ -143,7 +143,15 @@ either replica's. Only those records get the benefit of the doubt, and `CLOCKS_A
 | `--skew` on 8 busy cores, with offsets from nearby readings only | A fifth of the records were loose, since no answer was quick. Readings from the whole run now count, less 100 ppm of drift, unless they contradict each other: 37 of 6,616 |
 
 The same pass added checks that a refusal is final, that a drain's feed and `job list` miss nothing, that a restored sink halts, and that no payment is seen early by the
-client's own clock. An upgrade now stops half way while the scenes and faults are played.
+client's own clock. An upgrade now stops half way while the scenes and faults are played. With `done-before-fence` planted, and clocks skewed, eleven checks failed.
+
+| It then found | How it showed |
+| --- | --- |
+| After UDP was blocked and the leader changed, an envelope did not arrive in 4 s, though its reclaim crossed at once | `BLOCKED_UDP_FALLS_BACK`, once, while lanes had separate streams. It has not recurred since they share one |
+| A lossy link was reported as clean, from a connection that carried no calls | `LOSSY_LINK_CARRIES_ON`, in three runs. The first repair was of another cause, and the check went on failing |
+| A caller that hung up early leaked its ClientHello's buffer | Netty's error line, in one run of nine. `CUSTODY_JAVA_OPTS=-Dio.netty.leakDetection.level=paranoid` showed it at once, and shows no leak since the fix |
+
+`--peak 30 --jobs 3000` at 17b985eb **missed promise 5** with a p99 of 582 ms, on 8 cores that also ran the client, the proxies and all 16 processes. Every other check held.
 
 ## Not covered
 
