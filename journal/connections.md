@@ -71,3 +71,9 @@ Three zones at 1% loss and 6,000 moves a minute paused for 100 to 457 ms when a 
 
 **What is left.** A move is about eight messages between sites, and each wakes a UDP thread at both ends. A wake-up costs 340 µs in a process that runs only quickly compiled code, from cold caches. Its profile is flat: 15% in the kernel,
 8% in QUIC itself, and the rest in Netty's layers and ours. So the floor needs fewer messages or fewer threads. The zones' loops take 17 ms of the 36, for the same reason.
+
+## The real full size
+
+`uneven --seconds 30` has 2 million jobs, the mix of sizes and bursts, and starts cold. The first run collapsed, and had not settled two minutes after its last move. The drill's gates lost 2 million packets: each took threads in turn
+for TCP and UDP, so four of eight carried every packet. The sink's leader, which every zone waits for, was as starved as any of the 160 others. With 16 threads for packets and the sink not under `nice` (3eb4f820), it started in 34 s, settled
+1.4 s after its last move and left 50 GiB free. **But p99 was 5.1 s,** with a p50 of 304 ms and 46 ms of CPU a move, of which the UDP threads took 11. The first run also shows that a bottleneck which drops packets still feeds itself: 70,000 packets a second went on after the moves had ended.
