@@ -106,7 +106,7 @@ cost 9% more CPU. So the flags stayed as they were. **The floor of 512 holds nar
 with no jobs takes 208: the class cache alone is 70. The live heap under drains was 81 to 86 before the chunks, of which the jobs are about 16.
 
 After the second round, the same benchmark gave 446 and 493 at the leader, and peaks of 419 and 431. A job takes about 400 bytes of heap, and a move 380 to 570 of disk.
-A wider window and other changes then took the leader's peak to 516. Single runs, unless two are given:
+A wider window and other changes then took the leader's peak to 516. Single runs, unless several are given:
 
 | Change | Leader: median, peak | Followers' highest |
 | --- | --- | --- |
@@ -114,7 +114,7 @@ A wider window and other changes then took the leader's peak to 516. Single runs
 | Marking from 40% full | 455, 512 | 436 |
 | Keeping 5 to 15% of the heap free | 455, 513 | 435 |
 | Both | 437, 498 | 423 |
-| **A block cache of 16 MiB, not 32** | 444, 497; 437, 500 | 412; 422 |
+| **A block cache of 16 MiB, not 32** | 444, 497; 437, 500; 438, 493 | 412; 422 |
 
 The smaller cache adds no flag, and we saw no cost in CPU, though the machine's drift would hide a tenth. The margin is still only 12 MiB.
 
