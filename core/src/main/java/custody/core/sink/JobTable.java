@@ -142,13 +142,24 @@ final class JobTable {
 
   void save(Job job) {
     charge(job);
-    if (!job.awaitsRecord() || heldBackBytes > Math.min(capacityBytes / 2, MOST_HELD_BACK_BYTES)) {
+    if (!job.awaitsRecord()
+        || heldBackBytes > Math.min(capacityBytes / 2, MOST_HELD_BACK_BYTES)
+        || isCrowded(job)) {
       write(job);
     } else if (!job.heldBack) {
       job.heldBack = true;
       heldBack.add(job);
       heldBackBytes += job.chargedBytes;
     }
+  }
+
+  /** A job that is held back is never forgotten, so only the last few of a chain may be. */
+  private static boolean isCrowded(Job job) {
+    int following = 0;
+    for (Job next = job.next; next != null; next = next.next) {
+      following++;
+    }
+    return following >= LONGEST_CHAIN / 2;
   }
 
   /** Visits the rows in the order of their ids' UTF-8 bytes, until the visitor returns false. */

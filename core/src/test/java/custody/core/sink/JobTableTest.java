@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.api.SinkJob;
+import custody.core.Key;
 import custody.core.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,9 +81,25 @@ final class JobTableTest {
     assertThat(ids.stream().map(warm::job)).isEqualTo(expected);
   }
 
-  /** Those of one length all have the same hash code. */
+  /** Rows that are held back cannot be forgotten, so every later search would pass them all. */
+  @Test
+  void onlyAFewOfManyIdsThatCollideAreHeldBack() {
+    var ledger = new Ledger(store, 64 << 20);
+    List<String> ids = IntStream.range(1024, 2048).mapToObj(JobTableTest::colliding).toList();
+    ids.forEach(id -> ledger.putJob(SinkJob.newBuilder().setJob(id).build()));
+
+    assertThat(
+            ids.stream().filter(id -> store.get(Key.of('j', id), SinkJob.parser()) == null).count())
+        .isBetween(1L, 16L);
+  }
+
   private String anyId() {
-    return "é" + Integer.toBinaryString(random.nextInt(256)).replace("0", "Aa").replace("1", "BB");
+    return colliding(random.nextInt(256));
+  }
+
+  /** Those of one length all have the same hash code. */
+  private static String colliding(int number) {
+    return "é" + Integer.toBinaryString(number).replace("0", "Aa").replace("1", "BB");
   }
 
   private SinkJob anyRow(String id) {
