@@ -250,7 +250,7 @@ public final class MoveRequests {
       return;
     }
     // A move that may be sealed already is never told that it changed nothing.
-    if (isOverloaded(identity.to()) && !hasEnded(identity)) {
+    if (isOverloaded(identity.to()) && !hasSealed(identity)) {
       throw Refused.overloaded("moves are waiting");
     }
     long patienceMs =
@@ -268,9 +268,16 @@ public final class MoveRequests {
   }
 
   /** Looks in memory first, since a refusal must cost far less than a move. */
-  private boolean hasEnded(Identity move) {
-    return !term.state().jobs().find(move.job()).holds(move.epoch())
-        && outcomes.endOf(move.job(), move.epoch()) != null;
+  private boolean hasSealed(Identity move) {
+    if (term.state().jobs().find(move.job()).holds(move.epoch())) {
+      return false;
+    }
+    CustodyRecord end = outcomes.endOf(move.job(), move.epoch());
+    return end != null
+        && end.getType() == RecordType.SEAL
+        && end.getRequestId().equals(move.requestId())
+        && end.getPeer().equals(move.to())
+        && end.getReason().equals(move.reason());
   }
 
   private void decide(Call call, boolean hasFreshAdvert) {
@@ -282,14 +289,7 @@ public final class MoveRequests {
     Job job = term.state().jobs().find(move.job());
     if (job.holds(move.epoch())) {
       decideHeld(call, job, hasFreshAdvert);
-      return;
-    }
-    CustodyRecord end = outcomes.endOf(move.job(), move.epoch());
-    if (end != null
-        && end.getType() == RecordType.SEAL
-        && end.getRequestId().equals(move.requestId())
-        && end.getPeer().equals(move.to())
-        && end.getReason().equals(move.reason())) {
+    } else if (hasSealed(move)) {
       moves.follow(move.job(), move.epoch(), move.to(), call);
     } else if (job.standing() == JobRow.Standing.RETIRED) {
       awaitRetirement(call, job);

@@ -1,10 +1,12 @@
 package custody.simulator;
 
 import static custody.api.MoveReply.Outcome.DONE;
+import static custody.api.MoveReply.Outcome.EPOCH_NOT_HELD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import custody.api.Caller;
+import custody.api.Limits;
 import custody.api.MoveRequest;
 import custody.api.Refusal;
 import custody.api.Reply;
@@ -91,5 +93,29 @@ class OverloadTest extends Script {
     assertThat(replies.tailMap(1001L).values())
         .allMatch(reply -> reply.getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED);
     assertThat(z1.operator.call(Request.newBuilder().setMove(move)).outcome()).isEqualTo(DONE);
+  }
+
+  @Test
+  void aFloodOfMovesOfAnEndedEpochIsBoundedAndTheOneThatEndedItStillHearsItsOutcome() {
+    var sealed = MoveRequest.newBuilder().setJob(JOB).setEpoch(1).setTo("z2").setRequestId("first");
+    assertThat(z1.operator.call(Request.newBuilder().setMove(sealed)).outcome()).isEqualTo(DONE);
+    var stale = sealed.clone().setReason("x".repeat(Limits.REASON_CHARS));
+    long flood = (40 << 20) / Limits.REASON_CHARS;
+    var caller = new Caller("z1", Caller.Role.OPERATOR, "ada");
+    var replies = new TreeMap<Long, Reply>();
+    z1.deliver(term -> {
+      for (long id = 0; id <= flood; id++) {
+        var move = id == flood ? sealed : stale.setRequestId("stale-" + id);
+        Request request = Request.newBuilder().setId(id).setMove(move).build();
+        term.leader().onRequest(caller, request, reply -> replies.put(reply.getId(), reply));
+      }
+    });
+
+    until(() -> replies.size() > flood);
+
+    assertThat(replies.pollLastEntry().getValue().getMove().getOutcome()).isEqualTo(DONE);
+    assertThat(replies.firstEntry().getValue().getMove().getOutcome()).isEqualTo(EPOCH_NOT_HELD);
+    assertThat(replies.lastEntry().getValue().getRefusal().getCode())
+        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
   }
 }
