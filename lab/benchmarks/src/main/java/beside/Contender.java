@@ -20,7 +20,7 @@ interface Contender {
 
   String name();
 
-  Drain drain(int jobs, long seed, Path report) throws IOException;
+  Drain drain(int jobs, int warmupSeconds, long seed, Path report) throws IOException;
 
   Steady steady(int jobs, int perSecond, int seconds, long seed, Path report) throws IOException;
 }

@@ -16,17 +16,17 @@ import java.util.function.IntFunction;
 record Drills(String name, Path program, Path work) implements Contender {
 
   @Override
-  public Drain drain(int jobs, long seed, Path report) throws IOException {
-    var script = new Script();
+  public Drain drain(int jobs, int warmupSeconds, long seed, Path report) throws IOException {
+    var script = new Script(warmupSeconds);
     script.create(0, "drained-", jobs);
     script.create(0, "spare-", Traffic.SPARE_JOBS);
     new Traffic(ZONES, Traffic.SPARE_JOBS, 0, seed)
         .warmUp(
-            WARMUP_SECONDS,
+            warmupSeconds,
             Traffic.SPARE_MOVES_PER_SECOND,
             script.mover(new int[Traffic.SPARE_JOBS], job -> "spare-" + job));
     // A second later the warm-up's moves have ended. The spare jobs in z01 leave too.
-    script.add("{\"at_ms\":%d,\"op\":\"drain\",\"zone\":\"z01\"}", (WARMUP_SECONDS + 1) * 1000);
+    script.add("{\"at_ms\":%d,\"op\":\"drain\",\"zone\":\"z01\"}", (warmupSeconds + 1) * 1000);
 
     JsonObject result = run(script, report);
     JsonObject drain = result.getAsJsonArray("drains").get(0).getAsJsonObject();
@@ -39,7 +39,7 @@ record Drills(String name, Path program, Path work) implements Contender {
   @Override
   public Steady steady(int jobs, int perSecond, int seconds, long seed, Path report)
       throws IOException {
-    var script = new Script();
+    var script = new Script(WARMUP_SECONDS);
     for (int zone = 0; zone < ZONES; zone++) {
       script.create(zone, "job" + zone + "-", Math.ceilDiv(jobs - zone, ZONES));
     }
@@ -75,8 +75,8 @@ record Drills(String name, Path program, Path work) implements Contender {
   private static final class Script {
     final StringBuilder lines = new StringBuilder();
 
-    Script() {
-      add("{\"op\":\"cluster\",\"zones\":%d,\"warmup_ms\":%d}", ZONES, WARMUP_SECONDS * 1000);
+    Script(int warmupSeconds) {
+      add("{\"op\":\"cluster\",\"zones\":%d,\"warmup_ms\":%d}", ZONES, warmupSeconds * 1000);
     }
 
     void create(int zone, String prefix, int count) {

@@ -13,8 +13,8 @@ record Etcd(Path program, String mode) implements Contender {
   }
 
   @Override
-  public Drain drain(int jobs, long seed, Path report) throws IOException {
-    JsonObject result = run(jobs, seed, report, "--drain");
+  public Drain drain(int jobs, int warmupSeconds, long seed, Path report) throws IOException {
+    JsonObject result = run(jobs, warmupSeconds, seed, report, "--drain");
     return new Drain(
         result.get("drain_s").getAsDouble(), result.get("cpu_s_per_1000").getAsDouble());
   }
@@ -23,7 +23,17 @@ record Etcd(Path program, String mode) implements Contender {
   public Steady steady(int jobs, int perSecond, int seconds, long seed, Path report)
       throws IOException {
     JsonObject result =
-        run(jobs, seed, report, "--zipf", SKEW, "--rate", perSecond, "--seconds", seconds);
+        run(
+            jobs,
+            WARMUP_SECONDS,
+            seed,
+            report,
+            "--zipf",
+            SKEW,
+            "--rate",
+            perSecond,
+            "--seconds",
+            seconds);
     return new Steady(
         perSecond,
         result.get("moves_per_s").getAsDouble(),
@@ -31,7 +41,7 @@ record Etcd(Path program, String mode) implements Contender {
         result.get("cpu_s_per_1000").getAsDouble());
   }
 
-  private JsonObject run(int jobs, long seed, Path report, Object... experiment)
+  private JsonObject run(int jobs, int warmupSeconds, long seed, Path report, Object... experiment)
       throws IOException {
     Stream<Object> common =
         Stream.of(
@@ -45,7 +55,7 @@ record Etcd(Path program, String mode) implements Contender {
             "--seed",
             seed,
             "--warmup",
-            WARMUP_SECONDS);
+            warmupSeconds);
     return Programs.run(report, Stream.concat(common, Stream.of(experiment)).toArray());
   }
 }

@@ -24,6 +24,14 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description = "Compare Custody with the etcd baseline. Choose the cores with taskset.")
 public final class Main implements Callable<Integer> {
+  private static final double FIRST_GUESS_PER_SECOND = 25_000;
+
+  enum Experiment {
+    COLD,
+    WARM,
+    RATE
+  }
+
   @Option(names = "--runs", description = "Rounds of each experiment.")
   int runs = 3;
 
@@ -33,8 +41,18 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--seconds", description = "The measured time at each rate.")
   int seconds = 15;
 
-  @Option(names = "--drain-only", description = "Leave out the search for the highest rate.")
-  boolean drainOnly;
+  @Option(
+      names = "--measure",
+      split = ",",
+      description = "The experiments: ${COMPLETION-CANDIDATES}.")
+  List<Experiment> experiments = List.of(Experiment.values());
+
+  @Option(
+      names = "--without",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Contenders to leave out.")
+  List<String> without = new ArrayList<>();
 
   @Option(
       names = "--seed",
@@ -73,7 +91,7 @@ public final class Main implements Callable<Integer> {
   Path work = Path.of(".");
 
   public static void main(String[] args) {
-    var command = new CommandLine(new Main());
+    var command = new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true);
     command.setExecutionExceptionHandler((failure, _, _) -> {
       System.err.println("beside-etcd: " + failure.getMessage());
       return 1;
@@ -95,6 +113,7 @@ public final class Main implements Callable<Integer> {
                     new Etcd(baseline, "signed"),
                     new Etcd(baseline, "batched")),
                 earlier.stream().map(program -> new Drills("custody-earlier", program, work)))
+            .filter(contender -> !without.contains(contender.name()))
             .map(Scorecard::new)
             .toList();
     if (!rates.isEmpty()) {
@@ -106,14 +125,15 @@ public final class Main implements Callable<Integer> {
       System.out.println("The reports are in " + out);
       return 0;
     }
-    for (int run = 1; run <= runs; run++) {
-      for (Scorecard card : cards) {
-        drain(card, run);
-      }
-    }
-    for (int run = 1; run <= runs && !drainOnly; run++) {
-      for (Scorecard card : cards) {
-        climb(card, run);
+    for (Experiment experiment : experiments) {
+      for (int run = 1; run <= runs; run++) {
+        for (Scorecard card : cards) {
+          switch (experiment) {
+            case COLD -> card.cold().add(drain(card, "cold", 0, run));
+            case WARM -> card.warm().add(drain(card, "warm", Contender.WARMUP_SECONDS, run));
+            case RATE -> climb(card, run);
+          }
+        }
       }
     }
     System.out.printf(
@@ -128,18 +148,17 @@ public final class Main implements Callable<Integer> {
     return 0;
   }
 
-  private void drain(Scorecard card, int run) throws IOException {
-    Drain drain = card.contender().drain(jobs, seed(run), report(card, "drain-" + run));
-    System.err.println(card.contender().name() + ", run " + run + ": " + drain);
-    card.drains().add(drain);
+  private Drain drain(Scorecard card, String name, int warmupSeconds, int run) throws IOException {
+    Drain drain =
+        card.contender().drain(jobs, warmupSeconds, seed(run), report(card, name + "-" + run));
+    System.err.println(card.contender().name() + ", " + name + " run " + run + ": " + drain);
+    return drain;
   }
 
   private void climb(Scorecard card, int run) throws IOException {
-    // A drain shows about how fast a system can go.
     double guess =
         card.highest().isEmpty()
-            ? beginAt.getOrDefault(
-                card.contender().name(), 0.6 * jobs / card.drains().getLast().seconds())
+            ? beginAt.getOrDefault(card.contender().name(), FIRST_GUESS_PER_SECOND)
             : card.highest().getLast().offeredPerSecond();
     card.highest()
         .add(
