@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 
 /** What a leader needs from the process that runs it. Nothing here calls back before returning. */
 public interface Host {
-  /** For timeouts, which only ever start requests (R1). */
+  /** For timeouts, which only ever start requests (R1). It may be negative. */
   long monotonicMs();
 
   /** For the times that records show. */
@@ -29,5 +29,10 @@ public interface Host {
   default void aside(Supplier<Runnable> work) {
     work.get().run();
     askForTurn();
+  }
+
+  /** The same for a query, which may take any time, and must not hold up a move's work. */
+  default void readAside(Supplier<Runnable> query) {
+    aside(query);
   }
 }

@@ -19,8 +19,8 @@ import java.util.function.Supplier;
 
 /** One term in which this replica leads, with the calls that it is serving. Used on the loop. */
 final class Reign implements Host, Loop.Chores {
-  private static final Executor READER =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("reader").factory());
+  private static final Executor HELPER = newThread("helper");
+  private static final Executor READER = newThread("reader");
 
   private final long term;
   private final Replica replica;
@@ -128,9 +128,22 @@ final class Reign implements Host, Loop.Chores {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The loop gets its outcome.
   public void aside(Supplier<Runnable> work) {
-    var done = CompletableFuture.supplyAsync(work, READER);
+    runOn(HELPER, work);
+  }
+
+  @Override
+  public void readAside(Supplier<Runnable> query) {
+    runOn(READER, query);
+  }
+
+  private static Executor newThread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(name).factory());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The loop gets its outcome.
+  private void runOn(Executor thread, Supplier<Runnable> work) {
+    var done = CompletableFuture.supplyAsync(work, thread);
     done.whenComplete((_, _) ->
         loop.execute(() -> {
           if (!over) {

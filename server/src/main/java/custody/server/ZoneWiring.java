@@ -139,6 +139,11 @@ final class ZoneWiring implements ZoneHost {
   }
 
   @Override
+  public void readAside(Supplier<Runnable> query) {
+    host.readAside(query);
+  }
+
+  @Override
   public void askForTurn() {
     host.askForTurn();
   }

@@ -4,33 +4,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
-import custody.api.Federation;
-import custody.core.sink.Shard;
-import custody.keys.SiteKeys;
 import custody.replication.Replica;
-import custody.replication.ReplicaConfig;
-import custody.transport.Credentials;
-import custody.transport.Dialer;
-import custody.transport.Directory;
-import custody.transport.FederationFile;
-import custody.transport.Route;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class InboundTest {
-  private static final List<String> ADDRESSES =
-      List.of("127.0.0.1:7000", "127.0.0.1:7002", "127.0.0.1:7004");
-
   @TempDir Path home;
 
   @Test
@@ -41,7 +26,7 @@ class InboundTest {
     // Raft has a thread of its own here, so that it can win while the state's is held up.
     try (var raft = new Loop(meanwhile.outcome::completeExceptionally);
         var loop = new Loop(meanwhile.outcome::completeExceptionally)) {
-      Seat seat = onlyMember(raft, loop);
+      Seat seat = OnlyMember.of(home, raft, loop);
       try (Replica replica = seat.replica()) {
         before.open(seat);
         assertThat(before.outcome.get(60, SECONDS)).isEqualTo(Status.Code.UNAVAILABLE);
@@ -59,38 +44,6 @@ class InboundTest {
         assertThat(meanwhile.outcome.get(60, SECONDS)).isEqualTo(Status.Code.OK);
       }
     }
-  }
-
-  private Seat onlyMember(Loop raft, Loop loop) {
-    Federation federation =
-        FederationFile.of(
-            List.of(
-                SiteKeys.create(home.resolve("z01"), "z01", ADDRESSES),
-                SiteKeys.create(home.resolve("sink"), "sink", ADDRESSES)));
-    var config =
-        new ReplicaConfig(
-            1,
-            Map.of(1, ADDRESSES.getFirst()),
-            home.resolve("data"),
-            "",
-            new CertifiedPeers(
-                "sink",
-                new Dialer(
-                    Credentials.load(home.resolve("sink/replica-1")),
-                    new Directory(federation),
-                    Route.DIRECT)),
-            raft.thread(),
-            loop,
-            Duration.ofSeconds(1),
-            1 << 20,
-            /* purge= */ false,
-            Throwable::printStackTrace);
-    return new Seat(
-        "sink",
-        config,
-        new Directory(federation),
-        loop,
-        siblings -> new SinkMachine(Shard.WHOLE, federation, 1 << 20, null, null, siblings));
   }
 
   /** Its outcome is OK once it is accepted. */

@@ -43,7 +43,7 @@ final class Reader {
       }
       waiting.endTurn(true);
       busy = true;
-      host.aside(() -> read(next, rows));
+      host.readAside(() -> read(next, rows));
     }
   }
 
