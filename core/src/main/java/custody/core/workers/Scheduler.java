@@ -53,7 +53,8 @@ final class Scheduler {
   private final Set<String> withoutKind = new HashSet<>();
   private final Set<String> withoutRoom = new LinkedHashSet<>();
   private long runs;
-  private long lookForRoomMs;
+  private long lookForRoomMs = Long.MIN_VALUE;
+  private int withoutRoomAtLastLook;
 
   Scheduler(
       long term, WorkerPool pool, Notes notes, SinkView sink, IntFunction<ByteString> randomBytes) {
@@ -169,7 +170,9 @@ final class Scheduler {
     long nowMs = pool.host.monotonicMs();
     stops.expire(nowMs);
     notDue.takeDue(this::review);
-    if (nowMs >= lookForRoomMs) {
+    // Once some have found room the rest may too, and must not be reported as lacking it.
+    if (nowMs >= lookForRoomMs || withoutRoom.size() < withoutRoomAtLastLook) {
+      withoutRoomAtLastLook = withoutRoom.size();
       lookForRoomMs = nowMs + LOOK_FOR_ROOM_MS;
       withoutRoom.stream().limit(LOOK_FOR_ROOM_JOBS).forEach(this::review);
     }

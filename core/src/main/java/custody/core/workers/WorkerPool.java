@@ -53,7 +53,7 @@ public final class WorkerPool {
   private final List<WorkerLink> changed = new ArrayList<>();
   private long changes;
   private long tickedMs;
-  private long promisesExpireMs;
+  private long promisesExpireMs = Long.MIN_VALUE;
 
   public WorkerPool(ZoneState state, Host host, Proposals<Applied> proposals, int timeoutMs) {
     this.state = state;

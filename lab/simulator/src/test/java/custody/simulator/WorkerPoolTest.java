@@ -13,6 +13,7 @@ import custody.api.RetryJobRequest;
 import custody.api.StartDrainRequest;
 import custody.api.WorkerReport;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -218,6 +219,24 @@ final class WorkerPoolTest extends Script {
     assertThat(worker(z1).jobCount()).isBetween(9, 11);
     assertThat(jobs).anyMatch(job -> info(z1, job).getProblem().contains("no worker has room"));
     z1.addWorker();
+  }
+
+  @Test
+  void jobsAreNotSaidToLackRoomOnceThereIsSome() {
+    SimulatedWorker big = worker(z1);
+    createJobs(z1, "eu", 4000, 600_000);
+    var roomBytes = new AtomicLong(TEN_JOBS);
+    addWorker(z1, inventory -> inventory.setRoomBytes(roomBytes.get()));
+    big.kill();
+    seconds(10);
+    assertThat(withoutWorker()).isGreaterThan(3900);
+
+    roomBytes.set(1000 * TEN_JOBS);
+    within(1200, () -> withoutWorker() == 0);
+  }
+
+  private long withoutWorker() {
+    return z1.operator.getZone().await().getGetZone().getWithoutWorker();
   }
 
   private String drain(SimulatedZone zone) {
