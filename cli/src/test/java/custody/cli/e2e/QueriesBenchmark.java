@@ -16,6 +16,8 @@ import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
 import custody.client.audit.Lineage;
 import custody.drill.ClusterPlan;
+import custody.drill.LocalCluster;
+import custody.drill.Node;
 import custody.drill.job.SettlementJob;
 import java.io.IOException;
 import java.time.Instant;
@@ -60,6 +62,7 @@ final class QueriesBenchmark {
     try (Cluster cluster = Cluster.up("--zones", zones);
         CustodyClient operator = cluster.client();
         CustodyClient reader = cluster.client()) {
+      restartWithTheLaunchersFlags(cluster);
       var benchmark = new QueriesBenchmark(cluster, operator, Integer.parseInt(args[3]));
       Map<String, Supplier<String>> loads =
           Map.of(
@@ -75,6 +78,17 @@ final class QueriesBenchmark {
       for (int run = 0; run < Integer.parseInt(args[2]); run++) {
         chosen.forEach(name -> benchmark.beside(name, requireNonNull(loads.get(name), name)));
       }
+    }
+  }
+
+  private static void restartWithTheLaunchersFlags(Cluster cluster) {
+    cluster.ok("down");
+    try (LocalCluster local = cluster.processes()) {
+      for (Node node : local.nodes()) {
+        String command = node.isOfSink() ? "sink" : node.isReplica() ? "node" : "worker";
+        var _ = cluster.serve(command, local.layout().home(node).toString());
+      }
+      local.awaitReady();
     }
   }
 
