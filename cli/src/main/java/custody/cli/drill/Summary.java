@@ -48,6 +48,7 @@ final class Summary {
     table.addIfSet("Overhead", spread(report.overheadMs()));
     table.addIfSet("Blackout", spread(report.blackoutMs()));
     table.addIfSet("First payment", spread(report.firstPaymentMs()));
+    table.addIfSet("Its overhead", spread(report.firstPaymentOverheadMs()));
     for (Report.Drain drain : report.drains()) {
       table.add(
           "Drain of " + drain.zone(),

@@ -70,6 +70,7 @@ final class Findings {
   final Queue<Handoff> handoffs = new ConcurrentLinkedQueue<>();
   final Samples blackouts = new Samples();
   final Samples firstPayments = new Samples();
+  final Samples firstPaymentOverheads = new Samples();
   final Samples settlementsAfterHeal = new Samples();
   final Samples refusals = new Samples();
   final Samples sendLags = new Samples();

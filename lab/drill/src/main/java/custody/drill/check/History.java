@@ -40,4 +40,12 @@ record History(
         : Math.min(last.getTimeMs() + pace.delayAfterMs(last.getStep()), Long.MAX_VALUE / 2000)
             * 1000;
   }
+
+  /** The same by the sink's own word. A step is paid a round trip after it falls due, or later. */
+  long dueAtSinkUs(long epoch) {
+    Payment last = ledger.lastUpTo(epoch - 1);
+    return last == null || last.getNextDueMs() == 0
+        ? dueUs(epoch)
+        : Math.min(dueUs(epoch) / 1000, last.getNextDueMs()) * 1000;
+  }
 }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     step. Drained jobs count
  * @param firstPaymentMs from that stop to the first payment from the receiver, for the jobs that
  *     were due by the time they could step
+ * @param firstPaymentOverheadMs each of those less the one-way trips from sender to receiver to
+ *     shard
  * @param byPrefix the handoffs of each {@code create} line's jobs
  * @param drains their handoffs count from each job's slot in the pace
  * @param peakUnsettled the most transfers that the zones together reported. They are asked every 25
@@ -45,6 +47,7 @@ public record Report(
     Spread overheadMs,
     Spread blackoutMs,
     Spread firstPaymentMs,
+    Spread firstPaymentOverheadMs,
     Map<String, Spread> byPrefix,
     List<Drain> drains,
     long peakUnsettled,

@@ -34,6 +34,7 @@ record Reporter(Timeline timeline, Findings findings) {
         speeds.overhead(),
         findings.blackouts.spread(),
         findings.firstPayments.spread(),
+        findings.firstPaymentOverheads.spread(),
         speeds.byPrefix(),
         drains,
         timeline.peakUnsettled,

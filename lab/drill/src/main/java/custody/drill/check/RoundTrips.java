@@ -35,6 +35,11 @@ final class RoundTrips {
     return Math.max(roundTripUs(from, to, atUs), roundTripUs(from, shard, atUs));
   }
 
+  /** The least from a job's stop to its first payment. */
+  long oneWayTripsUs(String from, String to, String shard, long atUs) {
+    return (roundTripUs(from, to, atUs) + roundTripUs(to, shard, atUs)) / 2;
+  }
+
   private long roundTripUs(String from, String to, long atUs) {
     Map.Entry<Long, Long> setting =
         byWay.getOrDefault(new Op.Way(from, to), Collections.emptyNavigableMap()).floorEntry(atUs);

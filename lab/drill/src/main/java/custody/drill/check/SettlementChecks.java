@@ -93,8 +93,8 @@ record SettlementChecks(Timeline timeline, Findings findings) {
     boolean wasDue = dueUs <= startedUs;
     if (start != null && isMeasured(transfer)) {
       findings.blackouts.add(startedUs - transfer.sealedUs());
-      if (pays && wasDue) {
-        findings.firstPayments.add(endUs - transfer.sealedUs());
+      if (pays && history.dueAtSinkUs(epoch) <= startedUs) {
+        measureFirstPayment(transfer, endUs - transfer.sealedUs());
       }
     }
     long settledUs = Math.max(Math.max(heardUs, startedUs), wasDue ? endUs : 0);
@@ -105,6 +105,18 @@ record SettlementChecks(Timeline timeline, Findings findings) {
     if (!wasDue && dueUs < endUs) {
       var _ = checkStall(history, transfer, dueUs, endUs);
     }
+  }
+
+  private void measureFirstPayment(Transfer transfer, long tookUs) {
+    CustodyRecord seal = transfer.seal();
+    long tripsUs =
+        timeline.links.oneWayTripsUs(
+            seal.getZone(),
+            seal.getPeer(),
+            timeline.shardOf(seal.getJob()),
+            transfer.sealedUs() - timeline.begun.getTimeUs());
+    findings.firstPayments.add(tookUs);
+    findings.firstPaymentOverheads.add(tookUs - tripsUs);
   }
 
   /** Times in records are cut to whole milliseconds. */

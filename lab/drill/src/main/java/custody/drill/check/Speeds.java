@@ -45,7 +45,7 @@ final class Speeds {
   }
 
   Spread overhead() {
-    var links = new RoundTrips(timeline.scenario);
+    RoundTrips links = timeline.links;
     return Spread.ofMicros(
         measured.stream()
             .mapToLong(h ->

@@ -32,6 +32,7 @@ final class Timeline {
   }
 
   final Scenario scenario;
+  final RoundTrips links;
   final List<Outage> outages = new ArrayList<>();
   final List<Audit> audits = new ArrayList<>();
   final List<String> problems = new ArrayList<>();
@@ -48,6 +49,7 @@ final class Timeline {
 
   Timeline(Scenario scenario) {
     this.scenario = scenario;
+    this.links = new RoundTrips(scenario);
     this.shardNames = scenario.shards().sites();
   }
 

@@ -302,12 +302,21 @@ class CheckerTest {
     assertThat(report.overheadMs().max()).isEqualTo(1010);
     assertThat(report.blackoutMs()).isEqualTo(new Spread(2, 39, 1069, 1069, 1069));
     assertThat(report.firstPaymentMs()).isEqualTo(new Spread(2, 59, 1099, 1099, 1099));
+    assertThat(report.firstPaymentOverheadMs().max()).isEqualTo(1079);
     assertThat(report.settleAfterHealMs()).isEqualTo(100);
     assertThat(report.drains())
         .containsExactly(new Report.Drain("z02", 1, 0, 0.05, new Spread(1, 50, 50, 50, 50)));
     assertThat(report.payments()).isEqualTo(new Report.Payments(3, 0, 0, 0, 0));
     assertThat(report.checked()).isEqualTo(new Report.Checked(1, 5, 1));
     assertThat(new RecordFiles(directory).report()).content().contains("\"peak_unsettled\"");
+  }
+
+  @Test
+  void aJobIsDueByItsCalendarHoweverLateItLastPaid() throws IOException {
+    var story = new Story(Shards.ONE);
+    story.ledger.get(1).setTimeMs(Story.ms(59_500)).setNextDueMs(Story.ms(3100));
+
+    assertThat(check(story).firstPaymentMs().count()).isEqualTo(2);
   }
 
   @Test
