@@ -27,16 +27,22 @@ public final class Succession {
     if (!record.getJob().equals(head.getJob())) {
       return "it belongs to the job " + record.getJob() + ", not " + head.getJob();
     }
-    if (record.getPosition() != head.getPosition() + 1) {
-      return "its position is " + record.getPosition() + ", not " + (head.getPosition() + 1);
+    return objectionAfter(new ChainEnd.Of(head), next);
+  }
+
+  /** The same, given the end of the chain of the job that {@code next} names. */
+  public static @Nullable String objectionAfter(ChainEnd head, HashedRecord next) {
+    CustodyRecord record = next.record();
+    if (record.getPosition() != head.position() + 1) {
+      return "its position is " + record.getPosition() + ", not " + (head.position() + 1);
     }
-    if (!record.getPrevious().equals(head.getHash())) {
+    if (!head.hasHash(record.getPrevious())) {
       return "it does not cite the hash of the record before it";
     }
-    if (!mayFollow(head.getType(), record.getType())) {
-      return record.getType() + " cannot follow " + head.getType();
+    if (!mayFollow(head.type(), record.getType())) {
+      return record.getType() + " cannot follow " + head.type();
     }
-    long epoch = head.getEpoch() + (opensEpoch(record.getType()) ? 1 : 0);
+    long epoch = head.epoch() + (opensEpoch(record.getType()) ? 1 : 0);
     if (record.getEpoch() != epoch) {
       return "its epoch is " + record.getEpoch() + ", not " + epoch;
     }
@@ -44,8 +50,8 @@ public final class Succession {
     if (!record.getZone().equals(writer)) {
       return "it was written by " + record.getZone() + ", and only " + writer + " may write it";
     }
-    if (!opensEpoch(head.getType()) && !record.getPeer().equals(head.getZone())) {
-      return "it answers " + head.getZone() + " but names " + record.getPeer() + " as its peer";
+    if (!opensEpoch(head.type()) && !record.getPeer().equals(head.zone())) {
+      return "it answers " + head.zone() + " but names " + record.getPeer() + " as its peer";
     }
     return record.getType() == SEAL ? objectionToSeal(head, record) : null;
   }
@@ -84,12 +90,20 @@ public final class Succession {
 
   /** The highest epoch that can no longer write. */
   public static long endedEpoch(Head head) {
-    return opensEpoch(head.getType()) ? head.getEpoch() - 1 : head.getEpoch();
+    return endedEpoch(new ChainEnd.Of(head));
+  }
+
+  public static long endedEpoch(ChainEnd head) {
+    return opensEpoch(head.type()) ? head.epoch() - 1 : head.epoch();
   }
 
   /** The only zone that may write the record after this head. */
   public static String nextWriter(Head head) {
-    return head.getType() == SEAL || head.getType() == ABORT ? head.getPeer() : head.getZone();
+    return nextWriter(new ChainEnd.Of(head));
+  }
+
+  private static String nextWriter(ChainEnd head) {
+    return head.type() == SEAL || head.type() == ABORT ? head.peer() : head.zone();
   }
 
   private static boolean mayFollow(RecordType before, RecordType after) {
@@ -110,11 +124,11 @@ public final class Succession {
     return begins ? null : "a chain starts with a CREATE at position 0 and epoch 1, citing nothing";
   }
 
-  private static @Nullable String objectionToSeal(Head head, CustodyRecord seal) {
+  private static @Nullable String objectionToSeal(ChainEnd head, CustodyRecord seal) {
     if (seal.getPeer().isEmpty() || seal.getPeer().equals(seal.getZone())) {
       return "it does not name another zone as its destination";
     }
-    if (!seal.getKind().equals(head.getKind()) || !seal.getLabels().equals(head.getLabels())) {
+    if (!seal.getKind().equals(head.kind()) || !seal.getLabels().equals(head.labels())) {
       return "it changes the job's kind or labels";
     }
     return null;

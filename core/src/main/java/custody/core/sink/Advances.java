@@ -1,12 +1,10 @@
 package custody.core.sink;
 
-import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Advanced.Result;
 import custody.api.Bundle;
-import custody.api.Head;
 import custody.api.ShardView;
 import custody.api.Shards;
 import custody.api.SinkInfo;
@@ -20,7 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /** The rules of `advance`: which records extend their jobs' chains. */
 record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals) {
@@ -65,19 +63,21 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       boolean byLeaf =
           request.getByLeaf() && bundle.getCertificate().getZone().equals(request.getZone());
       for (int i = 0; i < open.records().size(); i++) {
-        HashedRecord record = open.records().get(i);
-        String job = record.record().getJob();
-        // A relay may bring them to the wrong shard, which must then say nothing of them.
-        if (shard.owns(job)) {
-          byJob
-              .computeIfAbsent(job, _ -> new ArrayList<>(2))
-              .add(new Sent(record, byLeaf ? bundle.getIndexes(i) : NO_LEAF));
-        }
+        sort(new Sent(open.records().get(i), byLeaf ? bundle.getIndexes(i) : NO_LEAF), byJob);
       }
     }
+    ledger.expect(new ArrayList<>(byJob.keySet()));
     var reply = AdvanceReply.newBuilder();
     byJob.forEach((id, records) -> extend(id, records, reply));
     return reply;
+  }
+
+  private void sort(Sent sent, Map<String, List<Sent>> byJob) {
+    String job = sent.record().record().getJob();
+    // A relay may bring them to the wrong shard, which must then say nothing of them.
+    if (shard.owns(job)) {
+      byJob.computeIfAbsent(job, _ -> new ArrayList<>(2)).add(sent);
+    }
   }
 
   private void extend(String id, List<Sent> records, AdvanceReply.Builder reply) {
@@ -85,17 +85,16 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       records.sort(BY_POSITION);
     }
     Job job = ledger.find(id);
-    Head head = job.head(id);
     long headNumber = job.headNumber();
     Result result = Result.TAKEN;
     Sent last = records.getFirst();
     for (int i = 0; i < records.size() && result == Result.TAKEN; i++) {
       last = records.get(i);
-      result = judge(job, head, last.record());
-      if (result == Result.TAKEN && (head == null || last.position() > head.getPosition())) {
-        head = Succession.headAfter(head, last.record());
-        job.setHead(
-            head, ledger.addRecordHash(id, last.position(), head.getHash(), job.headNumber()));
+      HashedRecord record = last.record();
+      result = judge(job, record);
+      if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
+        job.extend(
+            record, ledger.addRecordHash(id, last.position(), record.hash(), job.headNumber()));
       }
     }
     if (job.headNumber() != headNumber) {
@@ -103,12 +102,11 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     }
     if (result == Result.FORKED) {
       totals.setForksRefused(totals.getForksRefused() + 1);
-    } else if (head != null && trust.isStranded(head)) {
+    } else if (job.isStranded(trust)) {
       result = Result.STRANDED;
     }
-    long endedEpoch = head == null ? 0 : Succession.endedEpoch(head);
-    long headPosition = head == null ? 0 : head.getPosition();
-    if (result == Result.TAKEN && last.leaf() != NO_LEAF && last.position() == headPosition) {
+    long endedEpoch = job.hasHead() ? Succession.endedEpoch(job) : 0;
+    if (result == Result.TAKEN && last.leaf() != NO_LEAF && last.position() == job.position()) {
       reply
           .getHeadsBuilder()
           .addLeaves(last.leaf())
@@ -121,30 +119,31 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
               .setResult(result)
               .setPosition(last.position())
               .setHash(last.record().hash())
-              .setHeadPosition(headPosition)
+              .setHeadPosition(job.position())
               .setEndedEpoch(endedEpoch)
               .setLastStep(job.lastStep())
               .setDueMs(job.dueMs()));
     }
   }
 
-  private Result judge(Job job, @Nullable Head head, HashedRecord record) {
+  private Result judge(Job job, HashedRecord record) {
     long position = record.record().getPosition();
-    long next = head == null ? 0 : head.getPosition() + 1;
-    if (Long.compareUnsigned(position, next) > 0
-        || (head != null && position == next && trust.isStranded(head))) {
+    long next = job.hasHead() ? job.position() + 1 : 0;
+    if (Long.compareUnsigned(position, next) > 0 || (position == next && job.isStranded(trust))) {
       return Result.BEHIND;
     }
     boolean fits;
-    if (head != null && position < next) {
-      ByteString known =
-          position == head.getPosition() ? head.getHash() : ledger.recordHash(job.row(), position);
-      fits = known.equals(record.hash());
-    } else {
+    if (!job.hasHead()) {
       fits =
-          Succession.objection(head, record) == null
-              && (head != null
-                  || (record.record().getZone().equals(job.reservedBy()) && !job.isReleased()));
+          Succession.objection(null, record) == null
+              && record.record().getZone().equals(job.reservedBy())
+              && !job.isReleased();
+    } else if (position == next) {
+      fits = Succession.objectionAfter(job, record) == null;
+    } else if (position == job.position()) {
+      fits = job.hasHash(record.hash());
+    } else {
+      fits = ledger.recordHash(job.row(), position).equals(record.hash());
     }
     return fits ? Result.TAKEN : Result.FORKED;
   }

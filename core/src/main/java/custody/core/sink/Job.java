@@ -2,16 +2,23 @@ package custody.core.sink;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.api.Write;
+import custody.core.Fields;
+import custody.core.Store;
+import custody.core.Trust;
 import custody.core.log.LastPayment;
+import custody.lineage.ChainEnd;
+import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
 import custody.lineage.Succession;
 import java.util.Arrays;
@@ -22,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * of them leave the collector nothing to do. {@link Ledger#save} must follow a change of its
  * reservation or head.
  */
-public final class Job {
+public final class Job implements ChainEnd {
   private static final Interner<String> NAMES = Interners.newWeakInterner();
   private static final int OBJECT_BYTES = 136;
 
@@ -67,7 +74,11 @@ public final class Job {
     reserve(row.getReservedBy(), 0, row.getReleased());
     type = null;
     if (row.hasHead()) {
-      setHead(row.getHead(), row.getHeadNumber());
+      Head head = row.getHead();
+      describe(head.getKind(), head.getLabels());
+      position = head.getPosition();
+      epoch = head.getEpoch();
+      setHead(head.getType(), head.getZone(), head.getPeer(), head.getHash(), row.getHeadNumber());
     }
     reserveSerial = row.getReserveSerial();
     lastStep = row.getLastStep();
@@ -77,19 +88,39 @@ public final class Job {
   }
 
   public SinkJob row() {
-    String id = id();
-    var row =
-        SinkJob.newBuilder()
-            .setJob(id)
-            .setReservedBy(reservedBy)
-            .setReserveSerial(reserveSerial)
-            .setReleased(released)
-            .setLastStep(lastStep)
-            .setLastSequence(lastSequence)
-            .setFinished(finished)
-            .setDueMs(dueMs);
-    Head head = head(id);
-    return (head == null ? row : row.setHead(head).setHeadNumber(headNumber)).build();
+    return Store.parse(encode(new Fields(), new Fields()).toByteString(), SinkJob.parser());
+  }
+
+  /** Puts its row in the first, and uses the second for its head. */
+  Fields encode(Fields row, Fields head) {
+    head.clear();
+    if (type != null) {
+      head.bytes(Head.JOB_FIELD_NUMBER, bytes, ID, bytes.length - ID)
+          .number(Head.TYPE_FIELD_NUMBER, type.getNumber())
+          .number(Head.POSITION_FIELD_NUMBER, position)
+          .number(Head.EPOCH_FIELD_NUMBER, epoch)
+          .text(Head.ZONE_FIELD_NUMBER, zone)
+          .text(Head.PEER_FIELD_NUMBER, peer)
+          .bytes(Head.HASH_FIELD_NUMBER, bytes, 0, hashBytes)
+          .text(Head.KIND_FIELD_NUMBER, kind)
+          .text(Head.LABELS_FIELD_NUMBER, labels);
+    }
+    return row.clear()
+        .bytes(SinkJob.JOB_FIELD_NUMBER, bytes, ID, bytes.length - ID)
+        .text(SinkJob.RESERVED_BY_FIELD_NUMBER, reservedBy)
+        .message(SinkJob.HEAD_FIELD_NUMBER, head)
+        .number(SinkJob.LAST_STEP_FIELD_NUMBER, lastStep)
+        .number(SinkJob.LAST_SEQUENCE_FIELD_NUMBER, lastSequence)
+        .number(SinkJob.RESERVE_SERIAL_FIELD_NUMBER, reserveSerial)
+        .number(SinkJob.RELEASED_FIELD_NUMBER, released ? 1 : 0)
+        .number(SinkJob.FINISHED_FIELD_NUMBER, finished ? 1 : 0)
+        .number(SinkJob.DUE_MS_FIELD_NUMBER, dueMs)
+        .number(SinkJob.HEAD_NUMBER_FIELD_NUMBER, type == null ? 0 : headNumber);
+  }
+
+  /** Reads from each end of its two objects. The result means nothing. */
+  long touch() {
+    return position + chargedBytes + labels.length() + bytes[0] + bytes[bytes.length - 1];
   }
 
   String id() {
@@ -129,37 +160,72 @@ public final class Job {
     return released;
   }
 
-  void setHead(Head head, long number) {
+  /** Takes a record that may follow its head, and the number of its hash. */
+  void extend(HashedRecord next, long number) {
+    CustodyRecord record = next.record();
+    if (type == null) {
+      describe(record.getKind(), record.getLabels());
+    }
+    position = record.getPosition();
+    epoch = record.getEpoch();
+    setHead(record.getType(), record.getZone(), record.getPeer(), next.hash(), number);
+  }
+
+  private void describe(String newKind, String newLabels) {
+    kind = shared(newKind, kind);
+    labels = shared(newLabels, labels);
+  }
+
+  private void setHead(
+      RecordType newType, String newZone, String newPeer, ByteString hash, long number) {
     String writer = zone;
-    type = head.getType();
-    position = head.getPosition();
-    epoch = head.getEpoch();
-    zone = shared(head.getZone(), writer.equals(head.getZone()) ? writer : peer);
-    peer = shared(head.getPeer(), writer);
-    kind = shared(head.getKind(), kind);
-    labels = shared(head.getLabels(), labels);
-    checkArgument(head.getHash().size() <= ID, "the head's hash is too long");
-    head.getHash().copyTo(bytes, 0);
-    hashBytes = (byte) head.getHash().size();
+    type = newType;
+    zone = shared(newZone, writer.equals(newZone) ? writer : peer);
+    peer = shared(newPeer, writer);
+    checkArgument(hash.size() <= ID, "the head's hash is too long");
+    hash.copyTo(bytes, 0);
+    hashBytes = (byte) hash.size();
     headNumber = number;
     reserveSerial = 0;
   }
 
-  /** Takes the job's own id, which callers have at hand. */
-  @Nullable Head head(String id) {
-    return type == null
-        ? null
-        : Head.newBuilder()
-            .setJob(id)
-            .setType(type)
-            .setPosition(position)
-            .setEpoch(epoch)
-            .setZone(zone)
-            .setPeer(peer)
-            .setHash(ByteString.copyFrom(bytes, 0, hashBytes))
-            .setKind(kind)
-            .setLabels(labels)
-            .build();
+  @Override
+  public RecordType type() {
+    return requireNonNull(type);
+  }
+
+  @Override
+  public long position() {
+    return type == null ? 0 : position;
+  }
+
+  @Override
+  public String zone() {
+    return zone;
+  }
+
+  @Override
+  public String peer() {
+    return peer;
+  }
+
+  @Override
+  public String kind() {
+    return kind;
+  }
+
+  @Override
+  public String labels() {
+    return labels;
+  }
+
+  @Override
+  public boolean hasHash(ByteString hash) {
+    return hash.equals(UnsafeByteOperations.unsafeWrap(bytes, 0, hashBytes));
+  }
+
+  boolean isStranded(Trust trust) {
+    return trust.hasWrittenOff() && type != null && trust.isStranded(row().getHead());
   }
 
   boolean hasHead() {
@@ -170,7 +236,8 @@ public final class Job {
     return headNumber;
   }
 
-  long epoch() {
+  @Override
+  public long epoch() {
     return type == null ? 0 : epoch;
   }
 
@@ -185,11 +252,10 @@ public final class Job {
 
   /** Whether its head is the record that the write names, and lets that zone write. */
   boolean isOpenTo(String writer, Write write) {
-    ByteString opening = UnsafeByteOperations.unsafeWrap(bytes, 0, hashBytes);
     return type != null
         && Succession.opensEpoch(type)
         && epoch == write.getEpoch()
-        && write.getOpening().equals(opening)
+        && hasHash(write.getOpening())
         && zone.equals(writer);
   }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.SinkJob;
+import custody.core.Fields;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.LastPayment;
@@ -41,6 +42,12 @@ final class JobTable {
 
   /** It may still list some that have since been written. */
   private final List<Job> heldBack = new ArrayList<>();
+
+  private final Fields rowFields = new Fields();
+  private final Fields headFields = new Fields();
+
+  @SuppressWarnings("UnusedVariable") // Without it, the compiler would drop the reads.
+  private long touched;
 
   private long bytes;
   private long heldBackBytes;
@@ -77,6 +84,26 @@ final class JobTable {
             ? null
             : store.get(Key.of(LAST_PAYMENTS, id), LastPayment.parser());
     return cache(id, row == null ? null : merged(row, paid));
+  }
+
+  /**
+   * Brings the jobs into the processor's cache. Finding one waits for memory three times in a row,
+   * and here the waits of many overlap.
+   */
+  void touch(List<String> ids) {
+    var places = new int[ids.size()];
+    for (int i = 0; i < places.length; i++) {
+      places[i] = bucketOf(ids.get(i));
+    }
+    @Nullable Job[] chains = new Job[places.length];
+    for (int i = 0; i < places.length; i++) {
+      chains[i] = buckets[places[i]];
+    }
+    for (Job first : chains) {
+      for (Job job = first; job != null; job = job.next) {
+        touched += job.touch();
+      }
+    }
   }
 
   private @Nullable Job cached(String id) {
@@ -205,8 +232,7 @@ final class JobTable {
   }
 
   private void write(Job job) {
-    SinkJob row = job.row();
-    store.put(Key.of(TABLE, row.getJob()), row);
+    store.put(Key.of(TABLE, job.id()), job.encode(rowFields, headFields).toByteArray());
     heldBackBytes -= job.heldBack ? job.chargedBytes : 0;
     job.heldBack = false;
   }

@@ -85,6 +85,11 @@ public class Ledger {
     return jobs.find(id);
   }
 
+  /** Makes finding these jobs quicker, if that follows soon. It changes no decision. */
+  void expect(List<String> ids) {
+    jobs.touch(ids);
+  }
+
   public void putJob(SinkJob row) {
     Job job = find(row.getJob());
     job.load(row);

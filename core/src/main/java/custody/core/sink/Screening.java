@@ -55,6 +55,7 @@ final class Screening {
     this.zone = zone;
     this.request = request;
     boolean needsClocks = calendar.isOld();
+    steps.expect(request.getWrite());
     for (Write write : request.getWrite().getWritesList()) {
       var item = new Item(write);
       Job job = steps.job(write.getJob());

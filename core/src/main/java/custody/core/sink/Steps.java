@@ -1,7 +1,7 @@
 package custody.core.sink;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import custody.api.Head;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.Write;
@@ -51,31 +51,39 @@ final class Steps {
     return ledger.find(id);
   }
 
+  void expect(WriteRequest request) {
+    ledger.expect(Lists.transform(request.getWritesList(), Write::getJob));
+  }
+
   /** Judges a logged request, and pays what is due by the calendar that was logged with it. */
   WriteReply.Builder apply(SinkCall call, long leaderMs) {
     // The leader's clock is fresher than the calendar, and is believed as far as they agree.
     long timeMs =
         Math.clamp(leaderMs, call.getCalendarMs(), call.getCalendarMs() + Clocks.TOLERANCE_MS);
     var reply = WriteReply.newBuilder();
+    expect(call.getRequest().getWrite());
     for (Write write : call.getRequest().getWrite().getWritesList()) {
-      Job job = job(write.getJob());
-      Written.Builder written;
-      try {
-        written = judge(job, call.getSite(), write);
-      } catch (InArchive _) {
-        // Only a repeat reads a payment, and that changes nothing whether or not it is at hand.
-        reply.addResults(notYet(job));
-        continue;
-      }
-      Result result = written.getResult();
-      if (result == Result.PAID) {
-        payIfDue(call, job, write, timeMs, written);
-      } else if (result == Result.STALE || (result == Result.NOT_YET && !isHashed(write))) {
-        totals.setStaleRejected(totals.getStaleRejected() + 1);
-      }
-      reply.addResults(written);
+      reply.addResults(apply(call, write, timeMs));
     }
     return reply;
+  }
+
+  private Written.Builder apply(SinkCall call, Write write, long timeMs) {
+    Job job = job(write.getJob());
+    Written.Builder written;
+    try {
+      written = judge(job, call.getSite(), write);
+    } catch (InArchive _) {
+      // Only a repeat reads a payment, and that changes nothing whether or not it is at hand.
+      return notYet(job);
+    }
+    Result result = written.getResult();
+    if (result == Result.PAID) {
+      payIfDue(call, job, write, timeMs, written);
+    } else if (result == Result.STALE || (result == Result.NOT_YET && !isHashed(write))) {
+      totals.setStaleRejected(totals.getStaleRejected() + 1);
+    }
+    return written;
   }
 
   /**
@@ -84,7 +92,7 @@ final class Steps {
    */
   Written.Builder judge(Job job, String zone, Write write) {
     var written = Written.newBuilder().setLastStep(job.lastStep());
-    if (!job.isOpenTo(zone, write) || isStranded(job)) {
+    if (!job.isOpenTo(zone, write) || job.isStranded(trust)) {
       return written.setResult(mayOpen(job, write.getEpoch()) ? Result.NOT_YET : Result.STALE);
     }
     if (write.getStep() == job.lastStep() + 1) {
@@ -139,12 +147,7 @@ final class Steps {
   }
 
   boolean mayOpen(Job job, long epoch) {
-    return epoch > job.epoch() && !job.isRetired() && !isStranded(job);
-  }
-
-  private boolean isStranded(Job job) {
-    Head head = trust.hasWrittenOff() ? job.head(job.id()) : null;
-    return head != null && trust.isStranded(head);
+    return epoch > job.epoch() && !job.isRetired() && !job.isStranded(trust);
   }
 
   /** R13. */

@@ -2,6 +2,7 @@ package custody.core.zone;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import custody.core.Fields;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.rows.Episode;

@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import custody.api.RecordType;
+import custody.core.Fields;
 import custody.core.rows.Episode;
 import custody.core.rows.Place;
 import java.io.IOException;

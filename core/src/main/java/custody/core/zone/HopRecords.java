@@ -3,6 +3,7 @@ package custody.core.zone;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.RecordType;
+import custody.core.Fields;
 import custody.core.log.SealJobs;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;

@@ -1,6 +1,7 @@
 package custody.core.zone;
 
 import custody.api.Head;
+import custody.core.Fields;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;

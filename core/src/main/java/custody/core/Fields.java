@@ -1,4 +1,4 @@
-package custody.core.zone;
+package custody.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,19 +12,19 @@ import java.util.Arrays;
  * would build each first, and copy each of its strings. Given fields in order, this writes what
  * that would.
  */
-final class Fields {
+public final class Fields {
   private static final int MAX_VARINT_BYTES = 10;
 
   private byte[] bytes = new byte[512];
   private int size;
 
   /** Begins another message. */
-  Fields clear() {
+  public Fields clear() {
     size = 0;
     return this;
   }
 
-  Fields number(int field, long value) {
+  public Fields number(int field, long value) {
     if (value != 0) {
       varint(field << 3);
       varint(value);
@@ -32,7 +32,7 @@ final class Fields {
     return this;
   }
 
-  Fields text(int field, String value) {
+  public Fields text(int field, String value) {
     int start = size;
     int length = value.length();
     int at = begin(field, length);
@@ -49,32 +49,32 @@ final class Fields {
     return bytes(field, encoded, 0, encoded.length);
   }
 
-  Fields bytes(int field, byte[] array, int from, int length) {
+  public Fields bytes(int field, byte[] array, int from, int length) {
     int at = begin(field, length);
     System.arraycopy(array, from, bytes, at, length);
     return this;
   }
 
-  Fields bytes(int field, ByteString value) {
+  public Fields bytes(int field, ByteString value) {
     int at = begin(field, value.size());
     value.copyTo(bytes, at);
     return this;
   }
 
   /** An empty message is left out. */
-  Fields message(int field, Fields inner) {
+  public Fields message(int field, Fields inner) {
     return bytes(field, inner.bytes, 0, inner.size);
   }
 
-  Fields message(int field, MessageLite inner) {
+  public Fields message(int field, MessageLite inner) {
     return bytes(field, inner.toByteString());
   }
 
-  byte[] toByteArray() {
+  public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
   }
 
-  ByteString toByteString() {
+  public ByteString toByteString() {
     return ByteString.copyFrom(bytes, 0, size);
   }
 
@@ -89,7 +89,7 @@ final class Fields {
     return size - length;
   }
 
-  Fields varint(long value) {
+  public Fields varint(long value) {
     makeRoom(MAX_VARINT_BYTES);
     long rest = value;
     for (; (rest & ~0x7f) != 0; rest >>>= 7) {
