@@ -38,7 +38,7 @@ public final class DrainDesk {
     this.term = term;
     this.moves = moves;
     this.queries = queries;
-    this.feed = new DrainFeed(term);
+    this.feed = new DrainFeed(term, queries);
   }
 
   public void start(Caller caller, DrainPlan plan, Answer answer) {
@@ -131,9 +131,9 @@ public final class DrainDesk {
         });
   }
 
-  public void watch(WatchDrainRequest request, Answer answer) {
+  public void watch(Caller caller, WatchDrainRequest request, Answer answer) {
     String id = Inputs.name("the drain's id", request.getId());
-    term.barriers().after(answer, () -> feed.watch(id, request.getCursor(), answer));
+    term.barriers().after(answer, () -> feed.watch(caller, id, request.getCursor(), answer));
   }
 
   public void tick() {

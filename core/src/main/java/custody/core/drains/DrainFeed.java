@@ -1,14 +1,17 @@
 package custody.core.drains;
 
+import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.DrainedJob;
 import custody.api.Reply;
+import custody.api.Request;
 import custody.api.WatchDrainReply;
 import custody.core.Answer;
 import custody.core.Refused;
 import custody.core.moves.Move;
-import custody.core.peers.Outbox;
+import custody.core.queries.Queries;
+import custody.core.queries.Work;
 import custody.core.rows.CountedMoves;
 import custody.core.rows.DrainRow;
 import custody.core.term.Term;
@@ -22,52 +25,46 @@ final class DrainFeed {
   /** A watcher gets a page for each barrier, and must keep up with the fastest drain. */
   private static final int PAGE = 20_000;
 
+  private static final int MOVES_PER_STEP = 32;
   private static final int WAIT_MS = 1000;
-
   private static final int MAX_WATCHERS = 1000;
-  private static final int RECENT_LEAVES = 1 << 16;
   private static final int FORGET_MS = 30_000;
 
-  private record Done(long leaf, String job, String to, long epoch, long slotMs, long doneMs) {}
-
-  private record Watcher(String drain, long cursor, long askedMs, Answer answer) {}
-
   private final Term term;
-  private final List<Watcher> watchers = new ArrayList<>();
+  private final Queries queries;
+  private final List<Page> awaitingNews = new ArrayList<>();
+  private int watchers;
 
-  /** The latest moves, each at its leaf's place in a ring, until no drain has moved for a while. */
-  private @Nullable Done @Nullable [] recent;
+  /** Kept until no drain has moved for a while. */
+  private @Nullable RecentMoves recent;
 
   private long doneMs;
 
-  DrainFeed(Term term) {
+  DrainFeed(Term term, Queries queries) {
     this.term = term;
+    this.queries = queries;
   }
 
   void onDone(Move move) {
     if (move.leaf() > 0 && move.doneMs() != 0) {
-      recent = recent == null ? new Done[RECENT_LEAVES] : recent;
+      recent = recent == null ? new RecentMoves() : recent;
+      recent.add(move);
       doneMs = move.doneMs();
-      recent[(int) (move.leaf() % RECENT_LEAVES)] =
-          new Done(
-              move.leaf(), move.job().id(), move.run().to(), move.epoch(), move.askedMs(), doneMs);
     }
   }
 
-  void watch(String drain, long cursor, Answer answer) {
-    if (watchers.size() >= MAX_WATCHERS) {
+  void watch(Caller caller, String drain, long cursor, Answer answer) {
+    if (watchers >= MAX_WATCHERS) {
       throw Refused.overloaded("callers are watching drains");
     }
     boolean isKnown =
         Long.compareUnsigned(cursor, term.state().drains().get(drain).getCounts()) <= 0;
-    watchers.add(new Watcher(drain, isKnown ? cursor : 0, term.nowMs(), answer));
+    awaitingNews.add(new Page(caller, drain, isKnown ? cursor : 0, answer));
+    watchers++;
   }
 
   void flush() {
-    if (!watchers.isEmpty()) {
-      long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
-      watchers.removeIf(watcher -> term.nowMs() < turnEndsMs && answer(watcher));
-    }
+    awaitingNews.removeIf(Page::begin);
   }
 
   void tick() {
@@ -76,42 +73,79 @@ final class DrainFeed {
     }
   }
 
-  private boolean answer(Watcher watcher) {
-    Drains drains = term.state().drains();
-    DrainRow drain = drains.get(watcher.drain());
-    boolean hasEnded = Drains.hasEnded(drain.getInfo());
-    long next = watcher.cursor();
-    if (!hasEnded && next == drain.getCounts() && term.nowMs() - watcher.askedMs() < WAIT_MS) {
-      return false;
+  private DrainedJob.Builder describe(long leaf, long toWallMs) {
+    DrainedJob.Builder known = recent == null ? null : recent.describe(leaf, toWallMs);
+    if (known != null) {
+      return known;
     }
-    var reply = WatchDrainReply.newBuilder().setDrain(drain.getInfo());
-    long toWallMs = term.host().wallMs() - term.nowMs();
-    while (next < drain.getCounts() && reply.getDoneCount() < PAGE) {
-      CountedMoves counted = drains.counted(watcher.drain(), next++);
-      for (int i = 0; i < counted.getLeavesCount(); i++) {
+    CustodyRecord seal = term.state().archive().record(leaf);
+    var job = DrainedJob.newBuilder().setSlotMs(seal.getTimeMs());
+    return job.setJob(seal.getJob()).setTo(seal.getPeer()).setEpoch(seal.getEpoch() + 1);
+  }
+
+  /** One reply. Its moves may each have to be read from history, so it takes turns with moves. */
+  private final class Page implements Work {
+    private final Caller caller;
+    private final String id;
+    private final Answer answer;
+    private final long askedMs = term.nowMs();
+    private final WatchDrainReply.Builder reply = WatchDrainReply.newBuilder();
+    private CountedMoves counted = CountedMoves.getDefaultInstance();
+    private int offset;
+    private long next;
+    private long counts;
+
+    Page(Caller caller, String id, long cursor, Answer answer) {
+      this.caller = caller;
+      this.id = id;
+      this.next = cursor;
+      this.answer = answer;
+    }
+
+    /** Returns false while there is nothing to tell. */
+    boolean begin() {
+      DrainRow drain = term.state().drains().get(id);
+      counts = drain.getCounts();
+      if (!Drains.hasEnded(drain.getInfo()) && next == counts && term.nowMs() - askedMs < WAIT_MS) {
+        return false;
+      }
+      reply.setDrain(drain.getInfo());
+      queries.inTurns(caller, Request.CallCase.WATCH_DRAIN, answer, this);
+      return true;
+    }
+
+    @Override
+    public boolean step() {
+      if (offset < counted.getLeavesCount()) {
+        addSome();
+      } else if (next < counts && reply.getDoneCount() < PAGE) {
+        counted = term.state().drains().counted(id, next++);
+        offset = 0;
+      } else {
+        send();
+        return false;
+      }
+      return true;
+    }
+
+    private void addSome() {
+      long toWallMs = term.host().wallMs() - term.nowMs();
+      int end = Math.min(counted.getLeavesCount(), offset + MOVES_PER_STEP);
+      for (; offset < end; offset++) {
         // A move that was admitted before leaves were noted has none.
-        if (counted.getLeaves(i) > 0) {
-          reply.addDone(describe(counted.getLeaves(i), toWallMs));
+        if (counted.getLeaves(offset) > 0) {
+          reply.addDone(describe(counted.getLeaves(offset), toWallMs));
         }
       }
     }
-    // The end is shown with the last page, so that a watcher who stops there has missed nothing.
-    if (hasEnded && next < drain.getCounts()) {
-      reply.getDrainBuilder().setState(DrainInfo.State.RUNNING);
-    }
-    watcher.answer().send(Reply.newBuilder().setWatchDrain(reply.setCursor(next)));
-    return true;
-  }
 
-  private DrainedJob.Builder describe(long leaf, long toWallMs) {
-    var job = DrainedJob.newBuilder();
-    Done done = recent == null ? null : recent[(int) (leaf % RECENT_LEAVES)];
-    if (done != null && done.leaf() == leaf) {
-      job.setSlotMs(done.slotMs() + toWallMs).setDoneMs(done.doneMs() + toWallMs);
-      return job.setJob(done.job()).setTo(done.to()).setEpoch(done.epoch() + 1);
+    private void send() {
+      // The end is shown with the last page, so that a watcher who stops there has missed nothing.
+      if (Drains.hasEnded(reply.getDrain()) && next < counts) {
+        reply.getDrainBuilder().setState(DrainInfo.State.RUNNING);
+      }
+      watchers--;
+      answer.send(Reply.newBuilder().setWatchDrain(reply.setCursor(next)));
     }
-    CustodyRecord seal = term.state().archive().record(leaf);
-    job.setSlotMs(seal.getTimeMs());
-    return job.setJob(seal.getJob()).setTo(seal.getPeer()).setEpoch(seal.getEpoch() + 1);
   }
 }

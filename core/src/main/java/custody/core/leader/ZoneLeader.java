@@ -137,7 +137,7 @@ public final class ZoneLeader implements Leader {
       case RETRY_JOB -> workers.retry(request.getRetryJob(), answer);
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
       case UPDATE_DRAIN -> drains.update(request.getUpdateDrain(), answer);
-      case WATCH_DRAIN -> drains.watch(request.getWatchDrain(), answer);
+      case WATCH_DRAIN -> drains.watch(caller, request.getWatchDrain(), answer);
       case ABORT -> requests.abort(request.getAbort(), answer);
       case SET_POLICY -> governance.setPolicy(caller, request.getSetPolicy(), answer);
       case REOPEN -> governance.reopen(answer);

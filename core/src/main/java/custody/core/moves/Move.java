@@ -26,6 +26,7 @@ public final class Move {
   }
 
   final Job job;
+  final String jobId;
   final long epoch;
   final String requestId;
   final long askedMs;
@@ -74,6 +75,7 @@ public final class Move {
 
   Move(Job job, long epoch, int stateBytes, String requestId, long askedMs, long deadlineMs) {
     this.job = job;
+    this.jobId = job.id();
     this.epoch = epoch;
     this.requestId = requestId;
     this.askedMs = askedMs;
@@ -88,6 +90,10 @@ public final class Move {
 
   public Job job() {
     return job;
+  }
+
+  public String jobId() {
+    return jobId;
   }
 
   public long epoch() {

@@ -161,6 +161,11 @@ public final class Queries {
     }
   }
 
+  /** Gives turns to work that has waited for its barrier, and whose caller bounds it. */
+  public void inTurns(Caller caller, CallCase call, Answer answer, Work work) {
+    turns.add(new Line(caller, call), answer, work);
+  }
+
   /** Call for each job that an entry changed. */
   public void onChanged(String job) {
     labels.onChanged(job);

@@ -14,6 +14,8 @@ import java.util.function.Supplier;
  * may have been deposed, and then it goes on sending and proposing, but commits nothing.
  */
 abstract class Term implements Host {
+  private static final int CLOCK_READS_PER_MS = 32;
+
   final World world;
   final long number;
   private final SimulatedSite<?> site;
@@ -23,6 +25,8 @@ abstract class Term implements Host {
   private long monotonicSkewMs;
   private long wallSkewMs;
   private boolean deposed;
+  private boolean workTakesTime;
+  private long clockReads;
 
   Term(World world, SimulatedSite<?> site, long number) {
     this.world = world;
@@ -58,8 +62,16 @@ abstract class Term implements Host {
     wallSkewMs += wallMs;
   }
 
+  /** Time otherwise stands still within a turn. From now on, work that watches the clock ends. */
+  void letWorkTakeTime() {
+    workTakesTime = true;
+  }
+
   @Override
   public long monotonicMs() {
+    if (workTakesTime && ++clockReads % CLOCK_READS_PER_MS == 0) {
+      monotonicSkewMs++;
+    }
     return world.time.nowMs() + monotonicSkewMs;
   }
 

@@ -3,14 +3,20 @@ package custody.simulator;
 import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Caller;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.GetDrainReply;
+import custody.api.GetPolicyRequest;
 import custody.api.LeftJob;
 import custody.api.PeerCall;
 import custody.api.Policy;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.WatchDrainRequest;
 import custody.core.Setting;
 import custody.lineage.Hashes;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +48,29 @@ class DrainTest extends Script {
     z1.operator.reopen().await();
     seconds(2);
     moveAndWait(holder, z1);
+  }
+
+  @Test
+  void aWatcherWhoStartsFromTheBeginningHoldsUpNobody() {
+    int jobs = 1 + createJobs(z1, "us", 2000, 600_000).size();
+    z1.operator.drain(plan("night"));
+    awaitEnd(z1, "night");
+    z1.replaceLeader();
+    z1.operator.getJob(JOB).await();
+    var heard = new ArrayList<Reply>();
+
+    z1.deliver(term -> {
+      term.letWorkTakeTime();
+      var watch = WatchDrainRequest.newBuilder().setId("night");
+      var first = new Caller("z1", Caller.Role.OPERATOR, "first");
+      var second = new Caller("z1", Caller.Role.OPERATOR, "second");
+      term.leader().onRequest(first, Request.newBuilder().setWatchDrain(watch).build(), heard::add);
+      var policy = Request.newBuilder().setGetPolicy(GetPolicyRequest.getDefaultInstance());
+      term.leader().onRequest(second, policy.build(), _ -> heard.add(Reply.getDefaultInstance()));
+    });
+    until(() -> heard.size() == 2);
+
+    assertThat(heard).map(reply -> reply.getWatchDrain().getDoneCount()).containsExactly(0, jobs);
   }
 
   @Test
