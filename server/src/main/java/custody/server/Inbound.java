@@ -45,6 +45,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private final Runnable open;
   private final Consumer<Throwable> fail = this::close;
   private final ReadAhead.Share ahead;
+  private final Encoder encoder;
   private @Nullable Reign reign;
   private @Nullable Handler<I> handler;
   private long unreadBytes;
@@ -58,6 +59,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     this.seat = seat;
     this.call = call;
     this.heartbeat = heartbeat;
+    encoder = new Encoder(seat.loop());
     ahead = seat.readAhead().new Share(() -> call.request(1));
     open = () -> open(isStandby, newHandler);
     seat.loop().execute(open);
@@ -96,7 +98,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     }
     unreadBytes = message.getSerializedSize() + (call.isReady() ? 0 : unreadBytes);
     if (unreadBytes <= MAX_UNREAD_BYTES) {
-      call.sendMessage(message);
+      encoder.run(message.getSerializedSize(), () -> call.sendMessage(message));
     } else {
       // Later, since the leader that is sending must not be called back.
       seat.loop()
@@ -159,7 +161,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private void close(Throwable failure) {
     if (handler != null) {
       detach();
-      end(call, failure);
+      encoder.run(0, () -> end(call, failure));
     }
   }
 

@@ -26,6 +26,7 @@ final class Reign implements Host, Loop.Chores {
   private final Replica replica;
   private final Membership membership;
   private final Loop loop;
+  private final Encoder entries;
   private final Leader leader;
   private final Set<Consumer<Throwable>> calls = new HashSet<>();
   private final List<Runnable> afterFlush = new ArrayList<>();
@@ -36,6 +37,7 @@ final class Reign implements Host, Loop.Chores {
     this.replica = replica;
     this.membership = membership;
     this.loop = loop;
+    this.entries = new Encoder(loop);
     this.leader =
         machine.lead(
             term,
@@ -119,7 +121,7 @@ final class Reign implements Host, Loop.Chores {
 
   @Override
   public void propose(Entry entry) {
-    replica.propose(term, entry.toByteString());
+    entries.run(entry.getSerializedSize(), () -> replica.propose(term, entry.toByteString()));
   }
 
   @Override

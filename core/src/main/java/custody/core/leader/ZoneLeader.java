@@ -18,7 +18,6 @@ import custody.core.Inputs;
 import custody.core.Leader;
 import custody.core.Refused;
 import custody.core.Setting;
-import custody.core.Sidework;
 import custody.core.drains.DrainDesk;
 import custody.core.drains.Evictor;
 import custody.core.log.Command;
@@ -40,12 +39,10 @@ import custody.core.zone.Applied;
 import custody.core.zone.Changes;
 import custody.core.zone.Job;
 import custody.core.zone.ZoneState;
-import custody.lineage.OpenBundle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One term of a zone's leadership: requests, messages, entries and ticks in; proposals, messages
@@ -65,7 +62,6 @@ public final class ZoneLeader implements Leader {
   private final DrainDesk drains;
   private final Evictor evictor;
   private final GovernanceDesk governance;
-  private final Sidework sidework;
   private boolean open;
 
   /**
@@ -82,7 +78,6 @@ public final class ZoneLeader implements Leader {
       Map<Setting, Integer> settings,
       ZoneHost host) {
     term = new Term(number, state, host, settings);
-    sidework = new Sidework(host);
     neighbours = new Neighbours(term);
     sink = new SinkLinks(term, neighbours, Shards.of(federation));
     workers =
@@ -167,15 +162,9 @@ public final class ZoneLeader implements Leader {
       // It could not enter the log.
       return;
     }
-    sidework.run(
-        answer.getVerdicts().getRecordsCount(),
-        () -> answer.hasVerdicts() ? Committed.tryOpen(answer.getVerdicts()) : null,
-        verdicts -> onPeerAnswer(zone, answer, verdicts));
-  }
-
-  private void onPeerAnswer(String zone, PeerAnswer answer, @Nullable OpenBundle verdicts) {
-    if (verdicts != null) {
-      moves.onVerdicts(zone, verdicts);
+    if (answer.hasVerdicts()) {
+      moves.onVerdicts(zone, answer.getVerdicts(), () -> neighbours.get(zone).onAnswer(answer));
+      return;
     } else if (answer.hasRelayed() && sink.has(answer.getShard())) {
       sink.get(answer.getShard()).onRelayed(answer.getRelayed());
     }
@@ -237,15 +226,17 @@ public final class ZoneLeader implements Leader {
                   }
                 });
     long firstOfBacklog = Advancer.firstOfBacklog(results);
-    for (Job job : changed) {
-      advancers.get(sink.shards().indexOf(job.id())).add(job, firstOfBacklog);
-      workers.review(job);
-      term.jobs().onChanged(job);
-      evictor.onChanged(job);
-      queries.onChanged(job.id());
-    }
+    changed.forEach(job -> onChanged(job, firstOfBacklog));
     term.proposals().onApplied(results);
     moves.onApplied();
+  }
+
+  private void onChanged(Job job, long firstOfBacklog) {
+    advancers.get(sink.shards().indexOf(job.id())).add(job, firstOfBacklog);
+    workers.review(job);
+    term.jobs().onChanged(job);
+    evictor.onChanged(job);
+    queries.onChanged(job.id());
   }
 
   private final class SinkNews implements Advancer.Listener {

@@ -36,12 +36,10 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     }
     moves.sort(Comparator.comparingLong(move -> transfer(move).getLeaf()));
     var envelopes = Envelopes.newBuilder().setRoster(term.state().roster().note());
+    var shipment = new Shipment(moves, new ArrayList<>(moves.size()));
     long[] leaves = new long[moves.size()];
     for (int i = 0; i < leaves.length; i++) {
-      Move move = moves.get(i);
-      leaves[i] = transfer(move).getLeaf();
-      envelopes.addParcels(parcel(move));
-      move.run().onSent();
+      leaves[i] = ship(moves.get(i), shipment, envelopes);
     }
     Archive archive = term.state().archive();
     envelopes
@@ -52,6 +50,15 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
         PeerCall.newBuilder().setEnvelopes(envelopes).build(),
         moves,
         _ -> moves.stream().noneMatch(Move::awaitsVerdict));
+  }
+
+  /** Returns the leaf of its Seal. */
+  private long ship(Move move, Shipment shipment, Envelopes.Builder envelopes) {
+    move.shipment = shipment;
+    shipment.seals().add(transfer(move).getSeal());
+    envelopes.addParcels(parcel(move));
+    move.run().onSent();
+    return transfer(move).getLeaf();
   }
 
   private List<Move> take(SequencedCollection<Move> line, Certificate certificate, Places earlier) {

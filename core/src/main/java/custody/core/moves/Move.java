@@ -46,6 +46,9 @@ public final class Move {
   /** The sealed state, while it is at hand. */
   @Nullable ByteString state;
 
+  /** The last that took it, until its verdict. */
+  Shipment shipment = Shipment.NONE;
+
   /** A certified verdict, which the log may not have yet. */
   @Nullable RecordType verdict;
 

@@ -2,11 +2,15 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import custody.api.Bundle;
 import custody.api.Certificate;
+import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.Head;
 import custody.api.MoveReply;
 import custody.api.RecordType;
+import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.peers.Neighbours;
 import custody.core.rows.DrainRow;
@@ -17,7 +21,6 @@ import custody.core.zone.Applied;
 import custody.core.zone.Job;
 import custody.core.zone.Notes;
 import custody.lineage.HashedRecord;
-import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -254,30 +257,77 @@ public final class Moves {
     return run;
   }
 
+  /** Takes verdicts by what they say, whichever call they answer, and then goes on. */
+  public void onVerdicts(String zone, Bundle verdicts, Runnable then) {
+    Shipment likely = shipmentAnsweredBy(verdicts);
+    Trust trust = term.state().trust();
+    term.sidework()
+        .run(
+            verdicts.getRecordsCount(),
+            () -> Verdicts.open(verdicts, likely, trust),
+            opened -> {
+              if (opened != null) {
+                take(zone, opened);
+              }
+              then.run();
+            });
+  }
+
+  /** A guess, by the first verdict's job. */
+  private Shipment shipmentAnsweredBy(Bundle verdicts) {
+    if (verdicts.getRecordsCount() == 0) {
+      return Shipment.NONE;
+    }
+    try {
+      String job = CustodyRecord.parseFrom(verdicts.getRecords(0)).getJob();
+      Move move = byJob.get(term.state().jobs().findActive(job));
+      return move == null ? Shipment.NONE : move.shipment;
+    } catch (InvalidProtocolBufferException _) {
+      return Shipment.NONE;
+    }
+  }
+
   /** A certified Admit is final, so its move is done without waiting for this zone's log. */
-  public void onVerdicts(String zone, OpenBundle verdicts) {
-    if (!term.state().trust().certifies(verdicts.bundle().getCertificate())) {
+  private void take(String zone, Verdicts verdicts) {
+    if (!term.state().trust().certifies(verdicts.bundle.bundle().getCertificate())) {
       neighbours.get(zone).askForNews();
       return;
     }
-    var decided = new ArrayList<Move>(verdicts.records().size());
+    int count = verdicts.bundle.records().size();
+    var decided = new ArrayList<Move>(count);
     long nowMs = term.nowMs();
-    for (HashedRecord verdict : verdicts.records()) {
-      Move move = decidedBy(verdict);
+    for (int offset = 0; offset < count; offset++) {
+      Move move = decide(verdicts, offset, nowMs);
       if (move != null) {
-        move.verdict = verdict.record().getType();
-        move.verdictMs = nowMs;
-        move.run().route.release(move);
         decided.add(move);
-        if (move.verdict == RecordType.ABORT) {
-          move.run().route.neighbour().onAbort(verdict.record().getPolicyVersion());
-        }
       }
     }
     if (!decided.isEmpty()) {
       settle(verdicts, decided);
       decided.forEach(move -> endIfDone(move, nowMs));
     }
+  }
+
+  /** Returns the move that awaited this verdict, if one did. */
+  private @Nullable Move decide(Verdicts verdicts, int offset, long nowMs) {
+    Move move = verdicts.admitted(offset);
+    RecordType type = RecordType.ADMIT;
+    if (move == null) {
+      HashedRecord verdict = verdicts.bundle.records().get(offset);
+      move = decidedBy(verdict);
+      type = verdict.record().getType();
+      if (move != null && type == RecordType.ABORT) {
+        move.run().route.neighbour().onAbort(verdict.record().getPolicyVersion());
+      }
+    }
+    if (move == null || !move.awaitsVerdict()) {
+      return null;
+    }
+    move.verdict = type;
+    move.verdictMs = nowMs;
+    move.shipment = Shipment.NONE;
+    move.run().route.release(move);
+    return move;
   }
 
   private @Nullable Move decidedBy(HashedRecord verdict) {
@@ -293,8 +343,8 @@ public final class Moves {
   }
 
   /** Only a job that comes back waits for its settlement. The rest ride on a later entry. */
-  private void settle(OpenBundle verdicts, List<Move> decided) {
-    Command.Builder command = term.decide().settle(verdicts);
+  private void settle(Verdicts verdicts, List<Move> decided) {
+    Command.Builder command = term.decide().settle(verdicts.bundle, verdicts.others());
     Consumer<Applied> applied = _ -> settling.addAll(decided);
     if (decided.stream().allMatch(move -> move.verdict == RecordType.ADMIT)) {
       term.proposals().submitUnhurried(command, applied);

@@ -141,24 +141,47 @@ public final class Run {
             .build();
     workers.stop(
         Lists.transform(moves, move -> move.job),
-        stopped -> seal(seals, stopped.checkpoints(), all, () -> workers.release(stopped)));
+        stopped ->
+            term.sidework()
+                .run(
+                    moves.size(),
+                    () -> commands(seals, stopped.takeCheckpoints()),
+                    commands -> seal(commands, all, () -> workers.release(stopped))));
   }
 
-  /** States may have grown since they were last stored, and then need several commands. */
-  private void seal(SealJobs shared, List<Checkpoint> checkpoints, Moves all, Runnable release) {
-    enter(Phase.SEALING);
+  /**
+   * States may have grown since they were last stored, and then need several commands. It reads
+   * nothing that changes, so any thread may run it.
+   */
+  private List<SealJobs> commands(SealJobs shared, List<Checkpoint> checkpoints) {
+    var commands = new ArrayList<SealJobs>(1);
     for (int next = 0; next < moves.size(); ) {
-      int first = next;
       SealJobs.Builder command = shared.toBuilder();
       for (int size = 0; next < moves.size() && size < MAX_BYTES; next++) {
-        Move move = moves.get(next);
-        command.addJobs(move.job.id()).addEpochs(move.epoch).addCheckpoints(checkpoints.get(next));
-        if (!cause.isDrain()) {
-          command.addRequestIds(move.requestId);
-        }
-        size += checkpoints.get(next).getState().size();
+        size += addTo(command, moves.get(next), checkpoints.get(next));
       }
-      propose(command.build(), moves.subList(first, next), all, release);
+      commands.add(command.build());
+      // A message remembers its size, which spares the leader's thread a pass over it.
+      var _ = commands.getLast().getSerializedSize();
+    }
+    return commands;
+  }
+
+  /** Returns the size of the state. */
+  private int addTo(SealJobs.Builder command, Move move, Checkpoint checkpoint) {
+    command.addJobs(move.jobId).addEpochs(move.epoch).addCheckpoints(checkpoint);
+    if (!cause.isDrain()) {
+      command.addRequestIds(move.requestId);
+    }
+    return checkpoint.getState().size();
+  }
+
+  private void seal(List<SealJobs> commands, Moves all, Runnable release) {
+    enter(Phase.SEALING);
+    int first = 0;
+    for (SealJobs command : commands) {
+      propose(command, moves.subList(first, first + command.getJobsCount()), all, release);
+      first += command.getJobsCount();
     }
   }
 
@@ -184,7 +207,7 @@ public final class Run {
     for (int i = 0, next = 0; next < transfers.size(); i++) {
       Move move = part.get(i);
       Transfer transfer = transfers.get(next);
-      if (transfer.getSeal().getJob().equals(move.job.id())) {
+      if (transfer.getSeal().getJob().equals(move.jobId)) {
         next++;
         unsettled++;
         move.transfer = transfer;

@@ -9,6 +9,7 @@ import custody.api.Limits;
 import custody.api.Policy;
 import custody.core.Inputs;
 import custody.core.rows.JobRow;
+import custody.core.zone.Job;
 import custody.core.zone.Routing;
 import custody.core.zone.Rules;
 import custody.core.zone.ZoneState;
@@ -133,20 +134,20 @@ public final class Previews {
   /** Visits the jobs that are held both at its first step and when their turn comes. */
   private Work scan(Consumer<Head> visitor, Runnable onDone) {
     return new Work() {
-      private @Nullable Iterator<String> jobs;
+      private @Nullable Iterator<Job> jobs;
 
       @Override
       public boolean step() {
         if (jobs == null) {
-          jobs = state.jobs().activeIds().toList().iterator();
+          jobs = List.copyOf(state.jobs().activeJobs()).iterator();
         }
         if (!jobs.hasNext()) {
           onDone.run();
           return false;
         }
-        JobRow row = state.jobs().getActive(jobs.next());
-        if (row.getStanding() == JobRow.Standing.HELD) {
-          visitor.accept(row.getHead());
+        Job job = jobs.next();
+        if (job.standing() == JobRow.Standing.HELD) {
+          visitor.accept(job.head());
         }
         return true;
       }

@@ -92,9 +92,10 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
         && one.getZone().equals(other.getZone());
   }
 
-  public Command.Builder settle(OpenBundle verdicts) {
+  /** Only the verdicts at these offsets may be Aborts. */
+  public Command.Builder settle(OpenBundle verdicts, int[] offsets) {
     var run = SettleJobs.newBuilder().setVerdicts(verdicts.bundle());
-    for (int offset = 0; offset < verdicts.records().size(); offset++) {
+    for (int offset : offsets) {
       CustodyRecord verdict = verdicts.records().get(offset).record();
       if (verdict.getType() == RecordType.ABORT) {
         Transfer transfer = zone.transfers().get(verdict.getJob(), verdict.getEpoch());

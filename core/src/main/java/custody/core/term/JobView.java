@@ -113,7 +113,7 @@ public final class JobView {
 
   public void onChanged(Job job) {
     confirmations.onChanged(job);
-    List<BooleanSupplier> checks = watches.remove(job.id());
+    List<BooleanSupplier> checks = watches.isEmpty() ? null : watches.remove(job.id());
     if (checks != null) {
       checks.forEach(check -> watch(job.id(), check));
     }

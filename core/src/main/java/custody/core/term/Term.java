@@ -6,6 +6,7 @@ import custody.core.Barriers;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.Setting;
+import custody.core.Sidework;
 import custody.core.log.Command;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Applied;
@@ -22,6 +23,7 @@ public record Term(
     Map<Setting, Integer> settings,
     Proposals<Applied> proposals,
     Barriers barriers,
+    Sidework sidework,
     Certifier certifier,
     Notes notes,
     JobView jobs,
@@ -45,6 +47,7 @@ public record Term(
         settings,
         proposals,
         new Barriers(host),
+        new Sidework(host),
         new Certifier(state, host),
         notes,
         new JobView(state.jobs(), notes, host::monotonicMs),

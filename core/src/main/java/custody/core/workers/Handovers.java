@@ -1,6 +1,7 @@
 package custody.core.workers;
 
 import custody.api.Footprint;
+import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
@@ -61,6 +62,7 @@ final class Handovers {
 
   private final WorkerPool pool;
   private final Scheduler scheduler;
+  private final Sidework sidework;
   private final Map<WorkerLink, Pass> passes = new LinkedHashMap<>();
   private long changedMs;
   private long mishapMs;
@@ -69,6 +71,7 @@ final class Handovers {
   Handovers(WorkerPool pool, Scheduler scheduler) {
     this.pool = pool;
     this.scheduler = scheduler;
+    this.sidework = new Sidework(pool.host);
     this.changedMs = nowMs();
   }
 
@@ -193,7 +196,13 @@ final class Handovers {
     pass.nextRunMs = nowMs() + pass.cause.pauseMs;
     if (!jobs.isEmpty()) {
       pass.runs++;
-      scheduler.stop(jobs, run -> log(pass, run, rows, heirs));
+      scheduler.stop(
+          jobs,
+          run ->
+              sidework.run(
+                  rows.size(),
+                  run::takeCheckpoints,
+                  checkpoints -> log(pass, run, checkpoints, rows, heirs)));
     }
   }
 
@@ -216,10 +225,15 @@ final class Handovers {
     return gains ? to : null;
   }
 
-  private void log(Pass pass, StoppedRun run, List<JobRow> rows, List<String> heirs) {
+  private void log(
+      Pass pass,
+      StoppedRun run,
+      List<Checkpoint> checkpoints,
+      List<JobRow> rows,
+      List<String> heirs) {
     var commands = new ArrayList<Command.Builder>();
     for (int i = 0; i < rows.size(); i++) {
-      Checkpoint checkpoint = run.checkpoints.get(i);
+      Checkpoint checkpoint = checkpoints.get(i);
       if (checkpoint.getStep() > 0) {
         commands.add(Stops.storing(rows.get(i), checkpoint));
       }

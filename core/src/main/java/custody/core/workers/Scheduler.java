@@ -65,7 +65,7 @@ final class Scheduler {
     this.randomBytes = randomBytes;
     this.notDue = new HeldStarts(sink);
     this.placements = new Placements(state.jobs(), notes);
-    this.stops = new Stops(notes, pool.host);
+    this.stops = new Stops(notes);
     state.workers().quarantined().keySet().forEach(this::review);
   }
 

@@ -16,7 +16,6 @@ public final class StoppedRun {
   final Consumer<StoppedRun> onStopped;
 
   final List<Stops.Slot> slots;
-  List<Checkpoint> checkpoints = List.of();
   int unanswered;
 
   /** Salts on their way to the log, which a Seal must not overtake. */
@@ -38,8 +37,13 @@ public final class StoppedRun {
     return jobs;
   }
 
-  /** One for each job, to seal it with. It has a state only if the sink confirmed that state. */
-  public List<Checkpoint> checkpoints() {
+  /**
+   * One for each job, to seal it with. It has a state only if the sink confirmed that state. Call
+   * this once, when the run has stopped. It hashes the states, on any thread.
+   */
+  public List<Checkpoint> takeCheckpoints() {
+    List<Checkpoint> checkpoints = slots.stream().map(Stops.Slot::checkpoint).toList();
+    slots.clear();
     return checkpoints;
   }
 }

@@ -3,8 +3,6 @@ package custody.core.workers;
 import com.google.protobuf.ByteString;
 import custody.api.JobReport;
 import custody.api.Limits;
-import custody.core.Host;
-import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.StoreCheckpoint;
@@ -32,20 +30,18 @@ final class Stops {
       this.run = run;
     }
 
-    private Checkpoint checkpoint() {
+    Checkpoint checkpoint() {
       return answer == null
           ? Checkpoint.getDefaultInstance()
           : proved(answer, salt).setStopped(opened && answer.getToken().equals(run.token)).build();
     }
   }
 
-  private final Sidework sidework;
   private final Notes.Column<Slot> slots;
   private final Queue<StoppedRun> byDeadline = new ArrayDeque<>();
   private final Queue<StoppedRun> over = new ArrayDeque<>();
 
-  Stops(Notes notes, Host host) {
-    sidework = new Sidework(host);
+  Stops(Notes notes) {
     slots = notes.newColumn();
   }
 
@@ -147,14 +143,7 @@ final class Stops {
       StoppedRun run = over.remove();
       if (!run.told && run.unsalted == 0) {
         run.told = true;
-        sidework.run(
-            run.slots.size(),
-            () -> run.slots.stream().map(Slot::checkpoint).toList(),
-            checkpoints -> {
-              run.checkpoints = checkpoints;
-              run.slots.clear();
-              run.onStopped.accept(run);
-            });
+        run.onStopped.accept(run);
       }
     }
   }
