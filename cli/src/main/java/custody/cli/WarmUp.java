@@ -4,7 +4,11 @@ import static custody.client.CustodyClient.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Caller.Role;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.WatchDrainReply;
 import custody.client.CustodyClient;
+import custody.client.ZoneClient;
 import custody.client.worker.Worker;
 import custody.client.worker.WorkerConfig;
 import custody.drill.ClusterLayout;
@@ -20,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -31,6 +36,13 @@ final class WarmUp {
 
   private static final List<Integer> STATE_BYTES = List.of(256, 64 << 10);
   private static final int HOPS = 40;
+
+  /** With fewer, the drains would keep a first command waiting for a minute more. */
+  private static final int CORES_FOR_DRAINS = 4;
+
+  private static final int DRAINED_JOBS = 20_000;
+  private static final int CREATES_AT_ONCE = 1000;
+  private static final int STEP_MS = 60_000;
 
   private WarmUp() {}
 
@@ -79,7 +91,38 @@ final class WarmUp {
         }
         await(client.retire(job, "warm-up"));
       }
+      if (Runtime.getRuntime().availableProcessors() >= CORES_FOR_DRAINS) {
+        createMany(client);
+        drain(client.zone("z01"));
+        drain(client.zone("z02"));
+      }
     }
+  }
+
+  private static void createMany(CustodyClient client) {
+    for (int first = 0; first < DRAINED_JOBS; first += CREATES_AT_ONCE) {
+      IntStream.range(first, first + CREATES_AT_ONCE)
+          .mapToObj(number -> "drained-" + number)
+          .map(job ->
+              client.create(
+                  "z01",
+                  job,
+                  SettlementJob.KIND,
+                  Map.of(),
+                  SettlementJob.initialState(job, 256, STEP_MS)))
+          .toList()
+          .forEach(CustodyClient::await);
+    }
+  }
+
+  /** A server otherwise runs most of its first drain in the interpreter or with profiling. */
+  private static void drain(ZoneClient zone) {
+    var _ = await(zone.startDrain(DrainPlan.newBuilder().setId("warm-up").build()));
+    var news = WatchDrainReply.getDefaultInstance();
+    do {
+      news = await(zone.watchDrain("warm-up", news.getCursor()));
+    } while (news.getDrain().getState() == DrainInfo.State.RUNNING);
+    var _ = await(zone.reopen());
   }
 
   private static void start(Node node, ClusterLayout layout) throws Exception {
