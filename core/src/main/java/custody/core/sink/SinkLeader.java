@@ -92,6 +92,10 @@ public final class SinkLeader implements Leader {
       } else if (!SinkRequests.changesState(request)) {
         read(caller, request, answer);
       } else if (request.hasWrite()) {
+        if (request.getWrite().getArrivals()) {
+          // Its steps have only just fallen due. The clocks can say so while it awaits its Admit.
+          var _ = calendar.nextRound();
+        }
         early.hold(
             request.getWrite(),
             () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));

@@ -2,7 +2,9 @@ package custody.core.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Caller;
 import custody.api.RecordType;
+import custody.api.Request;
 import custody.api.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,25 @@ final class EarlyWritesTest {
     sink.pass(1);
     early.flush();
     assertThat(released).hasSize(EarlyWrites.MAX_REQUESTS + 1);
+  }
+
+  @Test
+  void theClocksAreReadWhileAWriteIsHeld() {
+    sink.write(PayingSink.step("a", 1, 50));
+    sink.pass(50);
+    sink.log.clear();
+    Request.Builder first = PayingSink.request(PayingSink.step("a", 2, 0).setEpoch(2)).toBuilder();
+    first.getWriteBuilder().setArrivals(true);
+    sink.leader.onRequest(
+        new Caller(PayingSink.ZONE, Caller.Role.WORKER, "w"), first.build(), _ -> {});
+    sink.settle();
+    assertThat(sink.log).isEmpty();
+
+    sink.down.addAll(List.of(1, 2));
+    sink.setHead("a", RecordType.ADMIT, 2);
+    sink.pass(EarlyWrites.HOLD_MS);
+    sink.settle();
+    assertThat(sink.payment("a", 2).getEpoch()).isEqualTo(2);
   }
 
   private void hold(String... jobs) {
