@@ -30,7 +30,9 @@ public final class Roster {
   private final long version;
   private final List<VerifierKey> keys;
   private final List<String> keyTexts;
-  private final LinkedHashSet<Certificate> recentlyChecked = new LinkedHashSet<>();
+
+  /** Encoded, since a certificate may share the bytes of a message that holds a big state. */
+  private final LinkedHashSet<ByteString> recentlyChecked = new LinkedHashSet<>();
 
   private Roster(String note, String text) {
     Matcher fields = TEXT.matcher(text);
@@ -150,8 +152,9 @@ public final class Roster {
    * @throws LineageException saying what is wrong with it
    */
   public void check(Certificate certificate) {
+    ByteString encoded = certificate.toByteString();
     synchronized (recentlyChecked) {
-      if (recentlyChecked.contains(certificate)) {
+      if (recentlyChecked.contains(encoded)) {
         return;
       }
     }
@@ -163,7 +166,7 @@ public final class Roster {
       }
     }
     synchronized (recentlyChecked) {
-      recentlyChecked.add(certificate);
+      recentlyChecked.add(encoded);
       if (recentlyChecked.size() > REMEMBERED_CERTIFICATES) {
         recentlyChecked.removeFirst();
       }

@@ -2,6 +2,9 @@ package custody.core.zone;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import custody.api.Encodings;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
@@ -36,9 +39,15 @@ public final class Pieces {
 
   /** The command that this piece would complete, if it is the last of one. */
   public @Nullable Command completedBy(Piece piece) {
-    return piece.getLast() && piece.getNumber() == pieces.size()
-        ? Store.parse(ByteString.copyFrom(pieces).concat(piece.getBytes()), Command.parser())
-        : null;
+    if (!piece.getLast() || piece.getNumber() != pieces.size()) {
+      return null;
+    }
+    byte[] whole = ByteString.copyFrom(pieces).concat(piece.getBytes()).toByteArray();
+    try {
+      return Encodings.parse(UnsafeByteOperations.unsafeWrap(whole), Command.parser());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the log's pieces make no command", e);
+    }
   }
 
   /** Returns the command, once it is whole. */

@@ -6,9 +6,11 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import custody.replication.Database;
 import custody.replication.RowReader;
 import custody.replication.proto.LogRecord;
@@ -39,6 +41,8 @@ public final class WriteBehind implements Database {
    * A batch this big fills an empty memtable in order, and most rewrites of a row fall within it.
    */
   private static final int BATCH_BYTES = 9 << 20;
+
+  private static final int SHARED_BYTES = 1 << 20;
 
   private final Rocks rocks;
   private final Executor writer;
@@ -287,8 +291,11 @@ public final class WriteBehind implements Database {
   }
 
   private static <V extends MessageLite> V parse(byte[] bytes, Parser<V> parser) {
+    // The bytes are a copy already, and another of a big state would stall the loop.
+    CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    in.enableAliasing(bytes.length > SHARED_BYTES);
     try {
-      return parser.parseFrom(bytes);
+      return parser.parseFrom(in);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("a row was read as another type than it was put", e);
     }

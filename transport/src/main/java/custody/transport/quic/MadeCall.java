@@ -66,8 +66,8 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
   public void sendMessage(O message) {
     Place now = place;
     if (now != null) {
-      now.connection.wire.send(
-          Frames.of(now.number, requireNonNull(message)).setHasHeaders(isAccepted));
+      var heading = Frame.newBuilder().setCall(now.number).setHasHeaders(isAccepted);
+      now.connection.wire.send(Frames.encode(heading, requireNonNull(message)));
     }
   }
 
@@ -136,7 +136,7 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
   private void onMessage(Frame frame) {
     if (!isOver) {
       executor.execute(
-          () -> listener.onMessage(method.parseResponse(frame.getMessage().newInput())));
+          () -> listener.onMessage(Frames.messageOf(frame, method.getResponseMarshaller())));
     }
   }
 

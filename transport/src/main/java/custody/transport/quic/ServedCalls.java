@@ -146,9 +146,11 @@ final class ServedCalls {
     @Override
     public void sendMessage(O message) {
       if (!isCancelled) {
-        Frame.Builder frame = Frames.of(number, requireNonNull(message)).setAnswer(true);
+        Frame.Builder frame = Frame.newBuilder().setCall(number).setAnswer(true);
         Map<String, String> owed = headers;
-        connection.wire.send(owed.isEmpty() ? frame : frame.putAllMetadata(owed));
+        connection.wire.send(
+            Frames.encode(
+                owed.isEmpty() ? frame : frame.putAllMetadata(owed), requireNonNull(message)));
       }
     }
 
@@ -174,7 +176,7 @@ final class ServedCalls {
 
     private void onMessage(Frame frame) {
       if (calls.get(number) == this) {
-        listener.onMessage(method.parseRequest(frame.getMessage().newInput()));
+        listener.onMessage(Frames.messageOf(frame, method.getRequestMarshaller()));
       }
     }
 

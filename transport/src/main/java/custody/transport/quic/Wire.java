@@ -73,7 +73,11 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Any thread may call this. */
   void send(Frame.Builder frame) {
-    byte[] bytes = frame.build().toByteArray();
+    send(frame.build().toByteArray());
+  }
+
+  /** The same, for a frame that is encoded already. */
+  void send(byte[] bytes) {
     postedBytes.addAndGet(bytes.length);
     Udp.LOOP.execute(() -> {
       link.send(bytes, Udp.nowUs());
