@@ -16,6 +16,11 @@ final class LossModel {
       lasting.add(sent, lost, gaps, now);
     }
 
+    void forget() {
+      recent.forget();
+      lasting.forget();
+    }
+
     double share(double moreLost, double moreSent) {
       return Math.max(recent.share(0, moreSent), lasting.recurringShare(moreLost, moreSent));
     }
@@ -32,6 +37,7 @@ final class LossModel {
   /** A record cannot rule out this many more bursts, which chance may have spared it. */
   private static final int UNSEEN_BURSTS = 3;
 
+  private final Tally seen = new Tally(300);
   private final History own = new History();
   private final History all;
 
@@ -39,13 +45,39 @@ final class LossModel {
     this.all = all;
   }
 
+  /**
+   * Takes all that unpaced messages lose. Twice what parity is meant for is an overflow, which
+   * their parity would keep up for ever, so what it has taught is forgotten.
+   */
+  void watch(long sent, long lost, long gaps, long now) {
+    if (isCredible(sent, lost, gaps)) {
+      seen.add(sent, lost, gaps, now);
+    }
+    if (seen.share(0, 4 * GUESSED_DATAGRAMS) > 2 * MOST_SHARE) {
+      own.forget();
+      all.forget();
+    }
+  }
+
+  /** From 1 if nothing has lately been lost, to 0 if more has than parity is meant for. */
+  double calm() {
+    return Math.max(0, 1 - seen.share(0, 5) / MOST_SHARE);
+  }
+
+  /** Takes the losses that no queue caused. */
   void learn(long sent, long lost, long gaps, long now) {
-    // These are a peer's word, and other links go by them too.
-    boolean isPossible = Math.abs((double) lost) <= sent && gaps >= 0 && gaps <= sent;
-    if (isPossible && lost <= LONGEST_BURST * gaps) {
+    if (isCredible(sent, lost, gaps)) {
       own.add(sent, lost, gaps, now);
       all.add(sent, lost, gaps, now);
     }
+  }
+
+  /** These are a peer's word, and other links go by them too. */
+  private static boolean isCredible(long sent, long lost, long gaps) {
+    return Math.abs((double) lost) <= sent
+        && gaps >= 0
+        && gaps <= sent
+        && lost <= LONGEST_BURST * gaps;
   }
 
   double share() {

@@ -93,8 +93,10 @@ final class Pace {
   }
 
   /** What was sent until now says nothing of the rate: the link was cut, or lost a long burst. */
-  void restart(Sample news, long now) {
-    learn(news, now);
+  void restart(Sample news, long queueUs, long now) {
+    if (queueUs <= QUEUE_US / 2) {
+      learn(news, now);
+    }
     changedAt = now;
   }
 
@@ -146,7 +148,7 @@ final class Pace {
       slowDown(sample, overflowed, crowd, now);
     } else if (!isLossy) {
       // Parity for what an overflow loses would only add to it.
-      if (!hasQueue || !(wasFull || backlogs > 0)) {
+      if (!hasQueue) {
         learn(sample, now);
       }
       // Only a backlog is worth a rate at which a socket's buffer holds less than it does at first.

@@ -26,6 +26,7 @@ final class Path {
   private final Tally counted = new Tally(20_000);
   private Sent newest = Progress.NONE.sent();
   private Progress reported = Progress.NONE;
+  private long calmUs;
   private int backlogsHere;
   private int backlogsThere;
   private double freeAt;
@@ -95,11 +96,16 @@ final class Path {
             report.getBytes(),
             report.getGaps());
     long tripUs = Math.max(0, now - covered.at() - report.getHeldUs());
-    leastTripUs.add(tripUs, now);
-    long queueUs = tripUs - leastTripUs();
     var news = new Sample(reported, latest);
+    if (!news.isMostlyPaced()) {
+      losses.watch(news.sent(), news.lost(), news.gaps(), now);
+    }
+    // A queue that overflows can stand for any time, and must not pass for a longer route.
+    calmUs += (long) (losses.calm() * news.sentUs());
+    leastTripUs.add(tripUs, calmUs);
+    long queueUs = tripUs - leastTripUs();
     if (wasCut) {
-      pace.restart(news, now);
+      pace.restart(news, queueUs, now);
     } else {
       counted.add(news.sent(), news.lost(), 0, now);
       pace.onReport(news, queueUs, backlogs(), now);

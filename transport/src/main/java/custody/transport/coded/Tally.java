@@ -30,6 +30,13 @@ final class Tally {
     worstEpisodeLost = Math.max(worstEpisodeLost * kept, episodeLost);
   }
 
+  void forget() {
+    sent = 0;
+    lost = 0;
+    gaps = 0;
+    worstEpisodeLost = 0;
+  }
+
   /** As {@link #share}, but for the worst second, which may have been a stall that never recurs. */
   double recurringShare(double moreLost, double moreSent) {
     return share(moreLost - Math.min(lost, worstEpisodeLost), moreSent);

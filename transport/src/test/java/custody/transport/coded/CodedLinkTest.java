@@ -275,6 +275,32 @@ class CodedLinkTest {
     assertThat(shareOver(330, smalls)).isLessThan(0.01);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,20,0.05", "5,50,0.3", "40,20,0.05", "40,300,0.05", "40,50,0.3", "40,300,0.35"})
+  void anOverflowDoesNotFeedItself(int senders, int queueMs, double narrowedTo) {
+    // Small messages and their copies take two fifths of it.
+    double mbit = 16;
+    out.mbit = mbit;
+    out.queueUs = queueMs * MS;
+    var ends =
+        Stream.generate(() -> wan.connect(new Crowd(), out, new Crowd(), back, TRIP))
+            .limit(senders)
+            .toList();
+    ends.forEach(end -> end.sendFor(40 * SECOND, 400.0 / senders, () -> 900));
+    wan.after(10 * SECOND, () -> out.mbit = narrowedTo * mbit);
+    wan.after(20 * SECOND, () -> out.mbit = mbit);
+    wan.run(40 * SECOND);
+    long bytes = out.bytes;
+    var after =
+        ends.stream().map(it -> it.sendFor(20 * SECOND, 400.0 / senders, () -> 900)).toList();
+    wan.run(20 * SECOND);
+    double offeredMbit = (out.bytes - bytes) * 8.0 / (20 * SECOND);
+    wan.run(SECOND);
+
+    assertThat(offeredMbit).isLessThan(mbit);
+    assertThat(shareOver(170 + 50, after)).isLessThan(0.01);
+  }
+
   @Test
   void onANarrowLinkABacklogArrivesInOrderSoThatItsSenderCanRefillIt() {
     out.mbit = 2;
