@@ -162,6 +162,9 @@ final class SiteStreams implements AutoCloseable {
             TIMING,
             leader -> onConnected(leader, zone, lane),
             (leader, answer) -> leader.onPeerAnswer(zone, answer));
+    if (lane == Lane.BULK) {
+      stream.avoidUdp();
+    }
     stream.callOnlyHinted(owner == null);
     if (likelyLeader != null) {
       stream.hint(likelyLeader);

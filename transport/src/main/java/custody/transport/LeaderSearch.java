@@ -62,6 +62,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
     this.dialer = dialer;
   }
 
+  /** While QUIC is usual, a replica is dialled only once UDP has failed to reach that very one. */
   void setFallback(boolean quicIsUsual) {
     isFallback = quicIsUsual;
   }
@@ -184,7 +185,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   }
 
   private boolean answering(String address, long now) {
-    return udpReaches.test(address)
+    return (isFallback && udpReaches.test(address))
         || attempts.stream()
             .anyMatch(it ->
                 it.address.equals(address) && it.unhindered() && it.waitedNanos(now) < BUSY_NANOS);

@@ -65,7 +65,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private final Heartbeats heartbeats;
   private final Standbys<O, I> standbys;
   private final LeaderSearch<O, I> search;
-  private final @Nullable UdpStandbys<O, I> udp;
+  private @Nullable UdpStandbys<O, I> udp;
   private volatile @Nullable Attempt<O, I> current;
   private volatile boolean closed;
   private String hinted = "";
@@ -97,6 +97,12 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
             ? new UdpStandbys<>(this::call, udpReaches, dialer.udp()::mayAskFollowers)
             : null;
     search.setFallback(udp != null);
+  }
+
+  /** For a stream that is wanted only where UDP is known to fail. Call it before any other. */
+  public void avoidUdp() {
+    udp = null;
+    search.setFallback(false);
   }
 
   public void start() {
@@ -381,6 +387,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
         }
         if (search.active()) {
           search.end();
+          search.setFallback(!attempt.isGrpc());
         }
         if (!wasIdle && heartbeats.isIdle()) {
           // Or its timer would wake the thread for nothing.
@@ -407,6 +414,8 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       } else if (!attempt.isGrpc()) {
         discardStandby(attempt);
       } else if (leader != null && search.active()) {
+        // It answers here and not by UDP, so the leader that it names is likely to do the same.
+        search.setFallback(false);
         search.keepOnly(attempt);
         loop.schedule(attempt::ask, search.askAgainNanos(now, attempt.answerNanos()), NANOSECONDS);
       } else {

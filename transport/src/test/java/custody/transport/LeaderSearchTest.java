@@ -37,6 +37,25 @@ class LeaderSearchTest {
     }
   }
 
+  @Test
+  void norForUdpToFailAtEachReplicaInTurn(@TempDir Path home) throws Exception {
+    try (var zone = new Fixture(home)) {
+      Dialer dialer = zone.dialer("z02/worker", Route.DIRECT);
+      var search =
+          new LeaderSearch<>(
+              () -> zone.addresses, to -> neverReaching(dialer, to), _ -> false, _ -> true);
+      loop.execute(() -> {
+        search.setFallback(true);
+        search.follow(zone.addresses.getFirst(), System.nanoTime());
+        search.setFallback(false);
+        search.follow(zone.leader, System.nanoTime());
+      });
+
+      assertThat(Fixture.next(dialled)).isEqualTo(zone.leader);
+      loop.execute(search::end);
+    }
+  }
+
   private Attempt<Requests, Replies> neverReaching(Dialer dialer, String address) {
     return new Attempt<>(
         address,

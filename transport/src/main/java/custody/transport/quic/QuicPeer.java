@@ -25,19 +25,24 @@ import org.jspecify.annotations.Nullable;
  * Another site's replica, and the connection that all calls to it share, whichever end dialled.
  *
  * <p>A silent replica may be slow or gone, and a handshake would slow it further. So at first it is
- * only probed, or sent a dial's first packets again, which costs it next to nothing. One signal,
- * {@link #isUnreachable}, allows more: a dial beside the connection, and gRPC. A connection is
- * given up only if it stays silent after a newer one has been made. A call needs an executor.
+ * only probed, or sent a dial's first packets again, which costs it next to nothing. Then {@link
+ * #isUnreachable} allows gRPC, whose handshakes fall on other threads, and last there is a dial
+ * beside the connection. That is given up only if it stays silent after a newer one has been made.
+ * A call needs an executor.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timer ends itself.
 public final class QuicPeer extends Channel {
   /** An attribute of a call that has a connection. It need not be the peer's newest. */
   public static final Attributes.Key<CodedLink.Health> HEALTH = Attributes.Key.create("health");
 
-  /** Where UDP has been seen to work, a silence is more often a cut or a load than a firewall. */
-  private static final long UNREACHABLE_US = 8_000_000;
+  /** A connection is silent only after a second, so this makes two. */
+  private static final long UNANSWERED_PROBE_US = 1_000_000;
 
-  private static final long UNREACHABLE_AT_FIRST_US = 2_000_000;
+  private static final long UNANSWERED_FIRST_DIAL_US = 2_000_000;
+
+  /** Processes that start together can take this long over a handshake. */
+  private static final long SLOW_HANDSHAKE_US = 8_000_000;
+
   private static final long MEND_US = 250_000;
 
   /** Where UDP is blocked for good, a dial's packets are repeated ever more seldom. */
@@ -55,9 +60,10 @@ public final class QuicPeer extends Channel {
   private final Consumer<BooleanSupplier> pacer;
   private final Supplier<CompletionStage<InetSocketAddress>> address;
   private final Supplier<QuicSslContext> tls;
-  private volatile long silentSinceUs = Long.MAX_VALUE;
+  private volatile long unreachableAtUs = Long.MAX_VALUE;
 
   // The rest belong to the UDP thread.
+  private long silentSinceUs = Long.MAX_VALUE;
   private final List<QuicConnection> present = new ArrayList<>();
   private final List<MadeCall<?, ?>> waiting = new ArrayList<>();
   private QuicDialer.@Nullable Dial dial;
@@ -88,8 +94,7 @@ public final class QuicPeer extends Channel {
 
   /** Whether it has long owed an answer: it is down or cut off, or UDP is blocked. */
   public boolean isUnreachable() {
-    return Udp.nowUs() - silentSinceUs
-        > (dialer.hasConnected() ? UNREACHABLE_US : UNREACHABLE_AT_FIRST_US);
+    return Udp.nowUs() >= unreachableAtUs;
   }
 
   void open(MadeCall<?, ?> call) {
@@ -123,7 +128,7 @@ public final class QuicPeer extends Channel {
     connectedUs = Udp.nowUs();
     connection.belongTo(this);
     present.add(connection);
-    silentSinceUs = Long.MAX_VALUE;
+    endSilence();
     endDial();
     moving.forEach(connection::open);
   }
@@ -160,23 +165,38 @@ public final class QuicPeer extends Channel {
         !waiting.isEmpty() || silent.stream().anyMatch(it -> !it.madeCalls().isEmpty());
     if (isWanted) {
       silentSinceUs = Math.min(silentSinceUs, now);
+      unreachableAtUs = silentSinceUs + patienceUs();
       for (QuicConnection connection : silent) {
         // Only an accepted call has work that waits for the end of a cut.
         boolean isUrgent = connection.madeCalls().stream().anyMatch(MadeCall::isAccepted);
         connection.wire.keepAlive(isUrgent ? 0 : (now - silentSinceUs) / 2);
       }
-      if (present.isEmpty() || isUnreachable()) {
+      if (present.isEmpty() || now - silentSinceUs > SLOW_HANDSHAKE_US) {
         keepDialling(now);
       }
     } else {
       endDial();
-      silentSinceUs = present.isEmpty() || !silent.isEmpty() ? silentSinceUs : Long.MAX_VALUE;
+      if (!present.isEmpty() && silent.isEmpty()) {
+        endSilence();
+      }
     }
     isMending = isWanted;
     if (isMending) {
       Udp.LOOP.schedule(() -> pacer.accept(this::mend), MEND_US, MICROSECONDS);
     }
     return isWanted;
+  }
+
+  private long patienceUs() {
+    if (!present.isEmpty()) {
+      return UNANSWERED_PROBE_US;
+    }
+    return dialer.hasConnected() ? SLOW_HANDSHAKE_US : UNANSWERED_FIRST_DIAL_US;
+  }
+
+  private void endSilence() {
+    silentSinceUs = Long.MAX_VALUE;
+    unreachableAtUs = Long.MAX_VALUE;
   }
 
   private void keepDialling(long now) {
