@@ -65,6 +65,7 @@ public final class Neighbour {
     return new Channel.Wire<>() {
       @Override
       public boolean send(long id, PeerCall call) {
+        pulse.onAsked();
         return term.host().toPeer(zone, lane, call.toBuilder().setId(id).build());
       }
 
@@ -103,7 +104,7 @@ public final class Neighbour {
 
   /** Whether it has just been heard, and said that it reaches this shard of the sink. */
   boolean canRelay(int shard) {
-    return (shardsReached & (1L << shard)) != 0 && pulse.silenceMs() < 2L * IDLE_PING_MS;
+    return (shardsReached & (1L << shard)) != 0 && !pulse.isUnheardFor(2L * IDLE_PING_MS);
   }
 
   /** Runs the action once a ping sent from now on has brought the advert up to date, or is late. */
@@ -219,12 +220,13 @@ public final class Neighbour {
   private boolean isInDoubt() {
     long askedMs =
         Math.min(channel(Lane.EXPRESS).oldestSentMs(), channel(Lane.BULK).oldestSentMs());
-    return room.isStale() || !pulse.rest(pingedMs, askedMs, IDLE_PING_MS);
+    return room.isStale() || askedMs <= term.nowMs() - Pulse.ANSWER_MS || pulse.isSilent();
   }
 
   private void ping(int unlessWithinMs) {
     if (term.nowMs() - pingedMs >= unlessWithinMs) {
       pingedMs = term.nowMs();
+      pulse.onAsked();
       var ping = Ping.newBuilder().setSentMs(pingedMs).setAdvertVersion(advertVersion());
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setPing(ping).build());
     }

@@ -6,11 +6,17 @@ import java.util.function.LongSupplier;
 
 /** Whether another site answers, since when, and how fast. */
 public final class Pulse {
+  /** A site that is healthy answers a question sooner. */
+  static final int ANSWER_MS = 1000;
+
   private final LongSupplier clockMs;
   private final IntSupplier silentAfterMs;
   private final RecentLeast leastRoundTripMs = new RecentLeast(2000, 0);
   private long heardMs = Long.MIN_VALUE / 2;
-  private long restedMs = Long.MIN_VALUE / 2;
+
+  /** When it was first asked something since it was last heard. */
+  private long askedMs = Long.MIN_VALUE / 2;
+
   private long heardSinceMs = Long.MAX_VALUE;
   private long echoedMs = Long.MIN_VALUE;
   private int roundTripMs;
@@ -21,24 +27,17 @@ public final class Pulse {
   }
 
   public boolean isSilent() {
-    return silenceMs() > silentAfterMs.getAsInt();
+    return isUnheardFor(silentAfterMs.getAsInt());
   }
 
-  long silenceMs() {
-    return clockMs.getAsLong() - Math.max(heardMs, restedMs);
-  }
-
-  /**
-   * Returns whether a ping may be left out, and if so counts no silence before now, or before the
-   * oldest call that awaits its answer. It may if the last was answered and no call is late.
-   */
-  boolean rest(long pingedMs, long oldestCallMs, int lateMs) {
+  /** A site that has been asked nothing lately may be unheard for any time. */
+  boolean isUnheardFor(long ms) {
     long nowMs = clockMs.getAsLong();
-    boolean rests = echoedMs >= pingedMs && oldestCallMs > nowMs - lateMs && !isSilent();
-    if (rests) {
-      restedMs = Math.min(nowMs, oldestCallMs);
-    }
-    return rests;
+    return nowMs - heardMs > ms && askedMs < nowMs - ANSWER_MS;
+  }
+
+  void onAsked() {
+    askedMs = Math.min(askedMs, clockMs.getAsLong());
   }
 
   public long heardMs() {
@@ -69,6 +68,7 @@ public final class Pulse {
       heardSinceMs = clockMs.getAsLong();
     }
     heardMs = clockMs.getAsLong();
+    askedMs = Long.MAX_VALUE;
   }
 
   void onEcho(long sentMs) {

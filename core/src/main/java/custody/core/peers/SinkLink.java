@@ -222,6 +222,7 @@ public final class SinkLink {
     forAdvances().tick(pulse.roundTripMs());
     if (term.nowMs() - probedMs >= IDLE_PROBE_MS) {
       probedMs = term.nowMs();
+      pulse.onAsked();
       lastProbeId += Channel.ID_STEP;
       probesSentMs.put(lastProbeId, probedMs);
       send(Request.newBuilder().setId(lastProbeId).setAdvance(emptyAdvance()));

@@ -6,40 +6,36 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PulseTest {
-  private static final long NO_CALL = Long.MAX_VALUE;
-
   private long nowMs;
   private final Pulse pulse = new Pulse(() -> nowMs, () -> 3000);
 
   @BeforeEach
-  void restForTenSeconds() {
+  void hear() {
     pulse.onHeard();
-    pulse.onEcho(0);
-    while (nowMs < 10_000) {
-      nowMs += 1000;
-      assertThat(pulse.rest(0, NO_CALL, 1000)).isTrue();
-    }
   }
 
   @Test
-  void aSiteIsSilentOnlyOnceItHasBeenAsked() {
+  void anIdleSiteIsSilentOnceItHasOwedAnAnswerForASecond() {
+    nowMs = 10_000;
     assertThat(pulse.isSilent()).isFalse();
-    nowMs = 12_000;
-    assertThat(pulse.rest(11_000, NO_CALL, 1000)).isFalse();
-    nowMs = 13_001;
-    assertThat(pulse.isSilent()).isTrue();
-  }
-
-  @Test
-  void silenceCountsFromTheOldestUnansweredCall() {
+    pulse.onAsked();
     nowMs = 11_000;
-    assertThat(pulse.rest(0, 10_200, 1000)).isTrue();
-    nowMs = 12_000;
-    assertThat(pulse.rest(0, 10_200, 1000)).isFalse();
-    nowMs = 13_200;
+    pulse.onAsked();
     assertThat(pulse.isSilent()).isFalse();
     nowMs++;
     assertThat(pulse.isSilent()).isTrue();
-    assertThat(pulse.rest(0, NO_CALL, 1000)).isFalse();
+
+    pulse.onHeard();
+    nowMs = 20_000;
+    assertThat(pulse.isSilent()).isFalse();
+  }
+
+  @Test
+  void aSiteInUseIsSilentOnceItHasBeenUnheardForTheSetTime() {
+    pulse.onAsked();
+    nowMs = 3000;
+    assertThat(pulse.isSilent()).isFalse();
+    nowMs++;
+    assertThat(pulse.isSilent()).isTrue();
   }
 }
