@@ -8,16 +8,13 @@ final class Link {
   private static final long MIN_RETRANSMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_RETRANSMIT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
-  private static final long PACKET_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final int IP_AND_UDP_HEADER_BYTES = 28;
-
   private final Outage outage = new Outage();
   // Apart, so that how the bytes happen to be split does not change which messages are lost.
   private final Random jitter;
   private final Random fates;
   private final Random packetFates;
   private volatile LinkSettings settings = LinkSettings.PERFECT;
-  private long busyUntilNanos = System.nanoTime();
+  private volatile Cap cap = new Cap();
   private boolean lostLastPacket;
 
   Link(long seed) {
@@ -26,7 +23,8 @@ final class Link {
     packetFates = new Random(~seed);
   }
 
-  void set(LinkSettings settings) {
+  void set(LinkSettings settings, Cap cap) {
+    this.cap = cap;
     this.settings = settings;
   }
 
@@ -44,13 +42,7 @@ final class Link {
   /** Queues bytes behind those that the cap is holding back, and returns when they will be sent. */
   long departureNanos(long nowNanos, int bytes) {
     double mbitPerSecond = settings.mbitPerSecond();
-    if (mbitPerSecond == 0) {
-      return nowNanos;
-    }
-    synchronized (this) {
-      busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + (long) (bytes * 8e3 / mbitPerSecond);
-      return busyUntilNanos;
-    }
+    return mbitPerSecond == 0 ? nowNanos : cap.departureNanos(nowNanos, bytes, mbitPerSecond);
   }
 
   /** Draws how many times one message arrives: 0, 1 or 2. */
@@ -79,11 +71,9 @@ final class Link {
   }
 
   /** Returns how long the cap holds a packet back, or -1 if the queue has no room for it. */
-  synchronized long queuePacket(long nowNanos, int payloadBytes) {
-    if (settings.mbitPerSecond() > 0 && busyUntilNanos - nowNanos > PACKET_QUEUE_NANOS) {
-      return -1;
-    }
-    return departureNanos(nowNanos, payloadBytes + IP_AND_UDP_HEADER_BYTES) - nowNanos;
+  long queuePacket(long nowNanos, int payloadBytes) {
+    double mbitPerSecond = settings.mbitPerSecond();
+    return mbitPerSecond == 0 ? 0 : cap.queuePacket(nowNanos, payloadBytes, mbitPerSecond);
   }
 
   /** How long Linux waits to resend a segment that has been lost {@code losses} times in a row. */

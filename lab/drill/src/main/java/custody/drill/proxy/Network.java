@@ -96,14 +96,25 @@ public final class Network implements AutoCloseable {
 
   /** Sets the link between two different sites, both ways. */
   public void setLink(String a, String b, LinkSettings settings) {
+    setLink(a, b, settings, new Cap(), new Cap());
+  }
+
+  /** As {@link #setLink}, but all these links pass through one cap in each direction. */
+  public void setSharedLinks(List<SitePair> pairs, LinkSettings settings) {
+    var out = new Cap();
+    var back = new Cap();
+    pairs.forEach(pair -> setLink(pair.from(), pair.to(), settings, out, back));
+  }
+
+  private void setLink(String a, String b, LinkSettings settings, Cap out, Cap back) {
     checkArgument(!a.equals(b), "a link joins two different sites, but both are %s", a);
     checkArgument(
         !settings.needsMessages() || intercepted.contains(new SitePair(a, b)),
         "to lose or repeat messages between %s and %s, name the pair when the network starts",
         a,
         b);
-    link(a, b).set(settings);
-    link(b, a).set(settings);
+    link(a, b).set(settings, out);
+    link(b, a).set(settings, back);
   }
 
   /** Silently drops what one site sends to another. A two-way cut is two of these. */

@@ -88,7 +88,13 @@ final class Wiring implements AutoCloseable {
   }
 
   void set(Op.Link link) {
-    link.ways().forEach(way -> network.setLink(way.from(), way.to(), settings(link)));
+    List<SitePair> pairs =
+        link.ways().stream().map(it -> new SitePair(it.from(), it.to())).toList();
+    if (link.shared()) {
+      network.setSharedLinks(pairs, settings(link));
+    } else {
+      pairs.forEach(pair -> network.setLink(pair.from(), pair.to(), settings(link)));
+    }
   }
 
   /** The cut is in force on return, and has healed when the result completes. */

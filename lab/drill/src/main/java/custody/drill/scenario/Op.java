@@ -59,6 +59,7 @@ public sealed interface Op {
    * Sets links, both ways.
    *
    * @param mbitPerSecond 0 for no cap
+   * @param shared whether the cap is for all these links together
    */
   record Link(
       List<String> a,
@@ -69,6 +70,7 @@ public sealed interface Op {
       double burst,
       double duplicate,
       double mbitPerSecond,
+      boolean shared,
       boolean udp)
       implements Between {}
 

@@ -93,12 +93,16 @@ final class OpReader {
             fields.number("burst", MAX_BURST, 1),
             fields.number("duplicate", 1, 0),
             fields.number("mbit_s", MAX_VALUE, 0),
+            fields.flag("shared"),
             !fields.has("udp") || fields.flag("udp"));
     if (link.burst() < 1) {
       throw new BadLine("\"burst\" is how many packets are lost in a row. Make it 1 or more.");
     }
     if (fields.has("mbit_s") && link.mbitPerSecond() == 0) {
       throw new BadLine("\"mbit_s\" is 0. Leave it out for no cap, or use a cut.");
+    }
+    if (link.shared() && link.mbitPerSecond() == 0) {
+      throw new BadLine("\"shared\" makes these links share a cap. Give it as \"mbit_s\".");
     }
     return link;
   }

@@ -15,7 +15,7 @@ class LinkTest {
   @ParameterizedTest
   @CsvSource({"0.01, 1", "0.03, 1", "0.01, 3", "0.03, 10"})
   void losesTheShareAskedForInRunsOfTheLengthAskedFor(double loss, double burst) {
-    link.set(new LinkSettings(0, 0, loss, burst, 0, 0, true));
+    link.set(new LinkSettings(0, 0, loss, burst, 0, 0, true), new Cap());
     int packets = 2_000_000;
     double lost = 0;
     int runs = 0;
@@ -33,7 +33,7 @@ class LinkTest {
 
   @Test
   void aCapPassesItsRateAndDropsWhatOverflowsAShortQueue() {
-    link.set(new LinkSettings(0, 0, 0, 0, 10));
+    link.set(new LinkSettings(0, 0, 0, 0, 10), new Cap());
     long startNanos = System.nanoTime();
     int passed = 0;
     // Twice the cap for 10 s, in packets of 1,250 bytes with their headers.
@@ -44,5 +44,17 @@ class LinkTest {
     }
 
     assertThat(passed).isBetween(10_000, 10_051);
+  }
+
+  @Test
+  void linksThatShareACapQueueBehindEachOther() {
+    var other = new Link(2);
+    var cap = new Cap();
+    link.set(new LinkSettings(0, 0, 0, 0, 10), cap);
+    other.set(new LinkSettings(0, 0, 0, 0, 10), cap);
+    long nowNanos = System.nanoTime();
+
+    assertThat(link.queuePacket(nowNanos, 1222)).isEqualTo(MILLISECONDS.toNanos(1));
+    assertThat(other.queuePacket(nowNanos, 1222)).isEqualTo(MILLISECONDS.toNanos(2));
   }
 }
