@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ReserveRequest;
@@ -15,7 +16,6 @@ import java.util.function.Consumer;
 
 /** R8: has a shard name the one zone that may start each chain, and gives unused ids back. */
 final class Reservations {
-  private static final int IDS_PER_CALL = 1000;
   private static final int SERIAL_BITS_PER_TERM = 36;
 
   /** How long to wait for another zone to use an id that it has reserved, or give it back. */
@@ -66,7 +66,7 @@ final class Reservations {
 
   private Outbox.Letter<Ask, Request, SinkLink.Said> pack(SequencedCollection<Ask> line) {
     var call = new Call();
-    while (!line.isEmpty() && call.asks.size() < IDS_PER_CALL) {
+    while (!line.isEmpty() && call.asks.size() < Limits.PAGE_ITEMS) {
       call.add(line.removeFirst());
     }
     Request request = Request.newBuilder().setReserve(call.request.setSerial(++serial)).build();

@@ -35,6 +35,7 @@ public final class MoveRequests {
   private static final int DEFAULT_PATIENCE_MS = 120_000;
   private static final int MAX_OPEN = 250_000;
   private static final int MAX_COPIES = 1000;
+  private static final String CALLED_OFF = "an operator aborted the move; the job has not moved";
 
   private record Identity(String job, long epoch, String to, String requestId, String reason) {
     static final Comparator<Identity> ORDER =
@@ -186,7 +187,7 @@ public final class MoveRequests {
 
   private MoveReply calledOff(Call call) {
     Job job = term.state().jobs().find(call.identity.job());
-    return here(job, Outcome.GAVE_UP, "an operator aborted the move; the job has not moved");
+    return here(job, Outcome.GAVE_UP, CALLED_OFF);
   }
 
   /**
@@ -400,14 +401,28 @@ public final class MoveRequests {
     if (!call.refused) {
       call.refused = true;
       var command = RefuseMove.newBuilder().setRequest(call.identity.request()).setReply(refusal);
+      // An operator has been told that the move is off, so no repeat of it may ever go ahead.
+      command.setIfRoom(!refusal.getDetail().equals(CALLED_OFF));
       term.proposals()
-          .submit(Command.newBuilder().setRefuseMove(command), _ -> answer(call, refusal));
+          .submit(
+              Command.newBuilder().setRefuseMove(command),
+              applied -> {
+                if (applied.refusal() == null) {
+                  answer(call, refusal);
+                } else {
+                  answer(call, applied.refusal().reply());
+                }
+              });
     }
   }
 
   private void answer(Call call, MoveReply reply) {
+    answer(call, Reply.newBuilder().setMove(reply));
+  }
+
+  private void answer(Call call, Reply.Builder reply) {
     open.remove(call.identity, call);
-    call.answers.forEach(answer -> answer.send(Reply.newBuilder().setMove(reply)));
+    call.answers.forEach(answer -> answer.send(reply));
     call.answers.clear();
   }
 }

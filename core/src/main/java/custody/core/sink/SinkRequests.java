@@ -26,6 +26,8 @@ public final class SinkRequests {
     Access.check(shard.site(), caller, request.getCallCase());
     Inputs.atMost("the request", request.getSerializedSize(), Limits.REQUEST_BYTES, "bytes");
     Inputs.atMost("the request", request.getGetHeads().getJobsCount(), Limits.PAGE_ITEMS, "jobs");
+    int ids = request.getReserve().getJobsCount() + request.getReserve().getReleasedCount();
+    Inputs.atMost("the request", ids, Limits.PAGE_ITEMS, "ids");
     request.getReserve().getReleasedList().forEach(job -> Inputs.name("a job's id", job));
     request.getReserve().getJobsList().forEach(job -> Inputs.name("a job's id", job));
     if (request.hasWrite()) {

@@ -115,7 +115,7 @@ public final class ZoneState {
   }
 
   public RefusedMoves refusedMoves() {
-    return new RefusedMoves(store);
+    return new RefusedMoves(store, row);
   }
 
   public SinkMarks sinkMarks() {
@@ -199,7 +199,7 @@ public final class ZoneState {
           peers.witness(command.getWitness(), entry.timeMs());
         }
       }
-      case REFUSE_MOVE -> refusedMoves().add(command.getRefuseMove());
+      case REFUSE_MOVE -> refusedMoves().add(command.getRefuseMove(), archive.tree().size());
       case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
       case SINK_CALL,
           LEDGER_MARK,
