@@ -23,11 +23,11 @@ import custody.api.SinkJob;
 import custody.api.Site;
 import custody.client.worker.Step;
 import custody.core.rows.JobRow.Standing;
-import custody.core.rows.Transfer;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
 import custody.core.zone.Changes;
+import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.drill.job.SettlementJob;
 import custody.keys.SiteKeys;
@@ -161,9 +161,9 @@ class OldDataTest {
 
     assertThat(zone.transfers().all()).hasSize(1);
     Transfer transfer = requireNonNull(zone.transfers().get("stranded", 1));
-    CustodyRecord seal = zone.archive().record(transfer.getLeaf());
+    CustodyRecord seal = zone.archive().record(transfer.leaf());
     assertThat(seal.getPeer()).isEqualTo("z02");
-    assertThat(Hashes.state(transfer.getStay().getSalt(), zone.jobs().state(transfer.getStay())))
+    assertThat(Hashes.state(transfer.stay().getSalt(), zone.jobs().state(transfer)))
         .isEqualTo(seal.getStateHash());
   }
 

@@ -19,10 +19,10 @@ import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
-import custody.core.rows.Transfer;
 import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
+import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.Labels;
 import java.util.function.Consumer;
@@ -70,13 +70,13 @@ record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers,
 
   @Override
   public TransferInfo describe(Transfer transfer) {
-    Head seal = transfer.getSeal();
+    Head seal = transfer.seal();
     return TransferInfo.newBuilder()
         .setJob(seal.getJob())
         .setEpoch(seal.getEpoch())
         .setTo(seal.getPeer())
         .setAgeMs(ageMs(transfer))
-        .setReason(term.state().archive().record(transfer.getLeaf()).getReason())
+        .setReason(term.state().archive().record(transfer.leaf()).getReason())
         .setWaitingFor(moves.awaited(transfer))
         .build();
   }
@@ -164,6 +164,6 @@ record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers,
   }
 
   private long ageMs(Transfer transfer) {
-    return Math.max(0, term.host().wallMs() - transfer.getSealedMs());
+    return Math.max(0, term.host().wallMs() - transfer.sealedMs());
   }
 }

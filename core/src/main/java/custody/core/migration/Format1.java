@@ -22,10 +22,10 @@ import custody.core.log.SealJobs;
 import custody.core.log.SettleJobs;
 import custody.core.policy.Condition;
 import custody.core.rows.JobRow;
-import custody.core.rows.Transfer;
 import custody.core.zone.Job;
 import custody.core.zone.Parcels;
 import custody.core.zone.Routing;
+import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
@@ -141,7 +141,7 @@ public final class Format1 {
     for (int i = 0; i < verdicts.size(); i++) {
       Transfer transfer = zone.transfers().decidedBy(verdicts.get(i));
       if (transfer != null) {
-        run.putWorkers(i, worker(transfer.getSeal()));
+        run.putWorkers(i, worker(transfer.seal()));
       }
     }
     return Command.newBuilder().setSettle(run);

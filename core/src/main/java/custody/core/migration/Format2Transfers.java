@@ -3,7 +3,7 @@ package custody.core.migration;
 import com.google.protobuf.ByteString;
 import custody.core.Key;
 import custody.core.Store;
-import custody.core.rows.Transfer;
+import custody.core.rows.TransferRow;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 
@@ -18,11 +18,11 @@ public final class Format2Transfers {
    * Gives each such transfer to an adopter that holds back its job's row. The old rows are deleted
    * in the same batch as those are stored, so a crash leaves one or the other.
    */
-  public static void moveIntoJobs(Store store, Consumer<Transfer> adopter) {
+  public static void moveIntoJobs(Store store, Consumer<TransferRow> adopter) {
     var old = new ArrayList<ByteString>();
     store.forEach(
         Key.of(TABLE),
-        Transfer.parser(),
+        TransferRow.parser(),
         (key, transfer) -> {
           old.add(key);
           adopter.accept(transfer);

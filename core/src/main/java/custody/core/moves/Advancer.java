@@ -13,15 +13,14 @@ import custody.core.log.TakenLeaves;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLink;
 import custody.core.rows.JobRow;
-import custody.core.rows.Place;
-import custody.core.rows.Transfer;
-import custody.core.rows.Unconfirmed;
 import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.zone.Applied;
 import custody.core.zone.Archive;
 import custody.core.zone.Job;
+import custody.core.zone.Transfer;
 import custody.core.zone.Transfers;
+import custody.core.zone.Unconfirmed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -90,7 +89,7 @@ public final class Advancer {
   }
 
   private static long newestCopy(Job job) {
-    return job.unconfirmed().stream().mapToLong(it -> it.getPlace().getCopy()).max().orElse(0);
+    return job.unconfirmed().stream().mapToLong(it -> it.copy()).max().orElse(0);
   }
 
   /** The first leaf of an entry's backlog, whose commands come last in it. */
@@ -107,7 +106,7 @@ public final class Advancer {
   public void add(Job job, long firstOfBacklog) {
     List<Unconfirmed> records = job.unconfirmed();
     if (!records.isEmpty()) {
-      boolean isBacklog = records.getLast().getPlace().getIndex() >= firstOfBacklog;
+      boolean isBacklog = records.getLast().index() >= firstOfBacklog;
       (isBacklog ? backlog : outbox)
           .add(new Due(job, term.state().archive().tree().size(), isBacklog));
     }
@@ -126,18 +125,17 @@ public final class Advancer {
     if (sink.writtenOff().stream().anyMatch(zone -> transfers.countTo(zone) > 0)) {
       transfers
           .all()
-          .filter(transfer ->
-              isLost(transfer) && shards.indexOf(transfer.getSeal().getJob()) == sink.shard())
-          .forEach(transfer -> outbox.addAgain(new Due(job(transfer), transfer.getLeaf() + 1)));
+          .filter(transfer -> isLost(transfer) && shards.indexOf(transfer.job()) == sink.shard())
+          .forEach(transfer -> outbox.addAgain(new Due(job(transfer), transfer.leaf() + 1)));
     }
   }
 
   private Job job(Transfer transfer) {
-    return term.state().jobs().find(transfer.getSeal().getJob());
+    return term.state().jobs().find(transfer.job());
   }
 
   private boolean isLost(Transfer transfer) {
-    return sink.writtenOff().contains(transfer.getSeal().getPeer());
+    return sink.writtenOff().contains(transfer.peer());
   }
 
   private List<Transfer> lostTransfersOf(Job job) {
@@ -206,14 +204,14 @@ public final class Advancer {
         lacksSeals = true;
       }
       for (Unconfirmed record : records) {
-        if (!Archive.covers(certificate, record.getPlace())) {
+        if (!Archive.covers(certificate, record)) {
           break;
         }
-        places.add(record.getPlace());
+        places.add(record);
       }
       for (Transfer lost : lostTransfersOf(due.job())) {
-        if (places.count() == before && lost.getLeaf() < certificate.getSize()) {
-          places.add(Place.newBuilder().setIndex(lost.getLeaf()).build());
+        if (places.count() == before && lost.leaf() < certificate.getSize()) {
+          places.addLeaf(lost.leaf());
         }
       }
       if (places.count() > before) {
@@ -226,7 +224,7 @@ public final class Advancer {
       take(said, !lacksSeals);
       for (Due due : jobs) {
         List<Unconfirmed> left = term.jobs().unconfirmed(due.job());
-        if (!left.isEmpty() && Archive.covers(certificate, left.getFirst().getPlace())) {
+        if (!left.isEmpty() && Archive.covers(certificate, left.getFirst())) {
           return false;
         }
       }
@@ -290,8 +288,8 @@ public final class Advancer {
         taken.add(
             new JobView.Taken(
                 job,
-                record.getPosition(),
-                record.getHash(),
+                record.position(),
+                record.hash(),
                 heads.getEndedEpochs(i),
                 heads.getLastSteps(i)));
         onTaken(taken.getLast(), nowMs);
@@ -304,8 +302,8 @@ public final class Advancer {
 
   private static Unconfirmed recordAt(long leaf, Job job) {
     int index = job.unconfirmed().size() - 1;
-    while (job.unconfirmed().get(index).getPlace().getCopy() != 0
-        || job.unconfirmed().get(index).getPlace().getIndex() != leaf) {
+    while (job.unconfirmed().get(index).copy() != 0
+        || job.unconfirmed().get(index).index() != leaf) {
       index--;
     }
     return job.unconfirmed().get(index);
@@ -323,9 +321,7 @@ public final class Advancer {
   }
 
   private static boolean areSealAndVerdict(List<Unconfirmed> records) {
-    return records.size() == 2
-        && records.getFirst().getPlace().getCopy() != 0
-        && records.getLast().getPlace().getCopy() == 0;
+    return records.size() == 2 && records.getFirst().copy() != 0 && records.getLast().copy() == 0;
   }
 
   private static boolean isFinal(Advanced answer) {
@@ -336,8 +332,8 @@ public final class Advancer {
   /** Only this zone could follow an Abort, so a chain that has passed the verdict has an Admit. */
   private void closeIfMovedOn(Job job, Advanced answer) {
     for (Transfer lost : lostTransfersOf(job)) {
-      if (answer.getHeadPosition() > lost.getSeal().getPosition() + 1) {
-        term.proposals().submit(Command.newBuilder().setCloseAsAdmitted(lost.getSeal()));
+      if (answer.getHeadPosition() > lost.position() + 1) {
+        term.proposals().submit(Command.newBuilder().setCloseAsAdmitted(lost.seal()));
       }
     }
   }

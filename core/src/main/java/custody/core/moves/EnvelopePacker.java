@@ -9,12 +9,10 @@ import custody.api.Parcel;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.core.peers.Outbox;
-import custody.core.rows.Stay;
-import custody.core.rows.Transfer;
-import custody.core.rows.Unconfirmed;
 import custody.core.term.Term;
 import custody.core.zone.Archive;
-import custody.core.zone.Parcels;
+import custody.core.zone.Transfer;
+import custody.core.zone.Unconfirmed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,7 +32,7 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     if (moves.isEmpty()) {
       return null;
     }
-    moves.sort(Comparator.comparingLong(move -> transfer(move).getLeaf()));
+    moves.sort(Comparator.comparingLong(move -> transfer(move).leaf()));
     var envelopes = Envelopes.newBuilder().setRoster(term.state().roster().note());
     var shipment = new Shipment(moves, new ArrayList<>(moves.size()));
     long[] leaves = new long[moves.size()];
@@ -55,10 +53,10 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
   /** Returns the leaf of its Seal. */
   private long ship(Move move, Shipment shipment, Envelopes.Builder envelopes) {
     move.shipment = shipment;
-    shipment.seals().add(transfer(move).getSeal());
+    shipment.seals().add(transfer(move));
     envelopes.addParcels(parcel(move));
     move.run().onSent();
-    return transfer(move).getLeaf();
+    return transfer(move).leaf();
   }
 
   private List<Move> take(SequencedCollection<Move> line, Certificate certificate, Places earlier) {
@@ -67,7 +65,7 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     while (!line.isEmpty() && !earlier.areTooScattered()) {
       Move move = line.getFirst();
       if (move.awaitsVerdict()) {
-        if (transfer(move).getLeaf() >= certificate.getSize()
+        if (transfer(move).leaf() >= certificate.getSize()
             || !(moves.isEmpty() || fits(move, moves.getLast(), bytes))) {
           break;
         }
@@ -95,9 +93,8 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
   /** R10: the records before the Seal that the sink has yet to confirm travel with it. */
   private void addUnconfirmed(Move move, Certificate certificate, Places earlier) {
     for (Unconfirmed record : term.jobs().unconfirmed(move.job)) {
-      if (record.getPosition() < transfer(move).getSeal().getPosition()
-          && Archive.covers(certificate, record.getPlace())) {
-        earlier.add(record.getPlace());
+      if (record.position() < transfer(move).position() && Archive.covers(certificate, record)) {
+        earlier.add(record);
       }
     }
   }
@@ -106,11 +103,10 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     Transfer transfer = transfer(move);
     ByteString state = move.state;
     move.state = null;
-    if (move.reclaiming || term.state().routing().isRefusedBy(zone, transfer.getSeal())) {
+    if (move.reclaiming || term.state().routing().isRefusedBy(zone, transfer.seal())) {
       return Parcel.getDefaultInstance();
     }
-    Stay stay = transfer.getStay();
-    return Parcels.of(stay, state != null ? state : term.state().jobs().state(stay));
+    return transfer.parcel(state != null ? state : term.state().jobs().state(transfer));
   }
 
   private static int bytes(Move move) {
@@ -118,7 +114,7 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
   }
 
   private static int stateBytes(Move move) {
-    return move.reclaiming ? 0 : transfer(move).getStay().getStateBytes();
+    return move.reclaiming ? 0 : transfer(move).stateBytes();
   }
 
   private static Transfer transfer(Move move) {

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import custody.api.MoveReply;
 import custody.api.RecordType;
-import custody.core.rows.Transfer;
 import custody.core.zone.Job;
+import custody.core.zone.Transfer;
 import org.jspecify.annotations.Nullable;
 
 /** One job's place in a {@link Run}. */

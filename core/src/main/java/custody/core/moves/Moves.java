@@ -2,6 +2,7 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Bundle;
 import custody.api.Certificate;
@@ -14,14 +15,13 @@ import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.peers.Neighbours;
 import custody.core.rows.DrainRow;
-import custody.core.rows.Transfer;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
 import custody.core.zone.Job;
 import custody.core.zone.Notes;
+import custody.core.zone.Transfer;
 import custody.lineage.HashedRecord;
-import custody.lineage.Succession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -75,17 +75,17 @@ public final class Moves {
     term.state()
         .transfers()
         .all()
-        .sorted(Comparator.comparingLong(Transfer::getLeaf))
+        .sorted(Comparator.comparingLong(Transfer::leaf))
         .forEach(this::resume);
   }
 
   /** R4. */
   private void resume(Transfer transfer) {
-    Head seal = transfer.getSeal();
-    Cause cause = Cause.inherited(transfer.getDrain());
-    long sealedMs = term.nowMs() - Math.max(0, term.host().wallMs() - transfer.getSealedMs());
+    Head seal = transfer.seal();
+    Cause cause = Cause.inherited(transfer.drain());
+    long sealedMs = term.nowMs() - Math.max(0, term.host().wallMs() - transfer.sealedMs());
     Move move = inherit(find(seal.getJob()), seal, transfer, cause, sealedMs);
-    move.reclaiming = transfer.getReclaim() || isCancelled(cause);
+    move.reclaiming = transfer.isReclaimed() || isCancelled(cause);
     move.run().route.resume(move.run());
     busy.add(move.run().route);
   }
@@ -96,7 +96,7 @@ public final class Moves {
 
   private Move inherit(
       Job job, Head seal, @Nullable Transfer transfer, Cause cause, long sealedMs) {
-    int stateBytes = transfer == null ? 0 : transfer.getStay().getStateBytes();
+    int stateBytes = transfer == null ? 0 : transfer.stateBytes();
     var move = new Move(job, seal.getEpoch(), stateBytes, "", sealedMs, sealedMs);
     move.transfer = transfer;
     Traffic traffic = cause.isDrain() ? Traffic.BACKLOG : Traffic.of(stateBytes);
@@ -169,13 +169,12 @@ public final class Moves {
 
   /** By the Seal's hash, since a peer that lies can make this zone seal one epoch twice. */
   private @Nullable Move carrying(Head seal) {
-    return carrying(term.state().jobs().findActive(seal.getJob()), seal);
+    return carrying(term.state().jobs().findActive(seal.getJob()), seal.getHash());
   }
 
-  private @Nullable Move carrying(@Nullable Job job, Head seal) {
+  private @Nullable Move carrying(@Nullable Job job, ByteString sealHash) {
     Move move = byJob.get(job);
-    while (move != null
-        && (move.transfer == null || !move.transfer.getSeal().getHash().equals(seal.getHash()))) {
+    while (move != null && (move.transfer == null || !move.transfer.hash().equals(sealHash))) {
       move = move.earlier;
     }
     return move;
@@ -202,11 +201,11 @@ public final class Moves {
 
   /** What an unsettled transfer waits for. */
   public String awaited(Transfer transfer) {
-    Move move = carrying(transfer.getSeal());
+    Move move = carrying(transfer.seal());
     Certificate certificate = term.certifier().newest();
     if (move == null || !move.awaitsVerdict()) {
       return "this zone's log";
-    } else if (certificate == null || certificate.getSize() <= transfer.getLeaf()) {
+    } else if (certificate == null || certificate.getSize() <= transfer.leaf()) {
       return "this zone's signatures";
     }
     return (move.reclaiming ? "an answer to the reclaim from " : "a verdict from ")
@@ -333,9 +332,7 @@ public final class Moves {
   private @Nullable Move decidedBy(HashedRecord verdict) {
     Job job = term.state().jobs().findActive(verdict.record().getJob());
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
-      if (move.transfer != null
-          && move.verdict == null
-          && Succession.objection(move.transfer.getSeal(), verdict) == null) {
+      if (move.transfer != null && move.verdict == null && move.transfer.isDecidedBy(verdict)) {
         return move;
       }
     }
@@ -389,7 +386,7 @@ public final class Moves {
   /** Call it once an entry's proposers have had their results. */
   public void onApplied() {
     settled.forEach(
-        each -> onSettled(requireNonNull(carrying(each.job(), each.transfer().getSeal()))));
+        each -> onSettled(requireNonNull(carrying(each.job(), each.transfer().hash()))));
     settled.clear();
     settling.forEach(this::askAgainIfUnsettled);
     settling.clear();

@@ -7,9 +7,9 @@ import custody.api.MoveReply;
 import custody.api.MoveReply.Outcome;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
-import custody.core.rows.Transfer;
 import custody.core.term.Term;
 import custody.core.zone.Job;
+import custody.core.zone.Transfer;
 import org.jspecify.annotations.Nullable;
 
 /** Says how a sealed move ended, but not before the sink has ended the old epoch (R6). */
@@ -48,7 +48,7 @@ public record Outcomes(Term term) {
   @Nullable CustodyRecord endOf(String job, long epoch) {
     Transfer transfer = term.state().transfers().get(job, epoch);
     if (transfer != null) {
-      return term.state().archive().record(transfer.getLeaf());
+      return term.state().archive().record(transfer.leaf());
     }
     Episode ending = term.state().ending(job, epoch);
     return ending == null ? null : term.state().archive().record(ending.getRecords(0));

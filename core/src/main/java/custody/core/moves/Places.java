@@ -5,6 +5,7 @@ import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.core.rows.Place;
 import custody.core.zone.Archive;
+import custody.core.zone.Unconfirmed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -33,14 +34,18 @@ final class Places {
     return Arrays.copyOf(leaves, distinct);
   }
 
-  void add(Place place) {
-    if (place.getCopy() == 0) {
-      leaves = Longs.ensureCapacity(leaves, leafCount + 1, leafCount);
-      leaves[leafCount++] = place.getIndex();
+  void add(Unconfirmed record) {
+    if (record.isOwn()) {
+      addLeaf(record.index());
     } else {
-      copied.add(place);
-      copies.add(place.getCopy());
+      copied.add(record.place());
+      copies.add(record.copy());
     }
+  }
+
+  void addLeaf(long leaf) {
+    leaves = Longs.ensureCapacity(leaves, leafCount + 1, leafCount);
+    leaves[leafCount++] = leaf;
   }
 
   int count() {

@@ -6,10 +6,10 @@ import com.google.common.collect.Lists;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.SealJobs;
-import custody.core.rows.Transfer;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
+import custody.core.zone.Transfer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -207,13 +207,13 @@ public final class Run {
     for (int i = 0, next = 0; next < transfers.size(); i++) {
       Move move = part.get(i);
       Transfer transfer = transfers.get(next);
-      if (transfer.getSeal().getJob().equals(move.jobId)) {
+      if (transfer.job().equals(move.jobId)) {
         next++;
         unsettled++;
         move.transfer = transfer;
-        move.leaf = transfer.getLeaf();
+        move.leaf = transfer.leaf();
         Checkpoint handed = command.getCheckpoints(i);
-        if (handed.getStep() > 0 && handed.getStep() == transfer.getStay().getStep()) {
+        if (handed.getStep() > 0 && handed.getStep() == transfer.step()) {
           move.state = handed.getState();
         }
       }

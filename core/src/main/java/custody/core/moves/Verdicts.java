@@ -6,7 +6,6 @@ import custody.core.Committed;
 import custody.core.Trust;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
-import custody.lineage.Succession;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,7 @@ final class Verdicts {
   private boolean admits(int offset) {
     HashedRecord verdict = bundle.records().get(offset);
     return verdict.record().getType() == RecordType.ADMIT
-        && Succession.objection(shipment.seals().get(offset), verdict) == null;
+        && shipment.seals().get(offset).isDecidedBy(verdict);
   }
 
   /** The move that the verdict at this offset is known to admit, if any. */

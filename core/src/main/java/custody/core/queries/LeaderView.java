@@ -6,7 +6,7 @@ import custody.api.JobInfo;
 import custody.api.Policy;
 import custody.api.TransferInfo;
 import custody.api.ZoneInfo;
-import custody.core.rows.Transfer;
+import custody.core.zone.Transfer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

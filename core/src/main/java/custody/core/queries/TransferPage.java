@@ -6,7 +6,7 @@ import custody.api.Reply;
 import custody.api.TransferInfo;
 import custody.core.Answer;
 import custody.core.Inputs;
-import custody.core.rows.Transfer;
+import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 
 /** One page of the zone's unsettled transfers, and then of its waiting moves, in order of job. */
@@ -57,7 +57,7 @@ final class TransferPage implements Work {
   }
 
   private void add(Transfer transfer) {
-    if (to.isEmpty() || to.equals(transfer.getSeal().getPeer())) {
+    if (to.isEmpty() || to.equals(transfer.peer())) {
       add(leader.describe(transfer));
     }
   }

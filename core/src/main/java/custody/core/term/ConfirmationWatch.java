@@ -24,7 +24,7 @@ final class ConfirmationWatch {
   void onChanged(Job changed) {
     if (!isWaiting() && !changed.unconfirmed().isEmpty()) {
       job = changed;
-      hash = changed.unconfirmed().getFirst().getHash();
+      hash = changed.unconfirmed().getFirst().hash();
       sinceMs = clock.getAsLong();
     }
   }
@@ -36,6 +36,6 @@ final class ConfirmationWatch {
   private boolean isWaiting() {
     return job != null
         && !job.unconfirmed().isEmpty()
-        && job.unconfirmed().getFirst().getHash().equals(hash);
+        && job.unconfirmed().getFirst().hash().equals(hash);
   }
 }

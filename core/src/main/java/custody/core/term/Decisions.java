@@ -16,9 +16,9 @@ import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.ReceiveJobs;
 import custody.core.log.SettleJobs;
-import custody.core.rows.Transfer;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Governance;
+import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.LineageException;
@@ -100,10 +100,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       if (verdict.getType() == RecordType.ABORT) {
         Transfer transfer = zone.transfers().get(verdict.getJob(), verdict.getEpoch());
         run.putWorkers(
-            offset,
-            transfer == null
-                ? ""
-                : workers.choose(transfer.getSeal(), transfer.getStay().getStateBytes()));
+            offset, transfer == null ? "" : workers.choose(transfer.seal(), transfer.stateBytes()));
       }
     }
     return Command.newBuilder().setSettle(run);

@@ -2,10 +2,10 @@ package custody.core.term;
 
 import com.google.protobuf.ByteString;
 import custody.core.rows.JobRow;
-import custody.core.rows.Unconfirmed;
 import custody.core.zone.Job;
 import custody.core.zone.Jobs;
 import custody.core.zone.Notes;
+import custody.core.zone.Unconfirmed;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,8 +38,8 @@ public final class JobView {
 
   /** The job's logged row, with what the sink has confirmed since. */
   public JobRow row(Job job) {
-    JobRow.Builder row =
-        job.row().toBuilder().clearUnconfirmed().addAllUnconfirmed(unconfirmed(job));
+    JobRow.Builder row = job.row().toBuilder().clearUnconfirmed();
+    unconfirmed(job).forEach(record -> row.addUnconfirmed(record.row()));
     return row.setEndedEpoch(endedEpoch(job)).setLastStep(lastStep(job)).build();
   }
 
@@ -48,7 +48,7 @@ public final class JobView {
     List<Unconfirmed> records = job.unconfirmed();
     Taken taken = unlogged.get(job);
     for (int i = records.size() - 1; taken != null && i >= 0; i--) {
-      if (records.get(i).getHash().equals(taken.hash())) {
+      if (records.get(i).hash().equals(taken.hash())) {
         return i == records.size() - 1 ? List.of() : records.subList(i + 1, records.size());
       }
     }

@@ -273,7 +273,7 @@ final class Scheduler {
                       .setKind(job.kind())
                       .setEpoch(job.epoch())
                       .setOpening(job.hash())
-                      .setState(state.jobs().state(stay))
+                      .setState(state.jobs().state(job))
                       .setStep(stay.getStep())
                       .setLastStep(sink.lastStep(job))
                       .setSalt(stay.getSalt())

@@ -70,10 +70,10 @@ public final class Archive {
     return copies;
   }
 
-  Place append(ByteString record, ByteString hash) {
-    long leaf = tree.append(hash);
+  /** Returns its leaf. */
+  long append(ByteString record, ByteString hash) {
     leaves.append(record);
-    return Place.newBuilder().setIndex(leaf).build();
+    return tree.append(hash);
   }
 
   /** A roster is a leaf too, but is kept elsewhere. */
@@ -145,7 +145,15 @@ public final class Archive {
 
   /** Whether {@link #prove} can certify the record there, given this certificate of the zone's. */
   public static boolean covers(Certificate certificate, Place place) {
-    return place.getCopy() != 0 || place.getIndex() < certificate.getSize();
+    return covers(certificate, place.getCopy(), place.getIndex());
+  }
+
+  public static boolean covers(Certificate certificate, Unconfirmed record) {
+    return covers(certificate, record.copy(), record.index());
+  }
+
+  private static boolean covers(Certificate certificate, long copy, long index) {
+    return copy != 0 || index < certificate.getSize();
   }
 
   /** Certifies records wherever they are kept: the zone's own by this certificate. */

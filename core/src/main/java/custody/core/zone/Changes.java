@@ -1,7 +1,5 @@
 package custody.core.zone;
 
-import custody.core.rows.Transfer;
-
 /** What applying a command did, for a leader to act on. Followers use {@link #IGNORED}. */
 public interface Changes {
   Changes IGNORED = new Changes() {};

@@ -5,7 +5,6 @@ import custody.api.Advanced;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Place;
-import custody.core.rows.Unconfirmed;
 import custody.lineage.HashedRecord;
 import java.util.List;
 
@@ -21,15 +20,16 @@ public final class Confirmations {
   }
 
   /** Adds a record for the sink, in place of any that were at or after its position. */
-  static void expect(Job job, long position, ByteString hash, Place place) {
+  static void expect(Job job, Unconfirmed record) {
     int kept = job.unconfirmed.size();
-    while (kept > 0 && job.unconfirmed.get(kept - 1).getPosition() >= position) {
+    while (kept > 0 && job.unconfirmed.get(kept - 1).position() >= record.position()) {
       kept--;
     }
-    job.unconfirmed =
-        Few.with(
-            Few.without(job.unconfirmed, kept, job.unconfirmed.size()),
-            Unconfirmed.newBuilder().setPosition(position).setHash(hash).setPlace(place).build());
+    job.unconfirmed = Few.with(Few.without(job.unconfirmed, kept, job.unconfirmed.size()), record);
+  }
+
+  static void expect(Job job, long position, ByteString hash, Place place) {
+    expect(job, new Unconfirmed(position, hash, place));
   }
 
   static void expect(Job job, HashedRecord record, Place place) {
@@ -40,8 +40,7 @@ public final class Confirmations {
   static void takeIn(Job job, long leaf, long endedEpoch, long lastStep) {
     learn(job, endedEpoch, lastStep);
     int about = job.unconfirmed.size() - 1;
-    while (job.unconfirmed.get(about).getPlace().getCopy() != 0
-        || job.unconfirmed.get(about).getPlace().getIndex() != leaf) {
+    while (job.unconfirmed.get(about).copy() != 0 || job.unconfirmed.get(about).index() != leaf) {
       about--;
     }
     job.unconfirmed = Few.without(job.unconfirmed, 0, about + 1);
@@ -52,7 +51,7 @@ public final class Confirmations {
     learn(job, answer.getEndedEpoch(), answer.getLastStep());
     List<Unconfirmed> records = job.unconfirmed;
     int about = 0;
-    while (about < records.size() && !records.get(about).getHash().equals(answer.getHash())) {
+    while (about < records.size() && !records.get(about).hash().equals(answer.getHash())) {
       about++;
     }
     if (about == records.size()) {

@@ -17,7 +17,6 @@ import custody.core.Store;
 import custody.core.log.LeaveBehind;
 import custody.core.rows.CountedMoves;
 import custody.core.rows.DrainRow;
-import custody.core.rows.Transfer;
 import custody.core.rows.UncountedMove;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -196,14 +195,14 @@ public final class Drains {
   }
 
   void onAdmitted(Job job, Transfer transfer) {
-    long epoch = transfer.getSeal().getEpoch();
-    if (transfer.getDrain().isEmpty()) {
+    long epoch = transfer.epoch();
+    if (transfer.drain().isEmpty()) {
       return;
     } else if (epoch <= job.endedEpoch) {
-      count(transfer.getDrain(), job, transfer.getLeaf());
+      count(transfer.drain(), job, transfer.leaf());
     } else {
-      var move = UncountedMove.newBuilder().setDrain(transfer.getDrain()).setEpoch(epoch);
-      job.uncounted = Few.with(job.uncounted, move.setLeaf(transfer.getLeaf()).build());
+      var move = UncountedMove.newBuilder().setDrain(transfer.drain()).setEpoch(epoch);
+      job.uncounted = Few.with(job.uncounted, move.setLeaf(transfer.leaf()).build());
     }
   }
 

@@ -78,7 +78,7 @@ record Holder(ZoneState zone, Scribe scribe) {
   void salt(SaltJob command) {
     Job job = held(command.getJob(), command.getEpoch());
     if (!job.hasSalt()) {
-      ByteString hash = Hashes.state(command.getSalt(), zone.jobs().state(job.stay()));
+      ByteString hash = Hashes.state(command.getSalt(), zone.jobs().state(job));
       job.setSalt(command.getSalt());
       hash.copyTo(job.hashes, Job.STATE_HASH);
       zone.jobs().save(job);
@@ -110,7 +110,7 @@ record Holder(ZoneState zone, Scribe scribe) {
     } else if (job.standing != Standing.STRANDED || !job.hasStay()) {
       return;
     }
-    zone.states().erase(job.stay());
+    zone.states().erase(job);
     job.setStay(Stay.getDefaultInstance());
     scribe.save(job);
   }

@@ -8,8 +8,6 @@ import custody.core.Store;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
-import custody.core.rows.Transfer;
-import custody.core.rows.Unconfirmed;
 import custody.core.rows.UncountedMove;
 import custody.lineage.Hashes;
 import java.util.Arrays;
@@ -78,6 +76,13 @@ public final class Job {
     this.id = id;
   }
 
+  static Job of(Head head, Stay stay) {
+    var job = new Job(head.getJob());
+    job.setHead(head);
+    job.setStay(stay);
+    return job;
+  }
+
   public JobRow row() {
     return Store.parse(
         UnsafeByteOperations.unsafeWrap(new JobRows().encode(this)), JobRow.parser());
@@ -122,7 +127,17 @@ public final class Job {
         : Head.getDefaultInstance();
   }
 
+  /** Call it before a sealed job gets another head or stay. */
+  void leaveTransfers() {
+    for (int i = 0; i < transfers.size(); i++) {
+      if (equals(transfers.get(i).sealed)) {
+        transfers.get(i).sealed = of(head(), stay());
+      }
+    }
+  }
+
   void setHead(Head head) {
+    leaveTransfers();
     type = head.getType();
     position = head.getPosition();
     epoch = head.getEpoch();
@@ -227,7 +242,7 @@ public final class Job {
 
   public @Nullable Transfer transfer(long epoch) {
     for (int i = 0; i < transfers.size(); i++) {
-      if (transfers.get(i).getSeal().getEpoch() == epoch) {
+      if (transfers.get(i).epoch() == epoch) {
         return transfers.get(i);
       }
     }
@@ -236,7 +251,7 @@ public final class Job {
 
   /** Whether the transfer's Seal is still its head. */
   boolean isStillAwayBy(Transfer transfer) {
-    return hash().equals(transfer.getSeal().getHash());
+    return equals(transfer.sealed) || hash().equals(transfer.hash);
   }
 
   public long endedEpoch() {

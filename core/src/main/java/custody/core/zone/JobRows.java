@@ -5,8 +5,8 @@ import custody.core.Fields;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
-import custody.core.rows.Transfer;
-import custody.core.rows.Unconfirmed;
+import custody.core.rows.TransferRow;
+import custody.core.rows.UnconfirmedRow;
 import custody.lineage.Hashes;
 import java.util.List;
 
@@ -24,14 +24,11 @@ final class JobRows {
       job.setStay(row.getStay());
     }
     job.worker = row.getWorker();
-    job.unconfirmed = List.copyOf(row.getUnconfirmedList());
-    for (Transfer stored : row.getTransfersList()) {
-      job.transfers =
-          Few.with(
-              job.transfers,
-              stored.hasSeal()
-                  ? stored
-                  : stored.toBuilder().setSeal(row.getHead()).setStay(row.getStay()).build());
+    for (UnconfirmedRow stored : row.getUnconfirmedList()) {
+      job.unconfirmed = Few.with(job.unconfirmed, Unconfirmed.of(stored));
+    }
+    for (TransferRow stored : row.getTransfersList()) {
+      job.transfers = Few.with(job.transfers, Transfer.of(stored, job));
     }
     job.uncounted = List.copyOf(row.getUncountedList());
     job.endedEpoch = row.getEndedEpoch();
@@ -66,27 +63,27 @@ final class JobRows {
   private Fields unconfirmed(Unconfirmed record) {
     place
         .clear()
-        .number(Place.COPY_FIELD_NUMBER, record.getPlace().getCopy())
-        .number(Place.INDEX_FIELD_NUMBER, record.getPlace().getIndex());
+        .number(Place.COPY_FIELD_NUMBER, record.copy())
+        .number(Place.INDEX_FIELD_NUMBER, record.index());
     return inner
         .clear()
-        .number(Unconfirmed.POSITION_FIELD_NUMBER, record.getPosition())
-        .bytes(Unconfirmed.HASH_FIELD_NUMBER, record.getHash())
-        .message(Unconfirmed.PLACE_FIELD_NUMBER, place);
+        .number(UnconfirmedRow.POSITION_FIELD_NUMBER, record.position())
+        .bytes(UnconfirmedRow.HASH_FIELD_NUMBER, record.hash())
+        .message(UnconfirmedRow.PLACE_FIELD_NUMBER, place);
   }
 
   private Fields transfer(Job job, Transfer transfer) {
     inner
         .clear()
-        .number(Transfer.LEAF_FIELD_NUMBER, transfer.getLeaf())
-        .number(Transfer.SEALED_MS_FIELD_NUMBER, transfer.getSealedMs())
-        .text(Transfer.DRAIN_FIELD_NUMBER, transfer.getDrain())
-        .number(Transfer.RECLAIM_FIELD_NUMBER, transfer.getReclaim() ? 1 : 0);
+        .number(TransferRow.LEAF_FIELD_NUMBER, transfer.leaf())
+        .number(TransferRow.SEALED_MS_FIELD_NUMBER, transfer.sealedMs())
+        .text(TransferRow.DRAIN_FIELD_NUMBER, transfer.drain())
+        .number(TransferRow.RECLAIM_FIELD_NUMBER, transfer.isReclaimed ? 1 : 0);
     return job.standing == JobRow.Standing.SEALED && job.isStillAwayBy(transfer)
         ? inner
         : inner
-            .message(Transfer.SEAL_FIELD_NUMBER, transfer.getSeal())
-            .message(Transfer.STAY_FIELD_NUMBER, transfer.getStay());
+            .message(TransferRow.SEAL_FIELD_NUMBER, transfer.seal())
+            .message(TransferRow.STAY_FIELD_NUMBER, transfer.stay());
   }
 
   private Fields head(Job job) {

@@ -6,13 +6,10 @@ import custody.core.Lru;
 import custody.core.Store;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
-import custody.core.rows.Stay;
-import custody.core.rows.Unconfirmed;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +36,7 @@ public final class Jobs {
   private final States states;
   private final Map<String, Job> active = new LinkedHashMap<>();
 
-  /** By the leaf of each of the zone's own records that the sink has yet to confirm. */
-  private final Map<Long, Job> awaiting = new HashMap<>();
-
+  private final Awaited awaiting = new Awaited();
   private final Lru<String, String> texts = new Lru<>(SHARED_TEXTS);
   private final JobRows rows = new JobRows();
   private final List<Job> heldBack = new ArrayList<>();
@@ -132,8 +127,13 @@ public final class Jobs {
     return end == null ? "" : Key.name(end);
   }
 
-  public ByteString state(Stay stay) {
-    return states.get(stay);
+  /** Of its stay. */
+  public ByteString state(Job job) {
+    return states.get(job);
+  }
+
+  public ByteString state(Transfer transfer) {
+    return states.get(transfer.sealed);
   }
 
   public int countHeld() {
@@ -213,9 +213,11 @@ public final class Jobs {
   private void index(List<Unconfirmed> records, @Nullable Job job) {
     unconfirmed += records.isEmpty() ? 0 : job == null ? -1 : 1;
     for (int i = 0; i < records.size(); i++) {
-      if (records.get(i).getPlace().getCopy() == 0) {
-        Long leaf = records.get(i).getPlace().getIndex();
-        var _ = job == null ? awaiting.remove(leaf) : awaiting.put(leaf, job);
+      Unconfirmed record = records.get(i);
+      if (record.isOwn() && job == null) {
+        awaiting.remove(record.index());
+      } else if (record.isOwn() && job != null) {
+        awaiting.put(record.index(), job);
       }
     }
   }

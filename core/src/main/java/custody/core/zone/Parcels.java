@@ -1,24 +1,13 @@
 package custody.core.zone;
 
-import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Limits;
 import custody.api.Parcel;
-import custody.core.rows.Stay;
 import custody.lineage.Hashes;
 
 /** What travels beside a Seal. */
 public final class Parcels {
   private Parcels() {}
-
-  public static Parcel of(Stay stay, ByteString state) {
-    return Parcel.newBuilder()
-        .setState(state)
-        .setSalt(stay.getSalt())
-        .setDueMs(stay.getDueMs())
-        .setStoppedEpoch(stay.getStoppedEpoch())
-        .build();
-  }
 
   /** Whether the parcel holds the very state that was sealed. */
   public static boolean matches(Parcel parcel, CustodyRecord seal) {

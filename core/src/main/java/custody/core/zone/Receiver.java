@@ -141,6 +141,7 @@ final class Receiver {
   /** Gives the job the head and the stay that a Seal makes, with text that other jobs share. */
   private void takeOver(Job job, HashedRecord hashed, Parcel parcel, long arrival) {
     CustodyRecord seal = hashed.record();
+    job.leaveTransfers();
     job.type = RecordType.SEAL;
     job.position = seal.getPosition();
     job.epoch = seal.getEpoch();
@@ -194,7 +195,7 @@ final class Receiver {
   }
 
   private static boolean expects(Job job, HashedRecord record) {
-    return job.unconfirmed.stream().anyMatch(had -> had.getHash().equals(record.hash()));
+    return job.unconfirmed.stream().anyMatch(had -> had.hash().equals(record.hash()));
   }
 
   private List<Foreign> foreign(OpenBundle bundle) {

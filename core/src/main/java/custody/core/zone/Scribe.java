@@ -7,7 +7,6 @@ import custody.api.RecordType;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
-import custody.core.rows.Unconfirmed;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
 import custody.lineage.Succession;
@@ -41,7 +40,8 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
     HashedRecord record = HashedRecord.of(draft.build());
     check(head, record);
     zone.onDated(draft.getTimeMs());
-    Place place = zone.archive().append(record.bytes(), record.hash());
+    long leaf = zone.archive().append(record.bytes(), record.hash());
+    Place place = Place.newBuilder().setIndex(leaf).build();
     return new Inscribed(Succession.headAfter(head, record), place);
   }
 
@@ -56,8 +56,9 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
     }
     ByteString hash = Hashes.leaf(record);
     hash.copyTo(job.hashes, Job.HASH);
-    Confirmations.expect(job, ++job.position, hash, zone.archive().append(record, hash));
-    return job.unconfirmed.getLast();
+    var written = new Unconfirmed(++job.position, hash, 0, zone.archive().append(record, hash));
+    Confirmations.expect(job, written);
+    return written;
   }
 
   private static void check(@Nullable Head head, HashedRecord record) {
@@ -93,8 +94,8 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
   void leaveDispute(Job job, long nextArrival) {
     if (job.standing == JobRow.Standing.DISPUTED
         && job.arrival != nextArrival
-        && job.transfers.stream().noneMatch(it -> it.getStay().getArrival() == job.arrival)) {
-      zone.states().erase(job.stay());
+        && job.transfers.stream().noneMatch(it -> it.sealed.arrival == job.arrival)) {
+      zone.states().erase(job);
     }
   }
 

@@ -12,8 +12,6 @@ import custody.core.rows.Episode;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
-import custody.core.rows.Transfer;
-import custody.core.rows.Unconfirmed;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
@@ -61,14 +59,7 @@ record Sender(ZoneState zone, Scribe scribe) {
     job.peer = run.getTo();
     job.standing = Standing.SEALED;
     job.worker = "";
-    Transfer transfer =
-        Transfer.newBuilder()
-            .setSeal(job.head(seal.getHash()))
-            .setLeaf(seal.getPlace().getIndex())
-            .setStay(job.stay())
-            .setSealedMs(scribe.timeMs())
-            .setDrain(run.getDrain())
-            .build();
+    var transfer = new Transfer(job, seal.hash(), seal.index(), scribe.timeMs(), run.getDrain());
     zone.transfers().add(job, transfer);
     scribe.save(job);
     scribe.changes().onSealed(job, transfer);
@@ -77,8 +68,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   void reclaim(String id) {
     Job job = zone.jobs().findActive(id);
     if (job != null) {
-      job.transfers =
-          job.transfers.stream().map(it -> it.toBuilder().setReclaim(true).build()).toList();
+      job.transfers.forEach(transfer -> transfer.isReclaimed = true);
       zone.jobs().save(job);
     }
   }
@@ -96,8 +86,8 @@ record Sender(ZoneState zone, Scribe scribe) {
         continue;
       }
       if (verdict.record().getType() == RecordType.ADMIT) {
-        long rank = Hop.rank(transfer.getSeal().getEpoch(), true);
-        if (!zone.history().add(job, new Hop(rank, transfer.getLeaf(), copy.number(), offset))) {
+        long rank = Hop.rank(transfer.epoch(), true);
+        if (!zone.history().add(job, new Hop(rank, transfer.leaf(), copy.number(), offset))) {
           file(job, transfer, RecordType.ADMIT, copy.place(offset));
         }
         depart(job, transfer);
@@ -123,7 +113,7 @@ record Sender(ZoneState zone, Scribe scribe) {
       bringBack(job, transfer, abort, copy.place(offset), workers.getOrDefault(offset, ""));
     } else if (stillAway || job.unconfirmed.isEmpty()) {
       // Somebody lied, and the sink has said which branch it took. Until then this waits.
-      zone.states().erase(transfer.getStay());
+      zone.states().erase(transfer.sealed);
       file(job, transfer, RecordType.ABORT, copy.place(offset));
       close(job, transfer);
       zone.jobs().save(job);
@@ -150,7 +140,7 @@ record Sender(ZoneState zone, Scribe scribe) {
     Job job = zone.jobs().find(answer.getJob());
     long epoch = job.epoch;
     for (Transfer transfer : job.transfers) {
-      if (transfer.getSeal().getEpoch() < epoch) {
+      if (transfer.epoch() < epoch) {
         file(job, transfer, RecordType.ADMIT);
         depart(job, transfer);
       } else {
@@ -172,7 +162,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   }
 
   private void depart(Job job, Transfer transfer) {
-    zone.states().erase(transfer.getStay());
+    zone.states().erase(transfer.sealed);
     if (job.standing == Standing.SEALED && job.isStillAwayBy(transfer)) {
       job.standing = Standing.DEPARTED;
       job.setSalt(ByteString.EMPTY);
@@ -184,7 +174,7 @@ record Sender(ZoneState zone, Scribe scribe) {
 
   private void bringBack(
       Job job, Transfer transfer, HashedRecord abort, Place abortPlace, String worker) {
-    Head seal = transfer.getSeal();
+    Head seal = transfer.seal();
     if (job.standing == Standing.DISPUTED) {
       Confirmations.expect(job, seal.getPosition(), seal.getHash(), sealPlace(transfer));
     }
@@ -195,14 +185,13 @@ record Sender(ZoneState zone, Scribe scribe) {
             job, aborted, scribe.draft(RecordType.RETURN, job.id, aborted).setPeer(seal.getPeer()));
     file(job, transfer, RecordType.RETURN, abortPlace, back.place());
     close(job, transfer);
-    scribe.open(job, back.head(), transfer.getStay(), worker);
+    scribe.open(job, back.head(), transfer.stay(), worker);
   }
 
   private void file(Job job, Transfer transfer, RecordType outcome, Place... afterSeal) {
     var episode = Episode.newBuilder().setOutcome(outcome).addRecords(sealPlace(transfer));
     zone.history()
-        .putEnding(
-            job, transfer.getSeal().getEpoch(), episode.addAllRecords(List.of(afterSeal)).build());
+        .putEnding(job, transfer.epoch(), episode.addAllRecords(List.of(afterSeal)).build());
   }
 
   private void close(Job job, Transfer transfer) {
@@ -211,6 +200,6 @@ record Sender(ZoneState zone, Scribe scribe) {
   }
 
   private static Place sealPlace(Transfer transfer) {
-    return Place.newBuilder().setIndex(transfer.getLeaf()).build();
+    return Place.newBuilder().setIndex(transfer.leaf()).build();
   }
 }

@@ -8,7 +8,6 @@ import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.Checkpoint;
 import custody.core.rows.StatePage;
-import custody.core.rows.Stay;
 import custody.lineage.Hashes;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -51,16 +50,16 @@ final class States {
     store.holdBack(() -> writeDownTo(0));
   }
 
-  ByteString get(Stay stay) {
-    long number = stay.getArrival() / STATES_IN_PAGE;
-    int offset = (int) (stay.getArrival() % STATES_IN_PAGE);
+  ByteString get(Job job) {
+    long number = job.arrival / STATES_IN_PAGE;
+    int offset = (int) (job.arrival % STATES_IN_PAGE);
     Page page = heldBack.get(number);
     if (page != null && (page.changed & (1 << offset)) != 0) {
       return requireNonNull(page.states[offset]);
     }
-    return stay.getPaged()
+    return job.isPaged
         ? requireNonNull(read(number).states[offset])
-        : requireNonNull(store.get(ownKey(stay.getArrival()), BytesValue.parser())).getValue();
+        : requireNonNull(store.get(ownKey(job.arrival), BytesValue.parser())).getValue();
   }
 
   /** Keeps the first state of the job's stay, which must already have its hash and step. */
@@ -92,11 +91,11 @@ final class States {
   }
 
   /** Residency rules apply to a job's state, so it goes when the job does. */
-  void erase(Stay stay) {
-    if (!stay.getPaged()) {
-      store.delete(ownKey(stay.getArrival()));
+  void erase(Job job) {
+    if (!job.isPaged) {
+      store.delete(ownKey(job.arrival));
     }
-    change(stay.getArrival(), null);
+    change(job.arrival, null);
   }
 
   private void change(long arrival, @Nullable ByteString state) {

@@ -1,9 +1,7 @@
 package custody.core.zone;
 
 import com.google.common.collect.Comparators;
-import custody.core.rows.Transfer;
 import custody.lineage.HashedRecord;
-import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,7 +43,7 @@ public final class Transfers {
 
   static @Nullable Transfer decidedBy(List<Transfer> transfers, HashedRecord verdict) {
     for (int i = 0; i < transfers.size(); i++) {
-      if (Succession.objection(transfers.get(i).getSeal(), verdict) == null) {
+      if (transfers.get(i).isDecidedBy(verdict)) {
         return transfers.get(i);
       }
     }
@@ -81,10 +79,7 @@ public final class Transfers {
   }
 
   void remove(Job job, Transfer transfer) {
-    int index = 0;
-    while (job.transfers.get(index).getLeaf() != transfer.getLeaf()) {
-      index++;
-    }
+    int index = job.transfers.indexOf(transfer);
     job.transfers = Few.without(job.transfers, index, index + 1);
     if (job.transfers.isEmpty()) {
       Job last = unsettled.getLast();
@@ -96,6 +91,6 @@ public final class Transfers {
   }
 
   private void count(Transfer transfer, int change) {
-    countByDestination.computeIfAbsent(transfer.getSeal().getPeer(), _ -> new int[1])[0] += change;
+    countByDestination.computeIfAbsent(transfer.peer(), _ -> new int[1])[0] += change;
   }
 }

@@ -16,7 +16,7 @@ import custody.core.log.TakenLeaves;
 import custody.core.migration.Format1;
 import custody.core.migration.Format2Transfers;
 import custody.core.rows.Episode;
-import custody.core.rows.Transfer;
+import custody.core.rows.TransferRow;
 import custody.core.rows.TrustRow;
 import custody.core.rows.ZoneRow;
 import custody.lineage.OpenBundle;
@@ -78,9 +78,9 @@ public final class ZoneState {
     Keys.WITH_SECRETS.forEach(store::purgeDeletedFrom);
   }
 
-  private void adopt(Transfer transfer) {
-    Job job = jobs.find(transfer.getSeal().getJob());
-    transfers.add(job, transfer);
+  private void adopt(TransferRow stored) {
+    Job job = jobs.find(stored.getSeal().getJob());
+    transfers.add(job, Transfer.of(stored, job));
     jobs.adopt(job);
   }
 

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.Head;
 import custody.core.rows.JobRow;
-import custody.core.rows.Unconfirmed;
+import custody.core.rows.UnconfirmedRow;
 import custody.lineage.Hashes;
 import org.junit.jupiter.api.Test;
 
@@ -23,8 +23,8 @@ class ConfirmationsTest {
                   .setEpoch(2)
                   .setJob("job")
                   .setHash(Hashes.sha256(hash(2))))
-          .addUnconfirmed(Unconfirmed.newBuilder().setPosition(1).setHash(hash(1)))
-          .addUnconfirmed(Unconfirmed.newBuilder().setPosition(2).setHash(hash(2)))
+          .addUnconfirmed(UnconfirmedRow.newBuilder().setPosition(1).setHash(hash(1)))
+          .addUnconfirmed(UnconfirmedRow.newBuilder().setPosition(2).setHash(hash(2)))
           .build();
 
   private static JobRow after(JobRow row, Advanced answer) {

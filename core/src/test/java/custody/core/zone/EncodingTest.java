@@ -9,6 +9,7 @@ import custody.api.CustodyRecord;
 import custody.api.RecordType;
 import custody.core.log.SealJobs;
 import custody.core.rows.JobRow;
+import custody.core.rows.Stay;
 import custody.lineage.Hashes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +32,11 @@ class EncodingTest {
     Job job = JobRows.decode(row.getHead().getJob(), row.build());
 
     assertThat(job.row().getTransfers(0).hasSeal()).isFalse();
-    assertThat(JobRows.decode(job.id, job.row()).transfers()).isEqualTo(row.getTransfersList());
+    Job loaded = JobRows.decode(job.id, job.row());
+    loaded.setHead(row.getHead().toBuilder().setEpoch(1).build());
+    loaded.setStay(Stay.getDefaultInstance());
+    loaded.standing = JobRow.Standing.HELD;
+    assertThat(loaded.row().getTransfersList()).isEqualTo(row.getTransfersList());
   }
 
   @ParameterizedTest

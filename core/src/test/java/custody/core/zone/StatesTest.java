@@ -51,9 +51,9 @@ class StatesTest {
         jobs.put(next++, job);
         states.put(job, state);
       } else {
-        assertThat(states.get(job.stay())).isEqualTo(expected.get(arrival));
+        assertThat(states.get(job)).isEqualTo(expected.get(arrival));
         if (random.nextBoolean()) {
-          states.erase(job.stay());
+          states.erase(job);
           jobs.remove(arrival);
         } else {
           expected.put(arrival, state);
@@ -65,7 +65,7 @@ class StatesTest {
       }
     }
     if (erasesAll) {
-      jobs.values().forEach(job -> states.erase(job.stay()));
+      jobs.values().forEach(job -> states.erase(job));
     }
     return store;
   }

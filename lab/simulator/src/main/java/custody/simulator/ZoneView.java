@@ -10,8 +10,8 @@ import custody.api.Policy;
 import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.PeerRow;
-import custody.core.rows.Transfer;
 import custody.core.zone.Job;
+import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.Roster;
 import java.util.List;
@@ -78,7 +78,7 @@ final class ZoneView {
   }
 
   List<Head> unsettledSeals() {
-    return state.transfers().all().map(Transfer::getSeal).toList();
+    return state.transfers().all().map(Transfer::seal).toList();
   }
 
   boolean isUnsettled(String job) {

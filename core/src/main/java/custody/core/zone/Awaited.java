@@ -1,0 +1,63 @@
+package custody.core.zone;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Jobs by the leaves of their own records that the sink has yet to confirm. Those come and go in
+ * runs, so neighbours share a block, and a leaf seldom costs an object or a look-up.
+ */
+final class Awaited {
+  private static final int LEAVES_IN_BLOCK = 32;
+
+  private static final class Block {
+    final @Nullable Job[] jobs = new Job[LEAVES_IN_BLOCK];
+    int count;
+  }
+
+  private final Map<Long, Block> blocks = new HashMap<>();
+  private long lastNumber = -1;
+  private @Nullable Block last;
+
+  /** The leaf may be any number. */
+  @Nullable Job get(long leaf) {
+    Block block = block(leaf);
+    return block == null ? null : block.jobs[offset(leaf)];
+  }
+
+  void put(long leaf, Job job) {
+    Block block = block(leaf);
+    if (block == null) {
+      block = new Block();
+      blocks.put(lastNumber, block);
+      last = block;
+    }
+    block.count += block.jobs[offset(leaf)] == null ? 1 : 0;
+    block.jobs[offset(leaf)] = job;
+  }
+
+  void remove(long leaf) {
+    Block block = block(leaf);
+    if (block != null && block.jobs[offset(leaf)] != null) {
+      block.jobs[offset(leaf)] = null;
+      if (--block.count == 0) {
+        blocks.remove(lastNumber);
+        last = null;
+      }
+    }
+  }
+
+  private @Nullable Block block(long leaf) {
+    long number = Math.floorDiv(leaf, LEAVES_IN_BLOCK);
+    if (number != lastNumber) {
+      lastNumber = number;
+      last = blocks.get(number);
+    }
+    return last;
+  }
+
+  private static int offset(long leaf) {
+    return Math.floorMod(leaf, LEAVES_IN_BLOCK);
+  }
+}
