@@ -10,8 +10,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps the log short. The rows are the snapshot: once they are flushed, the entries in them can
- * go. Those that a member lacks stay while the disk has room, since a copy of all the rows costs
- * far more, and must itself be followed by the entries made meanwhile.
+ * go. Those that a member lacks stay while the disk has room, since a copy reads all of the rows.
  */
 final class Compactor {
   /** A start holds a stub of every entry after the rows, so their number is bounded too. */
@@ -95,7 +94,7 @@ final class Compactor {
 
   private void purgeIfDue() {
     try {
-      if (rows.sincePurge().compareTo(retention.purgeEvery()) > 0) {
+      if (rows.isPurgeDue(retention.purgeEvery())) {
         rows.purge();
       }
       purging.set(false);

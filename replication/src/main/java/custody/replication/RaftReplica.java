@@ -8,16 +8,16 @@ import custody.replication.disk.CorruptionException;
 import custody.replication.disk.SegmentLog;
 import custody.replication.link.Mesh;
 import custody.replication.link.Peers;
-import custody.replication.proto.CopyRequest;
-import custody.replication.proto.FilePart;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
+import custody.replication.proto.Part;
 import custody.replication.proto.ReplicationGrpc;
 import custody.replication.proto.ScrubReply;
 import custody.replication.proto.ScrubRequest;
 import custody.replication.proto.Snapshot;
+import custody.replication.proto.Spans;
 import custody.replication.raft.Host;
 import custody.replication.raft.Raft;
 import io.grpc.ServerServiceDefinition;
@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,10 @@ final class RaftReplica<E> implements Replica {
   private static final Duration SUSPEND_AFTER = Duration.ofMinutes(2);
 
   private static final Duration STOP_WITHIN = Duration.ofSeconds(5);
+
+  private static final io.grpc.Status NOT_A_MEMBER =
+      io.grpc.Status.PERMISSION_DENIED.withDescription(
+          "this replica does not know the caller as a present member");
 
   /** What other threads may know of Raft. */
   private record View(
@@ -83,7 +88,12 @@ final class RaftReplica<E> implements Replica {
   private boolean retiring;
   private boolean mustEraseDamaged;
 
-  RaftReplica(ReplicaConfig config, StateMachine<E> machine, Storage storage, Retention retention) {
+  RaftReplica(
+      ReplicaConfig config,
+      StateMachine<E> machine,
+      Storage storage,
+      Retention retention,
+      Consumer<Throwable> onFailure) {
     this.machine = machine;
     this.storage = storage;
     holdsSecrets = config.purge();
@@ -100,12 +110,12 @@ final class RaftReplica<E> implements Replica {
             config.loop(),
             cause -> {
               halt(cause);
-              config.onFailure().accept(cause);
+              onFailure.accept(cause);
             });
     applier = new Applier<>(machine, log, storage.rows(), threads);
     sender = new CopySender(storage.rows(), threads, retention.copyAge());
     scrubber = new Scrubber(storage.rows(), threads, retention.logAge());
-    copier = new RowCopier(storage, applier, threads, peers, this::onAdopted);
+    copier = new RowCopier(storage, applier, threads, peers, retention, this::onAdopted);
     mesh = new Mesh(self, peers, this::step, new Inputs());
     int electionTicks = (int) electionTimeout.dividedBy(Mesh.TICK);
     int suspendTicks = (int) SUSPEND_AFTER.dividedBy(Mesh.TICK);
@@ -129,15 +139,16 @@ final class RaftReplica<E> implements Replica {
   public ServerServiceDefinition service() {
     return new ReplicationGrpc.ReplicationImplBase() {
       @Override
-      public void copy(CopyRequest request, StreamObserver<FilePart> parts) {
-        if (admits(parts)) {
-          sender.serve(request, (ServerCallStreamObserver<FilePart>) parts);
-        }
+      public StreamObserver<Spans> copy(StreamObserver<Part> parts) {
+        List<Member> caller = caller();
+        return sender.serve((ServerCallStreamObserver<Part>) parts, () -> objectionToCopy(caller));
       }
 
       @Override
       public void scrub(ScrubRequest request, StreamObserver<ScrubReply> reply) {
-        if (admits(reply)) {
+        if (caller().isEmpty()) {
+          reply.onError(NOT_A_MEMBER.asException());
+        } else {
           scrubber.hurry();
           reply.onNext(ScrubReply.getDefaultInstance());
           reply.onCompleted();
@@ -251,6 +262,7 @@ final class RaftReplica<E> implements Replica {
     // The loop outlives the rows, so a leader that found no heir must not go on using them.
     var _ = threads.lastOnRaft(applier::deposeNow);
     threads.lastOnRaft(mesh::close).awaitUninterruptibly(STOP_WITHIN.toMillis());
+    copier.close();
     threads.awaitStopped(STOP_WITHIN);
     try (stalls) {
       storage.close();
@@ -259,21 +271,27 @@ final class RaftReplica<E> implements Replica {
     }
   }
 
-  /** R16. Ends the call unless a present member made it. One that waits cannot tell who is. */
-  private boolean admits(StreamObserver<?> call) {
+  /** R16. A replica that waits cannot tell who is a member. */
+  private Stream<Member> presentMembers() {
     View now = view;
-    boolean admitted =
-        now.waitingFor.isEmpty()
-            && Stream.concat(
-                    now.newest.getVotersList().stream(), now.newest.getLearnersList().stream())
-                .anyMatch(member -> peers.isCaller(member.getNumber()));
-    if (!admitted) {
-      call.onError(
-          io.grpc.Status.PERMISSION_DENIED
-              .withDescription("this replica does not know the caller as a present member")
-              .asException());
+    return now.waitingFor.isEmpty()
+        ? Stream.concat(now.newest.getVotersList().stream(), now.newest.getLearnersList().stream())
+        : Stream.empty();
+  }
+
+  /** The present members that have the number of the replica whose call this thread is serving. */
+  private List<Member> caller() {
+    return presentMembers().filter(member -> peers.isCaller(member.getNumber())).toList();
+  }
+
+  /** Asked throughout a copy. Outdated rows would undo its progress, and bring erased values. */
+  private io.grpc.@Nullable Status objectionToCopy(List<Member> caller) {
+    if (presentMembers().noneMatch(caller::contains)) {
+      return NOT_A_MEMBER;
     }
-    return admitted;
+    return view.leader == null || copier.isCopying()
+        ? io.grpc.Status.UNAVAILABLE.withDescription("this replica's rows may be outdated")
+        : null;
   }
 
   private void step(Runnable event) {
@@ -355,6 +373,7 @@ final class RaftReplica<E> implements Replica {
     storage.onFailure(cause);
     if (holdsSecrets && cause instanceof RemovedException) {
       try {
+        copier.close();
         storage.erase();
       } catch (IOException e) {
         LOG.error("cannot erase this removed replica's job states: {}", e.toString());

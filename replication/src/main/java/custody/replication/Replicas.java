@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 
 /** Opens replicas. */
 public final class Replicas {
@@ -28,9 +29,17 @@ public final class Replicas {
     checkArgument(
         config.electionTimeout().toMillis() >= 300,
         "the election timeout must be at least 300 ms, which is three heartbeats");
+    return new RenewedReplica(config, onFailure -> open(config, machine, retention, onFailure));
+  }
+
+  private static <E> Replica open(
+      ReplicaConfig config,
+      StateMachine<E> machine,
+      Retention retention,
+      Consumer<Throwable> onFailure) {
     try {
       Storage storage = Storage.open(config, machine);
-      return new RaftReplica<>(config, machine, storage, retention);
+      return new RaftReplica<>(config, machine, storage, retention, onFailure);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open " + config.directory() + ": " + e, e);
     }

@@ -11,14 +11,20 @@ import java.time.temporal.ChronoUnit;
  * @param logAge and at least this often
  * @param purgeAge how long the log is kept for a member that is away, and how often the rows' files
  *     are purged of what was erased
+ * @param spareBytes with less free disk than this, a replica that is copying drops its old data
  */
-record Retention(long logBytes, Duration logAge, Duration purgeAge) {
+record Retention(long logBytes, Duration logAge, Duration purgeAge, long spareBytes) {
   static final Retention DEFAULT =
       new Retention(32 << 20, Duration.ofMinutes(1), Duration.ofSeconds(150));
   static final Retention WITHOUT_PURGE =
       new Retention(DEFAULT.logBytes, DEFAULT.logAge, ChronoUnit.MILLENNIA.getDuration());
 
-  /** How long a copy's links may keep files, which a purge would have replaced, on the disk. */
+  /** By default there is room to spare for a compaction or two. */
+  Retention(long logBytes, Duration logAge, Duration purgeAge) {
+    this(logBytes, logAge, purgeAge, 256 << 20);
+  }
+
+  /** How long a copy may put off an erasure: in the replica's old data, or behind other writes. */
   Duration copyAge() {
     return purgeAge.dividedBy(2);
   }

@@ -1,26 +1,28 @@
 package custody.replication;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.DataDirectory;
 import custody.replication.disk.Durable;
 import custody.replication.link.Peers;
-import custody.replication.proto.CopyRequest;
-import custody.replication.proto.FilePart;
-import custody.replication.proto.Listing;
+import custody.replication.proto.Changes;
 import custody.replication.proto.Member;
+import custody.replication.proto.Part;
 import custody.replication.proto.ReplicationGrpc;
-import custody.replication.proto.RowFile;
 import custody.replication.proto.ScrubRequest;
 import custody.replication.proto.Snapshot;
+import custody.replication.proto.Spans;
 import custody.replication.rows.Incoming;
-import custody.replication.rows.RowStore;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -31,213 +33,222 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the rows with another replica's, fetching only the files that this one lacks. It uses a
- * connection of its own, so that Raft's is not held up.
+ * Replaces the rows with another replica's, fetching only those that differ. It uses a connection
+ * of its own, so that Raft's is not held up.
  */
 final class RowCopier {
   private static final Logger LOG = LoggerFactory.getLogger(RowCopier.class);
   private static final Duration STALL = Duration.ofSeconds(30);
+  private static final int SPANS_AT_ONCE = 256;
 
-  /**
-   * No two replicas make the same tables, so each file in hand is worth this wait for its source.
-   */
-  private static final Duration WAIT_PER_FILE = Duration.ofMillis(500);
-
-  private static final Duration MAX_WAIT = Duration.ofMinutes(1);
-
-  /** The source or the way to it has failed, and this replica's disk has not. */
-  private static final class Broken extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    Broken(String problem) {
-      super(problem);
-    }
-  }
-
+  private final Storage storage;
   private final DataDirectory directory;
-  private final RowStore rows;
-  private final Incoming incoming;
   private final Applier<?> applier;
   private final Threads threads;
   private final Peers peers;
+  private final Retention retention;
   private final Consumer<Snapshot> onAdopted;
+  private final AtomicBoolean tidying = new AtomicBoolean();
 
-  /** Guards the fields below, and {@link #incoming}. */
+  /** Guards the fields below. */
   private final AtomicBoolean busy = new AtomicBoolean();
 
-  /** Those whose copies were damaged. */
+  /** Those whose rows were damaged. */
   private final Set<Member> suspects = new HashSet<>();
 
-  private long progressNanos = System.nanoTime();
   private int failures;
-  private boolean needsRoom;
+  private long fetchedBytes;
 
   /** Once the log has brought the rows past this, what was fetched is of no use. */
   private volatile long stuckAt;
+
+  /** A copy that has begun, and outlasts the attempts to complete it. */
+  private record Copy(Incoming rows, Stopwatch age) {}
+
+  // These change under this object's lock.
+  private volatile @Nullable Copy copy;
+  private @Nullable ManagedChannel channel;
 
   RowCopier(
       Storage storage,
       Applier<?> applier,
       Threads threads,
       Peers peers,
+      Retention retention,
       Consumer<Snapshot> onAdopted) {
+    this.storage = storage;
     directory = storage.directory();
-    rows = storage.rows();
-    incoming = new Incoming(directory.incoming());
     this.onAdopted = onAdopted;
     this.applier = applier;
     this.threads = threads;
     this.peers = peers;
+    this.retention = retention;
     stuckAt = applier.appliedIndex();
   }
 
+  /** Where the spans after these begin, or empty if these are the last. */
+  static ByteString nextKey(Spans spans) {
+    return spans.getSpansCount() == 0
+        ? ByteString.EMPTY
+        : spans.getSpansList().getLast().getLimit();
+  }
+
+  boolean isCopying() {
+    return copy != null;
+  }
+
   /**
-   * Begins a copy, unless one is under way. It may fail. Call on the Raft thread, on finding that
-   * this replica lacks an entry that the leader has compacted.
+   * Begins an attempt, unless one is under way. It may fail. Call on the Raft thread, on finding
+   * that this replica lacks an entry that the leader has compacted.
    */
   void fetch(Member leader, List<Member> others) {
-    if (!busy.compareAndSet(false, true)) {
-      return;
+    String reason = reasonToDropOldData();
+    if (reason != null && storage.disk().log().last().getIndex() > 0) {
+      // Nothing is lost: a majority without this replica stored that entry, and all before it.
+      threads.fail(new RenewedReplica.Outdated(reason));
+    } else if (busy.compareAndSet(false, true)) {
+      stuckAt = applier.appliedIndex();
+      // Sources take turns, since one may be down or damaged.
+      List<Member> sources = Stream.concat(Stream.of(leader), others.stream()).distinct().toList();
+      inBackground(() -> fetchFrom(sources.get(failures % sources.size())));
     }
-    if (needsRoom) {
-      giveUpOwnData();
-    }
-    stuckAt = applier.appliedIndex();
-    List<Member> sources = Stream.concat(Stream.of(leader), others.stream()).distinct().toList();
-    inBackground(() -> fetchFrom(choose(sources)));
   }
 
-  /** Deletes what is left of a copy that was not needed after all, since it holds job state. */
   void tick() {
+    Copy current = copy;
     if (applier.appliedIndex() > stuckAt && busy.compareAndSet(false, true)) {
+      // What is left of a copy that was not needed after all holds job state.
       stuckAt = Long.MAX_VALUE;
-      needsRoom = false;
-      inBackground(() -> {
-        incoming.clear();
-        busy.set(false);
-      });
+      inBackground(this::discard);
+    } else if (current != null && tidying.compareAndSet(false, true)) {
+      inBackground(() -> tidy(current.rows));
     }
   }
 
-  /**
-   * Nothing is lost: a majority without this replica stored the entry that it lacks, and so has all
-   * that it has. The next start treats it as any empty replica (R11).
-   */
-  private void giveUpOwnData() {
+  /** Call once the threads are stopped. */
+  synchronized void close() {
+    hangUp();
+    closeCopy();
+  }
+
+  private @Nullable String reasonToDropOldData() {
+    Copy current = copy;
+    if (current == null) {
+      return null;
+    } else if (current.age.elapsed().compareTo(retention.copyAge()) > 0) {
+      return "it may hold erased states, and the copy that replaces it is slow";
+    }
+    return directory.freeBytes() < retention.spareBytes() ? "its replacement needs the room" : null;
+  }
+
+  private void tidy(Incoming rows) throws IOException {
+    if (reasonToDropOldData() != null) {
+      directory.eraseDamaged();
+    }
     try {
-      directory.condemn("outdated, and in the way of a copy");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      rows.purgeEvery(retention.purgeAge());
+    } catch (CorruptionException e) {
+      LOG.warn("cannot purge the copy: {}", e.getMessage());
     }
-    throw new IllegalStateException(
-        "the disk has no room for both this replica's outdated data and a copy of the present;"
-            + " its next start drops the former, and goes on copying");
-  }
-
-  /** Sources take turns, since one may be down, or send the same damage for ever. */
-  private Member choose(List<Member> sources) throws IOException {
-    int last = incoming.source();
-    long wait = Math.min(WAIT_PER_FILE.toNanos() * incoming.ids().size(), MAX_WAIT.toNanos());
-    return sources.stream()
-        .filter(source -> source.getNumber() == last && System.nanoTime() - progressNanos < wait)
-        .findAny()
-        .orElse(sources.get(failures % sources.size()));
+    tidying.set(false);
   }
 
   private void fetchFrom(Member source) throws IOException {
-    ManagedChannel channel = peers.dial(source.getNumber(), source.getAddress());
-    Path copy = rows.scratchName();
     try {
-      Instant began = Instant.now();
-      Listing listing = receive(channel, source);
-      incoming.assemble(listing, copy);
-      Snapshot snapshot = rows.verify(copy);
-      var _ =
-          applier
-              .adopt(
-                  copy,
-                  snapshot.getPosition().getIndex(),
-                  began.minusMillis(listing.getSincePurgeMs()))
-              .thenAccept(adopted -> inBackground(() -> conclude(copy, snapshot, adopted)));
-    } catch (Broken | CorruptionException e) {
-      LOG.warn("will try again to copy replica {}'s rows: {}", source.getNumber(), e.getMessage());
-      if (e instanceof CorruptionException) {
+      Incoming rows = openCopy();
+      rows.salvage();
+      LOG.info("copying the rows of replica {}", source.getNumber());
+      boolean isComplete = receive(source, rows);
+      rows.flush();
+      if (isComplete) {
+        adopt(rows);
+        return;
+      }
+    } catch (CorruptionException e) {
+      LOG.warn("the copy is damaged, and will keep what can be read: {}", e.getMessage());
+      closeCopy();
+      Incoming.setAside(directory);
+    }
+    failures++;
+    busy.set(false);
+  }
+
+  private boolean receive(Member source, Incoming rows) {
+    try {
+      var call = ReplicationGrpc.newBlockingV2Stub(dial(source)).copy();
+      compare(call, rows);
+      Changes changes;
+      do {
+        changes = read(call);
+        rows.apply(changes);
+      } while (!changes.getComplete());
+      return true;
+    } catch (StatusException
+        | TimeoutException
+        | InterruptedException
+        | InvalidProtocolBufferException e) {
+      LOG.warn("will try again to copy replica {}'s rows: {}", source.getNumber(), e.toString());
+      if (Status.fromThrowable(e).getCode() == Status.Code.DATA_LOSS) {
         suspects.add(source);
-        incoming.clear();
       }
-      failures++;
-      Durable.delete(copy);
-      busy.set(false);
+      return false;
     } finally {
-      channel.shutdownNow();
+      hangUp();
     }
   }
 
-  private Listing receive(ManagedChannel channel, Member source) throws IOException {
-    if (suspects.isEmpty() && incoming.ids().isEmpty()) {
-      Path own = rows.checkpoint();
-      incoming.borrow(own);
-      Durable.delete(own);
-    }
-    var request = CopyRequest.newBuilder().addAllHeld(incoming.ids()).build();
-    var call = ReplicationGrpc.newBlockingV2Stub(channel).copy(request);
-    Listing listing = next(call).getListing();
-    List<RowFile> missing = incoming.expect(listing, source.getNumber());
-    long bytes = bytes(missing);
-    makeRoom(bytes + bytes / 10);
-    LOG.info(
-        "copying the rows of replica {}: {} of their {} bytes are missing here",
-        source.getNumber(),
-        bytes,
-        bytes(listing.getFilesList()));
-    for (RowFile file : missing) {
-      incoming.store(file, out -> read(call, file.getSize(), out));
-      progressNanos = System.nanoTime();
-    }
-    return listing;
-  }
-
-  private void makeRoom(long bytes) throws IOException {
-    if (directory.freeBytes() < bytes) {
-      directory.eraseDamaged();
-    }
-    long lacking = bytes - directory.freeBytes();
-    if (lacking > directory.replicaBytes()) {
-      throw new IOException("the disk is %d bytes too small; enlarge it".formatted(lacking));
-    } else if (lacking > 0) {
-      needsRoom = true;
-      throw new Broken("the disk lacks room for %d bytes".formatted(lacking));
+  private void compare(BlockingClientCall<Spans, Part> call, Incoming rows)
+      throws StatusException,
+          TimeoutException,
+          InterruptedException,
+          InvalidProtocolBufferException {
+    for (Spans spans = rows.spansFrom(ByteString.EMPTY, SPANS_AT_ONCE); spans != null; ) {
+      var _ = call.write(spans, STALL.toSeconds(), TimeUnit.SECONDS);
+      // Both ends read their disks at the same time.
+      spans = nextKey(spans).isEmpty() ? null : rows.spansFrom(nextKey(spans), SPANS_AT_ONCE);
+      rows.apply(read(call));
     }
   }
 
-  private void read(BlockingClientCall<?, FilePart> call, long size, OutputStream out)
-      throws IOException {
-    for (long left = size; left > 0; ) {
-      var data = next(call).getData();
-      data.writeTo(out);
-      left -= data.size();
-    }
-  }
-
-  private FilePart next(BlockingClientCall<?, FilePart> call) {
-    try {
-      FilePart part = call.read(STALL.toSeconds(), TimeUnit.SECONDS);
+  private Changes read(BlockingClientCall<Spans, Part> call)
+      throws StatusException,
+          TimeoutException,
+          InterruptedException,
+          InvalidProtocolBufferException {
+    ByteString bytes = ByteString.EMPTY;
+    Part part;
+    do {
+      part = call.read(STALL.toSeconds(), TimeUnit.SECONDS);
       if (part == null || threads.isStopped()) {
-        throw new Broken("the copy ended early");
+        throw Status.ABORTED.withDescription("the copy ended early").asException();
       }
-      return part;
-    } catch (StatusException | TimeoutException | InterruptedException e) {
-      throw new Broken(e.toString());
-    }
+      bytes = bytes.concat(part.getData());
+    } while (!part.getLast());
+    fetchedBytes += bytes.size();
+    return Changes.parseFrom(bytes);
   }
 
-  private void conclude(Path copy, Snapshot snapshot, boolean adopted) throws IOException {
+  private void adopt(Incoming rows) throws IOException {
+    Snapshot snapshot = rows.snapshot();
+    Instant purged = Instant.now().minus(rows.sincePurge());
+    closeCopy();
+    var _ =
+        applier
+            .adopt(rows.database(), snapshot.getPosition().getIndex(), purged)
+            .thenAccept(adopted -> inBackground(() -> conclude(snapshot, adopted)));
+  }
+
+  private void conclude(Snapshot snapshot, boolean adopted) throws IOException {
     if (adopted) {
-      LOG.info("copied the rows up to entry {}", snapshot.getPosition().getIndex());
+      LOG.info(
+          "copied the rows up to entry {}, fetching {} bytes",
+          snapshot.getPosition().getIndex(),
+          fetchedBytes);
       failures = 0;
       onAdopted.accept(snapshot);
       // Only now, since a replica that finds damage gives up what may be the last copies.
@@ -246,16 +257,20 @@ final class RowCopier {
     } else {
       failures++;
     }
-    incoming.clear();
-    Durable.delete(copy);
+    discard();
+  }
+
+  private void discard() throws IOException {
+    closeCopy();
+    Durable.delete(directory.incoming());
+    fetchedBytes = 0;
     busy.set(false);
   }
 
   private void warn(Member source) {
-    ManagedChannel channel = peers.dial(source.getNumber(), source.getAddress());
     try {
       var _ =
-          ReplicationGrpc.newBlockingV2Stub(channel)
+          ReplicationGrpc.newBlockingV2Stub(dial(source))
               .withDeadlineAfter(STALL)
               .scrub(ScrubRequest.getDefaultInstance());
     } catch (StatusException e) {
@@ -264,8 +279,43 @@ final class RowCopier {
           source.getNumber(),
           e.toString());
     } finally {
-      channel.shutdownNow();
+      hangUp();
     }
+  }
+
+  private synchronized Incoming openCopy() throws IOException {
+    checkRunning();
+    Copy current = copy;
+    if (current == null) {
+      current = new Copy(new Incoming(directory, storage.rows()), Stopwatch.createStarted());
+      copy = current;
+    }
+    return current.rows;
+  }
+
+  private synchronized void closeCopy() {
+    Copy current = copy;
+    copy = null;
+    if (current != null) {
+      current.rows.close();
+    }
+  }
+
+  private synchronized ManagedChannel dial(Member source) {
+    checkRunning();
+    channel = peers.dial(source.getNumber(), source.getAddress());
+    return channel;
+  }
+
+  private synchronized void hangUp() {
+    if (channel != null) {
+      channel.shutdownNow();
+      channel = null;
+    }
+  }
+
+  private void checkRunning() {
+    checkState(!threads.isStopped(), "the replica has stopped");
   }
 
   private interface DiskWork {
@@ -282,9 +332,5 @@ final class RowCopier {
             throw new UncheckedIOException("cannot store a copy of the rows", e);
           }
         });
-  }
-
-  private static long bytes(List<RowFile> files) {
-    return files.stream().mapToLong(RowFile::getSize).sum();
   }
 }

@@ -1,188 +1,218 @@
 package custody.replication;
 
 import static custody.replication.Group.await;
+import static custody.replication.StorageTest.awaitCompacted;
 import static custody.replication.StorageTest.contains;
+import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
-import custody.replication.proto.FilePart;
-import custody.replication.proto.RowFile;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.ClientInterceptor;
-import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
-import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
+import custody.replication.Group.Node;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A copy of the rows fetches only what is missing, and fits a disk that has room for one. */
+/** A copy of the rows fetches only what differs, ends on any link, and puts off no erasure. */
 class CopyTest {
-  /** Few enough that the source compacts none, though each comes with up to three empty ones. */
-  private static final int TABLES = 3;
-
-  private static final int TABLE_BYTES = 1 << 20;
+  private static final int MIB = 1 << 20;
+  private static final int NOTE_BYTES = 64 << 10;
+  private static final Retention ERASING = new Retention(1 << 10, ofMillis(200), ofSeconds(1));
+  private static final String SECRET = "Zq8-xK3_vT7";
+  private static final String LATER_SECRET = "Wp4_mB9-cR2";
 
   @TempDir Path root;
-  private final Tap tap = new Tap();
+
+  /** The copy takes eight times as long as the source keeps its log, or any of its files. */
+  @Test
+  void aCopyEndsThoughItsLinkIsSlowAndErasuresNeverStop() throws IOException {
+    try (Group group = new Group(root, 3, ERASING).startAll()) {
+      int number = stopAFollower(group);
+      addMebibytes(group, 16);
+      group.network.callBytesPerSecond = 2 * MIB;
+      Node slow = group.start(number);
+      for (int note = 0; slow.book().notes.isEmpty(); note++) {
+        assertThat(group.network.callBytes.get() / MIB).as("MiB sent").isLessThan(24);
+        group.write("", NOTE_BYTES / 4);
+        group.strike(note);
+        long sent = group.network.callBytes.get();
+        await(
+            "more is sent",
+            () -> group.network.callBytes.get() > sent + MIB / 4 || !slow.book().notes.isEmpty());
+      }
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
 
   @Test
-  void aCopyThatCrashesAfterEveryFileFetchesNoneTwice() throws IOException {
+  void erasedValuesLeaveEveryReplicasFilesWhileOneIsStillCopying() throws IOException {
+    try (Group group = new Group(root, 3, ERASING).startAll()) {
+      group.write(SECRET, NOTE_BYTES);
+      group.write(LATER_SECRET, NOTE_BYTES);
+      group.awaitAgreement();
+      awaitCompacted(group);
+      int number = stopAFollower(group);
+      Path data = group.directory(number);
+      group.strike(0);
+      addMebibytes(group, 40);
+      assertThat(contains(data, SECRET)).isTrue();
+
+      group.network.callBytesPerSecond = MIB / 2;
+      Node slow = group.start(number);
+      await("what was erased while it was away is in no file", () -> !contains(root, SECRET));
+      await("the copy goes on", () -> contains(data.resolve("incoming"), "note-9 "));
+      assertThat(contains(data, LATER_SECRET)).isTrue();
+      group.strike(1);
+      await("what was erased since is in no file", () -> !contains(root, LATER_SECRET));
+      assertThat(slow.book().notes).as("it is still copying").isEmpty();
+
+      group.network.callBytesPerSecond = Long.MAX_VALUE;
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aCopyThatCrashesAgainAndAgainKeepsWhatItHasFetched() throws IOException {
     try (Group group = filled()) {
       int number = stopAFollower(group);
       group.wipe(number);
-      for (int table = 1; table < TABLES; table++) {
-        tap.allow(TABLE_BYTES * 3 / 2);
+      for (int mebibytes = 2; mebibytes < 8; mebibytes += 2) {
+        group.network.lastCallByte = (long) mebibytes * MIB;
         group.start(number);
-        await("the copy is cut off", () -> tap.bytesLeft.get() < 0);
-        long whole = table;
-        await("a table is stored", () -> wholeTables(group, number) == whole);
+        long whole = (mebibytes - 1L) * MIB;
+        await("the part is stored", () -> bytes(group.directory(number), "incoming/rows") > whole);
         group.crash(number);
       }
-      tap.allow(TABLE_BYTES * 3 / 2);
+      group.network.lastCallByte = Long.MAX_VALUE;
       group.start(number);
       group.awaitAgreement();
 
-      assertThat(tap.bytesLeft).hasPositiveValue();
+      assertThat(group.network.callBytes).hasValueLessThan(10 * MIB);
       await("the copy is tidied", () -> !Files.exists(group.directory(number).resolve("incoming")));
     }
   }
 
   @Test
-  void aReplicaThatCopiedOnceFetchesOnlyWhatIsNew() throws IOException {
+  void aReplicaThatWasAwayFetchesOnlyWhatIsNew() throws IOException {
     try (Group group = filled()) {
-      int number = stopAFollower(group);
-      group.wipe(number);
-      group.start(number);
+      int number = missAMebibyte(group);
+      Node node = group.start(number);
       group.awaitAgreement();
-      group.stop(number);
-      group.backUp(number);
-      group.start(number);
-      addTable(group);
-      group.stop(number);
-      group.rollBack(number);
-
-      tap.allow(TABLE_BYTES * 3 / 2);
-      var node = group.start(number);
-      group.awaitAgreement();
-      assertThat(node.book().loads).as("it needed a copy").isGreaterThan(1);
-      assertThat(tap.bytesLeft).hasPositiveValue();
+      assertThat(node.book().loads).as("it needed a copy").isEqualTo(2);
+      assertThat(group.network.callBytes).hasValueBetween(MIB, MIB * 5 / 4);
     }
   }
 
   @Test
-  void aReplicaWithRoomForOneCopyDropsItsOwnAtItsNextStart() throws IOException {
+  void aReplicaThatIsShortOfRoomDropsItsOwnDataAndGoesOn() throws IOException {
+    try (Group group = filled()) {
+      int number = missAMebibyte(group);
+      Path own = Files.createFile(group.directory(number).resolve("replica/own"));
+      group.retention = new Retention(1 << 10, ofMillis(200), ofDays(1), Long.MAX_VALUE);
+      group.network.lastCallByte = 0;
+      group.start(number);
+      await("it drops its data", () -> !Files.exists(own));
+      group.network.lastCallByte = Long.MAX_VALUE;
+      group.awaitAgreement();
+      assertThat(group.network.callBytes).hasValueBetween(MIB, MIB * 5 / 4);
+    }
+  }
+
+  @Test
+  void damageIsNamedAndMendedByFetchingOnlyWhatTheBadTableHeld() throws IOException {
     try (Group group = filled()) {
       int number = stopAFollower(group);
-      group.backUp(number);
-      group.start(number);
-      addTable(group);
-      group.stop(number);
-      group.rollBack(number);
-      // Its data seems to take twice the free space, and the copy to need all of it.
-      long free = root.toFile().getUsableSpace();
       Path data = group.directory(number);
-      try (var sparse = new RandomAccessFile(data.resolve("replica/bulk").toFile(), "rw")) {
-        sparse.setLength(2 * free);
+      File bad =
+          tables(data, "replica/rows")
+              .filter(table -> table.length() > NOTE_BYTES && table.length() < 2 * MIB)
+              .findFirst()
+              .orElseThrow();
+      long badBytes = bad.length();
+      try (var file = new RandomAccessFile(bad, "rw")) {
+        file.writeLong(~0L);
       }
-      tap.change = part -> part.hasListing() && isBulky(data) ? withFileOf(free, part) : part;
-
-      group.start(number);
-      await("it stops", () -> !group.failures.isEmpty());
-      assertThat(group.failures.removeFirst()).hasStackTraceContaining("no room for both");
-      assertThat(data.resolve("replica/bulk")).exists();
-      group.stop(number);
-      group.start(number);
-      await("it drops its data", () -> !isBulky(data));
-
-      // Deleting a sparse file frees nothing, so the pretence costs one more start.
-      await("it stops again", () -> !group.failures.isEmpty());
-      assertThat(group.failures.removeFirst()).hasStackTraceContaining("too small");
-      group.stop(number);
       group.start(number);
       group.awaitAgreement();
+
+      assertThat(Files.readAllLines(data.resolve("damaged/report.txt")).getFirst())
+          .contains("checksum", bad.getName());
+      assertThat(group.network.callBytes).hasValueBetween(NOTE_BYTES, badBytes + MIB / 4);
     }
   }
 
   @Test
-  void aReplicaKeepsItsDataIfTheCopyWouldNotFitAnyway() throws IOException {
+  void aCopyThatIsItselfDamagedKeepsTheRest() throws IOException {
     try (Group group = filled()) {
       int number = stopAFollower(group);
       group.wipe(number);
-      tap.change = part -> part.hasListing() ? withFileOf(Long.MAX_VALUE / 4, part) : part;
+      group.network.lastCallByte = 2 * MIB;
       group.start(number);
-      await("it stops", () -> !group.failures.isEmpty());
-      assertThat(group.failures.removeFirst()).hasStackTraceContaining("too small");
-      assertThat(group.directory(number).resolve("replica/condemned")).doesNotExist();
+      await("a part is stored", () -> bytes(group.directory(number), "incoming/rows") > MIB);
+      group.crash(number);
+      StorageTest.flipABit(group.directory(number).resolve("incoming/rows"), ".sst");
+
+      group.network.lastCallByte = Long.MAX_VALUE;
+      group.start(number);
+      group.awaitAgreement();
+      assertThat(group.directory(number).resolve("damaged")).doesNotExist();
     }
   }
 
   @Test
-  void aSlowCopyKeepsNoErasedValueAtItsSourceNorOnceItIsAdopted() throws IOException {
-    try (Group group = filled(new Retention(1 << 10, ofMillis(200), ofSeconds(2)))) {
+  void aReplicaThatIsRemovedDuringItsCopyGetsNoMore() throws IOException {
+    try (Group group = filled()) {
+      addMebibytes(group, 24);
       int number = stopAFollower(group);
       group.wipe(number);
-      // More than flow control and the sockets hold, and over a minute's worth.
-      for (int i = 0; i < 3; i++) {
-        group.write(1, 15 << 20);
-      }
-      StorageTest.awaitCompacted(group);
-      tap.change =
-          part -> {
-            Uninterruptibles.sleepUninterruptibly(ofMillis(600));
-            return part;
-          };
-      group.start(number);
-      await("the copy is under way", () -> tap.bytesLeft.get() < Long.MAX_VALUE);
+      group.network.callBytesPerSecond = MIB / 4;
+      Node removed = group.start(number);
+      await("the copy is under way", () -> group.network.callBytes.get() > MIB / 4);
 
-      group.leader().propose("Zq8-xK3_vT7");
-      group.leader().propose("erase");
-      for (var node : group.nodes()) {
-        Path data = group.directory(node.number());
-        await(
-            "the others' files lack it",
-            () ->
-                node.number() == number
-                    || !(contains(data, "note-") || contains(data, "Zq8-xK3_vT7")));
-      }
-
-      tap.change = part -> part;
-      await("it is rebuilt", () -> group.node(number).waitingFor().isEmpty());
-      await("its own files lack it", () -> !contains(group.directory(number), "note-"));
+      // It goes on calling, as one would that a thief runs.
+      group.network.muffle(number);
+      group.changeMembers(
+          group.addresses(IntStream.of(1, 2, 3).filter(n -> n != number).toArray()));
+      group.network.callBytesPerSecond = Long.MAX_VALUE;
+      Group.holds("it has no copy", () -> removed.book().notes.isEmpty());
+      assertThat(group.network.callBytes).hasValueLessThan(16 * MIB);
     }
   }
 
   private Group filled() throws IOException {
-    return filled(Group.BRIEF);
-  }
-
-  private Group filled(Retention retention) throws IOException {
-    var group = new Group(root, 3, retention);
-    group.interceptors.add(tap);
-    group.startAll();
-    for (int i = 0; i < TABLES; i++) {
-      addTable(group);
+    var group = new Group(root, 3, Group.BRIEF).startAll();
+    for (int i = 0; i < 2; i++) {
+      addMebibytes(group, 1);
+      addMebibytes(group, 3);
     }
     return group;
   }
 
-  private static void addTable(Group group) {
-    group.write(1, TABLE_BYTES);
+  private static void addMebibytes(Group group, int count) {
+    for (int i = 0; i < count * (MIB / NOTE_BYTES); i++) {
+      group.write("", NOTE_BYTES);
+    }
     group.awaitAgreement();
-    StorageTest.awaitCompacted(group);
+    awaitCompacted(group);
+  }
+
+  /** Returns a stopped follower that lacks so much, which is no longer in any log. */
+  private static int missAMebibyte(Group group) throws IOException {
+    int number = stopAFollower(group);
+    group.backUp(number);
+    group.start(number);
+    addMebibytes(group, 1);
+    group.stop(number);
+    group.rollBack(number);
+    return number;
   }
 
   private static int stopAFollower(Group group) {
@@ -191,60 +221,14 @@ class CopyTest {
     return number;
   }
 
-  private static long wholeTables(Group group, int number) {
-    var files = group.directory(number).resolve("incoming/files").toFile().listFiles();
-    return Stream.of(requireNonNull(files))
-        .filter(file -> file.length() >= TABLE_BYTES && !file.getName().equals("draft"))
-        .count();
+  private static long bytes(Path data, String database) {
+    return Files.exists(data.resolve(database))
+        ? tables(data, database).mapToLong(File::length).sum()
+        : 0;
   }
 
-  private static boolean isBulky(Path data) {
-    return Files.exists(data.resolve("replica/bulk")) || Files.exists(data.resolve("damaged/bulk"));
-  }
-
-  private static FilePart withFileOf(long size, FilePart part) {
-    var changed = part.toBuilder();
-    changed
-        .getListingBuilder()
-        .addFiles(
-            RowFile.newBuilder().setName("bulk").setSize(size).setId(ByteString.fromHex("01")));
-    return changed.build();
-  }
-
-  /**
-   * Sees the parts of every copy as they arrive, and cuts the copy off once its bytes are spent.
-   */
-  private static final class Tap implements ClientInterceptor {
-    final AtomicLong bytesLeft = new AtomicLong(Long.MAX_VALUE);
-    volatile UnaryOperator<FilePart> change = part -> part;
-
-    void allow(long bytes) {
-      bytesLeft.set(bytes);
-    }
-
-    @Override
-    public <O, I> ClientCall<O, I> interceptCall(
-        MethodDescriptor<O, I> method, CallOptions options, Channel next) {
-      return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
-        @Override
-        public void start(Listener<I> listener, Metadata headers) {
-          super.start(
-              new SimpleForwardingClientCallListener<>(listener) {
-                @Override
-                @SuppressWarnings("unchecked") // It replaces a part with a part.
-                public void onMessage(I message) {
-                  if (!(message instanceof FilePart part)) {
-                    super.onMessage(message);
-                  } else if (bytesLeft.addAndGet(-part.getData().size()) >= 0) {
-                    super.onMessage((I) change.apply(part));
-                  } else {
-                    cancel("cut off", null);
-                  }
-                }
-              },
-              headers);
-        }
-      };
-    }
+  private static Stream<File> tables(Path data, String database) {
+    File directory = data.resolve(database).toFile();
+    return Stream.of(requireNonNull(directory.listFiles((_, name) -> name.endsWith(".sst"))));
   }
 }

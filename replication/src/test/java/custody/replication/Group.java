@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.Durable;
-import io.grpc.ClientInterceptor;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.EventLoop;
@@ -17,11 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Replicas in this JVM, on real sockets and disks, with links that can be cut. */
@@ -50,14 +51,13 @@ final class Group implements AutoCloseable {
   /** The notes that a leader has been seen to commit. */
   final List<String> committed = new ArrayList<>();
 
-  /** For the channels that are dialled from now on. */
-  final List<ClientInterceptor> interceptors = new CopyOnWriteArrayList<>();
-
   /** Of the replicas that start from now on. */
   String owner = "a root key";
 
+  /** Likewise. */
+  Retention retention;
+
   private final Path root;
-  private final Retention retention;
   private final Map<Integer, Node> running = new ConcurrentSkipListMap<>();
   private final int size;
 
@@ -118,8 +118,7 @@ final class Group implements AutoCloseable {
         new TrustingPeers(
             loop,
             address -> network.port(number, address, Network.Kind.FRAMES),
-            address -> network.port(number, address, Network.Kind.CALLS),
-            interceptors);
+            address -> network.port(number, address, Network.Kind.CALLS));
     var book = new Notebook();
     var config =
         new ReplicaConfig(
@@ -216,21 +215,41 @@ final class Group implements AutoCloseable {
   /** Commits new notes one by one, proposing again only what a change of leader has lost. */
   void write(int count, int paddingBytes) {
     for (int i = 0; i < count; i++) {
-      String note = "note-" + committed.size();
-      Node leader = leader();
-      while (!leader.book.notes.contains(note)) {
-        Node asked = leader;
-        long term = asked.book.leadingTerm;
-        asked.replica.propose(term, ByteString.copyFromUtf8(note + " ".repeat(paddingBytes)));
-        await(
-            note + " is decided",
-            () ->
-                asked.book.notes.contains(note)
-                    || asked.book.leadingTerm != term
-                    || !asked.replica.status().leading());
-        leader = leader();
-      }
-      committed.add(note);
+      writeNote(ByteString.copyFromUtf8(" ".repeat(paddingBytes)));
+    }
+  }
+
+  /** Commits a note with a text after it, and then padding that cannot be compressed. */
+  void write(String text, int paddingBytes) {
+    byte[] padding = new byte[paddingBytes];
+    new Random(committed.size()).nextBytes(padding);
+    writeNote(ByteString.copyFromUtf8(" " + text).concat(ByteString.copyFrom(padding)));
+  }
+
+  void strike(int number) {
+    commit(
+        ByteString.copyFromUtf8("strike-" + number),
+        book -> book.notes.get(number).equals(Notebook.STRUCK));
+    committed.set(number, Notebook.STRUCK);
+  }
+
+  private void writeNote(ByteString rest) {
+    String note = "note-" + committed.size();
+    commit(ByteString.copyFromUtf8(note).concat(rest), book -> book.notes.contains(note));
+    committed.add(note);
+  }
+
+  private void commit(ByteString entry, Predicate<Notebook> isApplied) {
+    for (Node leader = leader(); !isApplied.test(leader.book); leader = leader()) {
+      Node asked = leader;
+      long term = asked.book.leadingTerm;
+      asked.replica.propose(term, entry);
+      await(
+          "the entry is decided",
+          () ->
+              isApplied.test(asked.book)
+                  || asked.book.leadingTerm != term
+                  || !asked.replica.status().leading());
     }
   }
 

@@ -1,16 +1,19 @@
 package custody.replication;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A TCP relay for each pair of replicas. A connection that a cut touches goes silent for good. */
 final class Network implements Closeable {
@@ -21,11 +24,20 @@ final class Network implements Closeable {
 
   private record Route(int from, int to, Kind kind) {}
 
+  /** All that calls have carried, which is mostly copies. */
+  final AtomicLong callBytes = new AtomicLong();
+
+  /** Calls are cut off, again and again, once they have carried this much in all. */
+  volatile long lastCallByte = Long.MAX_VALUE;
+
+  volatile long callBytesPerSecond = Long.MAX_VALUE;
+
   private final String name = UUID.randomUUID().toString();
   private final Map<Integer, Map<Kind, Integer>> ports = new ConcurrentHashMap<>();
   private final Map<Route, ServerSocket> relays = new ConcurrentHashMap<>();
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Integer> isolated = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> muffled = ConcurrentHashMap.newKeySet();
   private final Set<Set<Integer>> cuts = ConcurrentHashMap.newKeySet();
 
   /** A name that stays the same across restarts, while the real port changes. */
@@ -48,6 +60,11 @@ final class Network implements Closeable {
 
   void isolate(int number) {
     isolated.add(number);
+  }
+
+  /** Cuts its frames, and lets its calls through. */
+  void muffle(int number) {
+    muffled.add(number);
   }
 
   boolean isIsolated(int number) {
@@ -77,6 +94,8 @@ final class Network implements Closeable {
   private boolean isCut(Route route) {
     return isolated.contains(route.from)
         || isolated.contains(route.to)
+        || (route.kind == Kind.FRAMES
+            && (muffled.contains(route.from) || muffled.contains(route.to)))
         || cuts.contains(Set.of(route.from, route.to));
   }
 
@@ -119,6 +138,11 @@ final class Network implements Closeable {
     }
   }
 
+  private boolean mayCarry(int bytes) {
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(bytes).dividedBy(callBytesPerSecond));
+    return callBytes.get() < lastCallByte && callBytes.addAndGet(bytes) > 0;
+  }
+
   private void pump(Socket from, Socket to, Route route, AtomicBoolean lost) {
     byte[] buffer = new byte[64 << 10];
     try {
@@ -126,6 +150,8 @@ final class Network implements Closeable {
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
         if (isCut(route) || lost.get()) {
           lost.set(true);
+        } else if (route.kind == Kind.CALLS && !mayCarry(count)) {
+          break;
         } else {
           to.getOutputStream().write(buffer, 0, count);
         }

@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A state machine that keeps numbered notes. An entry is a note, then optional padding after a
- * space; the note "erase" deletes all earlier rows, and "poison" throws.
+ * space; the note "erase" deletes all earlier rows, "strike-N" erases the text of one, and "poison"
+ * throws.
  */
 @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
 final class Notebook implements StateMachine<ByteString> {
+  static final String STRUCK = "struck";
+
   private static final ByteString PREFIX = ByteString.copyFromUtf8("n");
 
   final List<String> notes = new CopyOnWriteArrayList<>();
@@ -43,8 +46,15 @@ final class Notebook implements StateMachine<ByteString> {
   @Override
   public void apply(ByteString entry) {
     Database rows = requireNonNull(database);
-    rows.put(key(notes.size()), BytesValue.of(entry).toByteArray());
     String note = note(entry);
+    if (note.startsWith("strike-")) {
+      int number = Integer.parseInt(note.substring("strike-".length()));
+      rows.delete(key(number));
+      rows.put(key(number), BytesValue.of(ByteString.copyFromUtf8(STRUCK)));
+      notes.set(number, STRUCK);
+      return;
+    }
+    rows.put(key(notes.size()), BytesValue.of(entry).toByteArray());
     if (note.equals("poison")) {
       throw new IllegalStateException("poisoned");
     }

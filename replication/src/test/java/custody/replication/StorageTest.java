@@ -257,7 +257,7 @@ class StorageTest {
     return Stream.of(requireNonNull(rows.toFile().listFiles((_, name) -> name.endsWith(".sst"))));
   }
 
-  private static void flipABit(Path directory, String suffix) throws IOException {
+  static void flipABit(Path directory, String suffix) throws IOException {
     for (Path file : files(directory)) {
       byte[] bytes = Files.readAllBytes(file);
       if (bytes.length > 20 && file.toString().endsWith(suffix)) {

@@ -1,7 +1,6 @@
 package custody.replication;
 
 import custody.replication.link.Peers;
-import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.bootstrap.Bootstrap;
@@ -16,7 +15,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
@@ -24,10 +22,7 @@ import java.util.function.ToIntFunction;
  * frames and another for calls, which the functions find by its address.
  */
 public record TrustingPeers(
-    EventLoop thread,
-    ToIntFunction<String> framePorts,
-    ToIntFunction<String> callPorts,
-    List<ClientInterceptor> interceptors)
+    EventLoop thread, ToIntFunction<String> framePorts, ToIntFunction<String> callPorts)
     implements Peers {
   public static EventLoop newThread() {
     return new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()).next();
@@ -71,7 +66,6 @@ public record TrustingPeers(
     return NettyChannelBuilder.forAddress(at(callPorts.applyAsInt(address)))
         .usePlaintext()
         .directExecutor()
-        .intercept(interceptors)
         .build();
   }
 

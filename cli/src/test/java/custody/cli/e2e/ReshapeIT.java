@@ -9,12 +9,13 @@ import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.keys.SiteKeys;
-import custody.replication.proto.CopyRequest;
-import custody.replication.proto.FilePart;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
+import custody.replication.proto.Part;
 import custody.replication.proto.ReplicationGrpc;
+import custody.replication.proto.Span;
+import custody.replication.proto.Spans;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
@@ -139,23 +140,23 @@ class ReshapeIT {
       traffic.awaitMore();
 
       int stayed = leader.number() % 3 + 1;
-      assertThat(copy(stayed, 4).getListing().getFilesList()).isNotEmpty();
+      assertThat(copy(stayed, 4).getData()).isNotEmpty();
       assertThatThrownBy(() -> copy(leader.number(), 4)).hasMessageContaining("present member");
       assertThat(greet(leader.number(), stayed, 4).getRefusal())
           .contains("certificate is not that of replica " + stayed);
     }
   }
 
-  private FilePart copy(int holder, int callee) throws Exception {
+  private Part copy(int holder, int callee) throws Exception {
     return call(
         holder,
         callee,
         (dialer, address) -> {
           ManagedChannel channel = dialer.dialSibling("replica-" + callee, address);
           try {
-            return ReplicationGrpc.newBlockingV2Stub(channel)
-                .copy(CopyRequest.getDefaultInstance())
-                .read();
+            var copy = ReplicationGrpc.newBlockingV2Stub(channel).copy();
+            var _ = copy.write(Spans.newBuilder().addSpans(Span.getDefaultInstance()).build());
+            return copy.read();
           } finally {
             channel.shutdownNow();
           }
@@ -163,7 +164,7 @@ class ReshapeIT {
   }
 
   private Frame greet(int holder, int claimed, int callee) throws Exception {
-    var hello = Hello.newBuilder().setVersion(4).setFrom(Member.newBuilder().setNumber(claimed));
+    var hello = Hello.newBuilder().setVersion(5).setFrom(Member.newBuilder().setNumber(claimed));
     byte[] frame = Frame.newBuilder().setHello(hello).build().toByteArray();
     var answer = new CompletableFuture<Frame>();
     var greeter =

@@ -34,6 +34,7 @@ public final class DataDirectory implements AutoCloseable {
       lock.close();
       throw new IOException("another replica is using " + root + "; stop it first");
     }
+    Durable.delete(outdated());
   }
 
   /** Holds the log, the hard state and the rows, so that one rename sets them all aside. */
@@ -52,11 +53,6 @@ public final class DataDirectory implements AutoCloseable {
 
   public long freeBytes() {
     return root.toFile().getUsableSpace();
-  }
-
-  /** About what deleting {@link #replica} would free. Files may come and go meanwhile. */
-  public long replicaBytes() {
-    return filesIn(replica()).stream().mapToLong(File::length).sum();
   }
 
   Path state() {
@@ -93,6 +89,13 @@ public final class DataDirectory implements AutoCloseable {
     Durable.replace(damaged().resolve(REPORT), report.toString().getBytes(UTF_8));
   }
 
+  /** Leaves the replica blank, and keeps nothing. */
+  public void dropOutdated() throws IOException {
+    Durable.delete(founding());
+    Durable.rename(replica(), outdated());
+    Durable.delete(outdated());
+  }
+
   /** Deletes all of the damaged data that could hold a row's value. */
   public void eraseDamaged() throws IOException {
     erase(damaged());
@@ -121,6 +124,10 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private Path outdated() {
+    return root.resolve("outdated");
   }
 
   private Path condemned() {

@@ -25,7 +25,7 @@ public final class Mesh {
   /** How often {@link #tick} must be called. */
   public static final Duration TICK = Duration.ofMillis(50);
 
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /** Each call is a task of its own, in the order that things happened. */
   public interface Listener {

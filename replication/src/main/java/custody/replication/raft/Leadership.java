@@ -15,7 +15,6 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Leadership {
   /** For this long a leader that is leaving waits for an heir that has applied its log. */
   private static final int CHOOSY_TICKS = 2;
-
-  /** For this many election timeouts, a member that was copying may be restarting to go on. */
-  private static final int COPIER_PATIENCE = 150;
 
   private record Barrier(long index, Runnable passed) {}
 
@@ -50,7 +46,6 @@ final class Leadership {
   private final Suspensions suspensions;
   private final Queue<Barrier> confirmed = new ArrayDeque<>();
   private final Heirs heirs;
-  private final Set<Member> copying = new HashSet<>();
   private @Nullable Member chosen;
   private @Nullable MemberChange change;
   private boolean reconfiguring;
@@ -119,14 +114,11 @@ final class Leadership {
 
   long pinnedAfter() {
     return Entries.all(node.membership()).stream()
-        .filter(it -> copying.contains(it) ? silence(it) < COPIER_PATIENCE : isInTouch(it))
+        .filter(this::isInTouch)
         .mapToLong(this::stored)
+        .filter(stored -> stored >= node.log.base().getIndex())
         .min()
         .orElse(Long.MAX_VALUE);
-  }
-
-  void onCopying(Member member) {
-    copying.add(member);
   }
 
   void propose(ByteString command) {

@@ -108,7 +108,7 @@ public final class Raft {
     return leadership == null ? spareThrough : leadership.spareThrough();
   }
 
-  /** A member that is catching up, by the log or by a copy, still needs the entries after this. */
+  /** A member that is catching up by the log still needs the entries after this. */
   public long pinnedAfter() {
     Leadership leadership = leadership();
     return leadership == null ? Long.MAX_VALUE : leadership.pinnedAfter();
@@ -225,10 +225,7 @@ public final class Raft {
         gate.onStanding(from, startId, message.getStanding());
       }
       case WAITING -> ifLeading(message.getTerm(), leadership -> leadership.onWaiting(from));
-      case COPYING -> {
-        ifLeading(term(), leadership -> leadership.onCopying(from));
-        onHeard(from);
-      }
+      case COPYING -> onHeard(from);
       case APPEND -> onAppend(from, message);
       case CANVASS -> passIf(gate.mayVoteFor(message.getCanvass().getLast()), from, message);
       case TAKE_OVER -> passIf(mayCampaign(), from, message);

@@ -36,6 +36,10 @@ final class Erasures {
     }
   }
 
+  synchronized Set<Byte> watched() {
+    return Set.copyOf(watched);
+  }
+
   synchronized Collection<Span> take() {
     List<Span> spans = List.copyOf(pending.values());
     pending.clear();

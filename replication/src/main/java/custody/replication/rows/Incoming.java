@@ -1,115 +1,189 @@
 package custody.replication.rows;
 
-import static java.util.stream.Collectors.toSet;
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.CorruptionException;
+import custody.replication.disk.DataDirectory;
 import custody.replication.disk.Durable;
-import custody.replication.proto.Listing;
-import custody.replication.proto.RowFile;
+import custody.replication.proto.Changes;
+import custody.replication.proto.Range;
+import custody.replication.proto.Row;
+import custody.replication.proto.Snapshot;
+import custody.replication.proto.Spans;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a copy of the rows that is on its way in, each named by its id. A file has its name
- * only once it is whole and synced, so after a crash the directory says what is left to fetch.
+ * A copy of the rows that is on its way in. Every attempt compares all of it with its source, so it
+ * may begin from any rows at all, and a crash at any point costs only those that were not flushed.
  */
-public final class Incoming {
-  /** Writes a file's contents. */
-  public interface Contents {
-    void writeTo(OutputStream out) throws IOException;
-  }
+public final class Incoming implements AutoCloseable {
+  /** One row that differs costs this much. */
+  private static final int SPAN_BYTES = 64 << 10;
 
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final long CACHE_BYTES = 4 << 20;
+
+  @SuppressWarnings("ArrayRecordComponent") // None is changed or compared.
+  private record Write(byte[] key, byte @Nullable [] value) {}
+
+  private final RowStore own;
   private final Path root;
-  private final Path files;
-  private final Path source;
+  private final RowStore store;
+  private final Rocks rocks;
+  private final List<Write> batch = new ArrayList<>();
+  private int batchBytes;
 
-  public Incoming(Path root) {
-    this.root = root;
-    files = root.resolve("files");
-    source = root.resolve("source");
-  }
-
-  /** The number of the replica that the files came from, or 0. */
-  public int source() throws IOException {
-    String text = Files.exists(source) ? Files.readString(source, StandardCharsets.ISO_8859_1) : "";
-    return Objects.requireNonNullElse(Ints.tryParse(text), 0);
-  }
-
-  /** Adds a checkpoint's files, as hard links. They may have come from the same source before. */
-  public void borrow(Path checkpoint) throws IOException {
-    Durable.createDirectory(files);
-    for (RowFile file : Listings.of(checkpoint).getFilesList()) {
-      if (file.getName().endsWith(".sst") && !Files.exists(path(file))) {
-        Files.createLink(path(file), checkpoint.resolve(file.getName()));
-      }
-    }
-  }
-
-  public List<ByteString> ids() throws IOException {
-    Durable.createDirectory(files);
-    return Listings.filesIn(files).stream()
-        .map(file -> file.getFileName().toString())
-        .filter(name -> name.matches("([0-9a-f]{2})+"))
-        .map(ByteString::fromHex)
-        .toList();
-  }
-
-  /** Drops the files that the listing lacks, and returns those of it that are still to fetch. */
-  public List<RowFile> expect(Listing listing, int from) throws IOException {
-    for (RowFile file : listing.getFilesList()) {
-      if (!file.getName().matches("\\w[\\w.-]{0,63}") || file.getId().isEmpty()) {
-        throw new CorruptionException("the copy has a file with a bad name");
-      }
-    }
-    Set<Path> wanted = listing.getFilesList().stream().map(this::path).collect(toSet());
-    for (Path file : Listings.filesIn(files)) {
-      if (!wanted.contains(file)) {
-        Files.delete(file);
-      }
-    }
-    Durable.replace(source, Integer.toString(from).getBytes(StandardCharsets.UTF_8));
-    return listing.getFilesList().stream().filter(file -> !Files.exists(path(file))).toList();
-  }
-
-  /** The file is durable on return. If the contents throw, it is still missing. */
-  public void store(RowFile file, Contents contents) throws IOException {
-    Path draft = files.resolve("draft");
-    try (var out = Files.newOutputStream(draft)) {
-      contents.writeTo(out);
-    }
-    Durable.sync(draft);
-    Durable.rename(draft, path(file));
-  }
-
-  /** Makes a database of hard links, once nothing is left to fetch. */
-  public void assemble(Listing listing, Path database) throws IOException {
-    Durable.createDirectory(database);
-    for (RowFile file : listing.getFilesList()) {
-      Path target = database.resolve(file.getName());
-      if (file.getName().endsWith(".sst")) {
-        Files.createLink(target, path(file));
+  /**
+   * Opens what an earlier attempt left. Failing that it begins with hard links to the replica's own
+   * rows, or if it has none, to those that it set aside as damaged.
+   *
+   * @throws CorruptionException after which the caller must {@link #setAside} the copy
+   */
+  public Incoming(DataDirectory directory, RowStore own) throws IOException {
+    this.own = own;
+    root = directory.incoming();
+    if (!Files.exists(rows(root)) && !Files.exists(spoilt(root))) {
+      Durable.delete(root);
+      Durable.createDirectory(root);
+      if (own.snapshot().hasPosition()) {
+        Durable.rename(own.checkpoint(), rows(root));
       } else {
-        // RocksDB may write to these.
-        Durable.sync(Files.copy(path(file), target));
+        Salvage.link(rows(directory.damaged()), spoilt(root));
       }
     }
-    Durable.sync(database);
+    store = new RowStore(root, CACHE_BYTES);
+    rocks = store.rocks();
   }
 
-  public void clear() throws IOException {
-    Durable.delete(root);
+  /** Has the next attempt salvage a closed copy that is itself damaged. */
+  public static void setAside(DataDirectory directory) throws IOException {
+    Path root = directory.incoming();
+    if (Files.exists(rows(root))) {
+      Durable.delete(spoilt(root));
+      Durable.rename(rows(root), spoilt(root));
+    }
   }
 
-  private Path path(RowFile file) {
-    return files.resolve(HexFormat.of().formatHex(file.getId().toByteArray()));
+  /** Takes in what can be read of damaged rows. Slow. */
+  public void salvage() throws IOException {
+    Salvage.consume(spoilt(root), this::write);
+    writeBatch();
+  }
+
+  /** Describes the rows from a key on, in up to so many spans. The very last has no limit. */
+  public Spans spansFrom(ByteString from, int most) {
+    var cutter = new Cutter(most);
+    rocks.survey(from, ByteString.EMPTY, cutter::add);
+    if (cutter.hasRoom()) {
+      cutter.cutAt(ByteString.EMPTY);
+    }
+    return cutter.spans.build();
+  }
+
+  private static final class Cutter {
+    final Spans.Builder spans = Spans.newBuilder();
+    private final int most;
+    private Fingerprint span = new Fingerprint();
+
+    Cutter(int most) {
+      this.most = most;
+    }
+
+    boolean add(byte[] key, byte[] value) {
+      if (span.bytes() > 0 && span.bytes() + value.length > SPAN_BYTES) {
+        cutAt(unsafeWrap(key));
+      }
+      span.add(key, value);
+      return hasRoom();
+    }
+
+    void cutAt(ByteString limit) {
+      spans.addSpans(span.upTo(limit));
+      span = new Fingerprint();
+    }
+
+    boolean hasRoom() {
+      return spans.getSpansCount() < most;
+    }
+  }
+
+  public void apply(Changes changes) {
+    for (Range range : changes.getEmptiedList()) {
+      rocks.survey(
+          range.getFrom(),
+          range.getLimit(),
+          (key, _) -> {
+            write(key, null);
+            return true;
+          });
+    }
+    for (Row row : changes.getRowsList()) {
+      write(row.getKey().toByteArray(), row.hasValue() ? row.getValue().toByteArray() : null);
+    }
+    writeBatch();
+  }
+
+  /** Makes what has arrived durable. */
+  public void flush() {
+    rocks.flush();
+  }
+
+  /** How far the rows have got, once the copy is complete. */
+  public Snapshot snapshot() {
+    return store.snapshot();
+  }
+
+  /** The database, which may be moved once this is closed. */
+  public Path database() {
+    return rows(root);
+  }
+
+  public Duration sincePurge() throws IOException {
+    return store.sincePurge();
+  }
+
+  /** Rewrites the tables that the replica purges, since any row may have replaced an erased one. */
+  public void purgeEvery(Duration period) throws IOException {
+    if (!store.isPurgeDue(period)) {
+      return;
+    }
+    for (byte table : own.rocks().purgedTables()) {
+      rocks.purgeDeletedFrom(table, new byte[] {(byte) (table + 1)});
+    }
+    store.purge();
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private void write(byte[] key, byte @Nullable [] value) {
+    batch.add(new Write(key, value));
+    batchBytes += key.length + (value == null ? 0 : value.length);
+    if (batchBytes >= BATCH_BYTES) {
+      writeBatch();
+    }
+  }
+
+  private void writeBatch() {
+    rocks.write(batchBytes, sink -> batch.forEach(row -> sink.accept(row.key, row.value)));
+    batch.clear();
+    batchBytes = 0;
+  }
+
+  private static Path rows(Path root) {
+    return root.resolve("rows");
+  }
+
+  private static Path spoilt(Path root) {
+    return root.resolve("spoilt");
   }
 }

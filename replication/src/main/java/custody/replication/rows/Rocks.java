@@ -1,13 +1,16 @@
 package custody.replication.rows;
 
+import com.google.protobuf.ByteString;
 import custody.replication.disk.CorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -72,9 +75,11 @@ final class Rocks implements AutoCloseable {
   private final ReadWriteLock open = new ReentrantReadWriteLock();
   private final Lock snapshotting = new ReentrantLock(true);
   private final Erasures erasures = new Erasures();
+  private final Set<WrittenKeys> watchers = new HashSet<>();
   private final Path directory;
   private final Consumer<CorruptionException> onDamage;
   private final WriteOptions unlogged;
+  private final ReadOptions uncached;
   private final CompactRangeOptions rewriteAll;
   private final RocksDB db;
   private boolean closed;
@@ -86,6 +91,7 @@ final class Rocks implements AutoCloseable {
     this.directory = directory;
     this.onDamage = onDamage;
     unlogged = own(new WriteOptions().setDisableWAL(true));
+    uncached = own(new ReadOptions().setFillCache(false));
     rewriteAll =
         own(new CompactRangeOptions())
             // This makes the flag. A compaction that began without one cannot be cancelled.
@@ -96,7 +102,7 @@ final class Rocks implements AutoCloseable {
       db = own(RocksDB.open(options(cacheBytes), path));
     } catch (RocksDBException e) {
       release();
-      throw translate(e);
+      throw translate(e, onDamage);
     }
   }
 
@@ -116,7 +122,33 @@ final class Rocks implements AutoCloseable {
 
   /** Visits the rows from one key up to, but not including, another, until told to stop. */
   void scan(byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
-    scan(null, from, limit, visitor);
+    run(() -> scan(null, from, limit, visitor));
+  }
+
+  /**
+   * A scan for a copy, in which an empty limit is none. It spares the cache, and only throws the
+   * damage that it finds: a replica that gave up its data then might be giving up the last.
+   */
+  void survey(ByteString from, ByteString limit, BiPredicate<byte[], byte[]> visitor) {
+    var _ =
+        call(
+            () -> {
+              scan(
+                  uncached,
+                  from.toByteArray(),
+                  limit.isEmpty() ? null : limit.toByteArray(),
+                  visitor);
+              return true;
+            },
+            _ -> {});
+  }
+
+  byte @Nullable [] surveyOne(ByteString key) {
+    return this.<byte @Nullable []>call(() -> db.get(uncached, key.toByteArray()), _ -> {});
+  }
+
+  WrittenKeys watchWrites() {
+    return new WrittenKeys(watchers);
   }
 
   /** The rows as they were at one moment. */
@@ -132,7 +164,7 @@ final class Rocks implements AutoCloseable {
     }
 
     void scan(byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
-      Rocks.this.scan(options, from, limit, visitor);
+      run(() -> Rocks.this.scan(options, from, limit, visitor));
     }
   }
 
@@ -157,26 +189,34 @@ final class Rocks implements AutoCloseable {
       @Nullable ReadOptions like,
       byte[] from,
       byte @Nullable [] limit,
-      BiPredicate<byte[], byte[]> visitor) {
-    run(() -> {
-      try (var bound = limit == null ? null : new Slice(limit);
-          var options = like == null ? new ReadOptions() : new ReadOptions(like);
-          var rows =
-              db.newIterator(bound == null ? options : options.setIterateUpperBound(bound))) {
-        rows.seek(from);
-        while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
-          rows.next();
-        }
-        rows.status();
+      BiPredicate<byte[], byte[]> visitor)
+      throws RocksDBException {
+    try (var bound = limit == null ? null : new Slice(limit);
+        var options = like == null ? new ReadOptions() : new ReadOptions(like);
+        var rows = db.newIterator(bound == null ? options : options.setIterateUpperBound(bound))) {
+      rows.seek(from);
+      while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
+        rows.next();
       }
-    });
+      rows.status();
+    }
   }
 
   /** Writes atomically the rows, of about this size, that the source gives. Null deletes. */
   void write(int bytes, Consumer<BiConsumer<byte[], byte @Nullable []>> source) {
+    synchronized (watchers) {
+      writeWatched(bytes, source);
+    }
+  }
+
+  private void writeWatched(int bytes, Consumer<BiConsumer<byte[], byte @Nullable []>> source) {
     var deleted = new Erasures.Span[256];
+    WrittenKeys[] watching = watchers.toArray(WrittenKeys[]::new);
     try (var batch = new WriteBatch(bytes + SPARE_BATCH_BYTES)) {
       source.accept((key, value) -> {
+        for (WrittenKeys watcher : watching) {
+          watcher.add(key);
+        }
         try {
           if (value == null) {
             batch.delete(key);
@@ -187,7 +227,7 @@ final class Rocks implements AutoCloseable {
             batch.put(key, value);
           }
         } catch (RocksDBException e) {
-          throw translate(e);
+          throw translate(e, onDamage);
         }
       });
       run(() -> db.write(unlogged, batch));
@@ -209,6 +249,10 @@ final class Rocks implements AutoCloseable {
 
   void purgeDeletedFrom(byte table, byte[] soFarBelow) {
     erasures.watch(table, soFarBelow);
+  }
+
+  Set<Byte> purgedTables() {
+    return erasures.watched();
   }
 
   /** Rewrites the files that may hold values which have been deleted from those tables. */
@@ -322,6 +366,11 @@ final class Rocks implements AutoCloseable {
   }
 
   private <T extends @Nullable Object> T call(Call<T> call) {
+    return call(call, onDamage);
+  }
+
+  private <T extends @Nullable Object> T call(
+      Call<T> call, Consumer<CorruptionException> listener) {
     open.readLock().lock();
     try {
       if (closed) {
@@ -329,19 +378,19 @@ final class Rocks implements AutoCloseable {
       }
       return call.call();
     } catch (RocksDBException e) {
-      throw translate(e);
+      throw translate(e, listener);
     } finally {
       open.readLock().unlock();
     }
   }
 
-  private RuntimeException translate(RocksDBException e) {
+  private RuntimeException translate(RocksDBException e, Consumer<CorruptionException> listener) {
     String message = directory + ": " + e.getMessage();
     if (e.getStatus() == null || !showsDamage(e.getStatus())) {
       return new UncheckedIOException(message, new IOException(e));
     }
     var damage = new CorruptionException(message, e);
-    onDamage.accept(damage);
+    listener.accept(damage);
     return damage;
   }
 

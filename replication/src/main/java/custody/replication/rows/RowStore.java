@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** The rows' directories: the live database, copies on their way out and one on its way in. */
+/** The rows' directories: the live database, and one that is about to replace it. */
 public final class RowStore implements AutoCloseable {
   /** Bigger databases are checked in the background, to keep restarts quick. */
   private static final long VERIFY_AT_START_BYTES = 256 << 20;
@@ -67,20 +67,29 @@ public final class RowStore implements AutoCloseable {
     return new WriteBehind(rocks, writer);
   }
 
+  /** Begins a copy for another replica, good until the next {@link #adopt}. */
+  public Outgoing copy() {
+    return new Outgoing(rocks);
+  }
+
+  Rocks rocks() {
+    return rocks;
+  }
+
   /** A name for a directory that does not outlive this start. */
-  public Path scratchName() {
+  private Path scratchName() {
     return scratch.resolve(Integer.toString(scratchNames.incrementAndGet()));
   }
 
   /** Makes a consistent copy from hard links, while writes go on. The caller deletes it. */
-  public synchronized Path checkpoint() {
+  synchronized Path checkpoint() {
     Path target = scratchName();
     rocks.checkpoint(target);
     return target;
   }
 
   /** Checks every byte of a copy, and says how far it has got. */
-  public Snapshot verify(Path copy) throws IOException {
+  Snapshot verify(Path copy) throws IOException {
     try (var candidate = new Rocks(copy, 1 << 20, _ -> {})) {
       candidate.verify();
       return WriteBehind.stored(candidate);
@@ -131,10 +140,9 @@ public final class RowStore implements AutoCloseable {
     }
   }
 
-  /** Replaces the rows with a verified copy. A crash leaves one or the other. */
+  /** Replaces the rows with a complete copy. A crash leaves one or the other. */
   public synchronized void adopt(Path copy, Instant copyPurged) throws IOException {
     if (!closed) {
-      // Its purge falls due when the source's does. A sooner one would spoil the next difference.
       Files.setLastModifiedTime(purged, FileTime.from(copyPurged));
       Durable.rename(copy, next);
       rocks.close();
@@ -147,12 +155,16 @@ public final class RowStore implements AutoCloseable {
     return Duration.between(Files.getLastModifiedTime(purged).toInstant(), Instant.now()).abs();
   }
 
+  public synchronized boolean isPurgeDue(Duration period) throws IOException {
+    return !closed && sincePurge().compareTo(period) > 0;
+  }
+
   /** Removes from the files what has been deleted from the tables that asked for it. Slow. */
   public void purge() throws IOException {
     Rocks purging = rocks;
     try {
       purging.purge();
-      Durable.replace(purged, new byte[0]);
+      onPurged(purging);
     } catch (RuntimeException e) {
       if (isLive(purging)) {
         throw e;
@@ -164,6 +176,12 @@ public final class RowStore implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     rocks.close();
+  }
+
+  private synchronized void onPurged(Rocks done) throws IOException {
+    if (isLive(done)) {
+      Durable.replace(purged, new byte[0]);
+    }
   }
 
   private synchronized boolean isLive(Rocks candidate) {

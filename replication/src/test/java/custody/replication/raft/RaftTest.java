@@ -820,7 +820,7 @@ class RaftTest {
   }
 
   @Test
-  void aLeaderPinsItsLogForAReplicaThatIsCopyingThoughItRestarts() {
+  void aLeaderPinsNoLogForAReplicaThatIsAwayOrCopying() {
     Run leader = world.awaitLeader();
     int away = world.followers().getFirst().number;
     world.crash(away);
@@ -831,11 +831,8 @@ class RaftTest {
     world.copiesFinish = false;
     world.start(away);
     world.pass(4 * ELECTION_TICKS);
-    world.crash(away);
-    world.pass(100 * ELECTION_TICKS);
-    assertThat(leader.raft.pinnedAfter()).isZero();
-    world.pass(100 * ELECTION_TICKS);
     assertThat(leader.raft.pinnedAfter()).isEqualTo(world.committed.size());
+    assertThat(leader.raft.spareThrough()).isZero();
   }
 
   @Test
