@@ -104,10 +104,9 @@ class UpgradeIT {
     assertThat(client.sink().payments("busy-" + part).map(it -> it.getEffects(0).getAmount()))
         .containsExactlyElementsOf(
             LongStream.range(0, INSTALMENTS).mapToObj(paid -> INSTALMENTS - paid).toList());
-    // A state that was sealed after its last step does not say what delay that step asked for.
     assertThat(client.sink().payments("idle-" + part).filter(it -> it.getTimeMs() > CRASHED_BY_MS))
         .as("payments of idle-%s, a century early", part)
-        .hasSizeLessThanOrEqualTo(IN_FLIGHT.contains(part) ? 1 : 0);
+        .isEmpty();
   }
 
   private static void checkSeenPayments(Cluster cluster, CustodyClient client) throws IOException {

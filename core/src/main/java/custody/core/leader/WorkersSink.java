@@ -45,20 +45,26 @@ record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
   }
 
   @Override
-  public void getHeads(Collection<String> all, Consumer<SinkJob> onAnswer) {
+  public void getHeads(Collection<String> all, boolean withLikelyDue, Consumer<SinkJob> onAnswer) {
     Multimaps.index(all, sink::of)
         .asMap()
         .forEach((link, asked) -> {
           if (link.isReachable()) {
             Iterables.partition(asked, Limits.PAGE_ITEMS)
-                .forEach(page -> ask(link, page, onAnswer));
+                .forEach(page ->
+                    ask(
+                        link,
+                        GetHeadsRequest.newBuilder()
+                            .addAllJobs(page)
+                            .setWithLikelyDue(withLikelyDue),
+                        onAnswer));
           }
         });
   }
 
-  private static void ask(SinkLink link, List<String> page, Consumer<SinkJob> onAnswer) {
+  private static void ask(SinkLink link, GetHeadsRequest.Builder page, Consumer<SinkJob> onAnswer) {
     link.ask(
-        Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addAllJobs(page)).build(),
+        Request.newBuilder().setGetHeads(page).build(),
         reply -> reply.getGetHeads().getJobsList().forEach(onAnswer),
         () -> {});
   }

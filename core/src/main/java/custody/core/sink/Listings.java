@@ -30,6 +30,23 @@ final class Listings {
     return reply;
   }
 
+  static HeadsReply.Builder withLikelyDue(HeadsReply heads, Steps steps, ArchiveReader archive) {
+    var reply = HeadsReply.newBuilder();
+    for (SinkJob job : heads.getJobsList()) {
+      try {
+        reply.addJobs(
+            job.getLastStep() == 0 || job.getDueMs() != 0
+                ? job
+                : job.toBuilder()
+                    .setLikelyDueMs(steps.likelyDueMs(steps.job(job.getJob())))
+                    .build());
+      } catch (InArchive missing) {
+        archive.fetch(missing.wanted(), _ -> {});
+      }
+    }
+    return reply;
+  }
+
   static SinkJob shown(SinkJob job, Set<String> writtenOff) {
     Head head = job.getHead();
     if (writtenOff.isEmpty() || !Succession.involves(head, writtenOff)) {

@@ -117,11 +117,15 @@ public final class SinkLeader implements Leader {
   }
 
   private void read(Caller caller, Request request, Answer answer) {
-    answer.attempt(() -> turns.read(caller, request, answer, () -> withOwn(state.read(request))));
+    answer.attempt(
+        () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
   }
 
   /** Adds what only the leader knows. */
-  private Reply.Builder withOwn(Reply.Builder reply) {
+  private Reply.Builder withOwn(Request request, Reply.Builder reply) {
+    if (request.getGetHeads().getWithLikelyDue()) {
+      reply.setGetHeads(Listings.withLikelyDue(reply.getGetHeads(), state.steps(), archive));
+    }
     if (reply.hasGetSink()) {
       reply
           .getGetSinkBuilder()

@@ -15,6 +15,9 @@ import custody.core.log.SinkCall;
 import custody.lineage.Receipts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** The rules of `write`: which steps are paid, and when. */
 final class Steps {
@@ -26,6 +29,9 @@ final class Steps {
 
   /** How many past payments show a job's pace. */
   private static final int PACE_STEPS = 8;
+
+  /** One job in so many has a stored state that is past its last step, so these can cost more. */
+  private static final int CHECKPOINT_STEPS = 100;
 
   private final Ledger ledger;
   private final Trust trust;
@@ -119,12 +125,33 @@ final class Steps {
     if (write.hasPreviousDelayMs()) {
       return payment(job, job.lastStep()).getTimeMs() + bounded(write.getPreviousDelayMs());
     }
-    List<Payment> paid = payments(job, Math.max(1, job.lastStep() - PACE_STEPS + 1), PACE_STEPS);
-    long delayMs = delayMs(write);
-    for (int i = 1; i < paid.size(); i++) {
-      delayMs = Math.max(delayMs, paid.get(i).getTimeMs() - paid.get(i - 1).getTimeMs());
-    }
-    return paid.getLast().getTimeMs() + delayMs;
+    List<Payment> paid = lastPayments(job, CHECKPOINT_STEPS);
+    long longestMs = gapsMs(paid, (_, _) -> true).max().orElse(0);
+    return paid.getLast().getTimeMs() + Math.max(longestMs, delayMs(write));
+  }
+
+  /**
+   * When a worker that sends no delays would have taken the job's next step, had it kept the job.
+   * Only a gap within one epoch is such a worker's own wait. One across epochs was held to an
+   * earlier guess, or longer, so the shortest of those keeps the guess without raising it.
+   */
+  long likelyDueMs(Job job) {
+    List<Payment> paid = lastPayments(job, PACE_STEPS);
+    long paceMs =
+        gapsMs(paid, (before, after) -> before.getEpoch() == after.getEpoch())
+            .max()
+            .orElseGet(() -> gapsMs(paid, (_, _) -> true).min().orElse(0));
+    return paid.getLast().getTimeMs() + paceMs;
+  }
+
+  private List<Payment> lastPayments(Job job, int count) {
+    return payments(job, Math.max(1, job.lastStep() - count + 1), count);
+  }
+
+  private static LongStream gapsMs(List<Payment> paid, BiPredicate<Payment, Payment> counts) {
+    return IntStream.range(1, paid.size())
+        .filter(i -> counts.test(paid.get(i - 1), paid.get(i)))
+        .mapToLong(i -> paid.get(i).getTimeMs() - paid.get(i - 1).getTimeMs());
   }
 
   /** Whether the write's delay has no due time to count from. */

@@ -63,7 +63,7 @@ final class Scheduler {
     this.state = pool.state;
     this.sink = sink;
     this.randomBytes = randomBytes;
-    this.notDue = new HeldStarts(sink);
+    this.notDue = new HeldStarts(sink, this::review);
     this.placements = new Placements(state.jobs(), notes);
     this.stops = new Stops(notes);
     state.workers().quarantined().keySet().forEach(this::review);
@@ -169,7 +169,7 @@ final class Scheduler {
   void tick() {
     long nowMs = pool.host.monotonicMs();
     stops.expire(nowMs);
-    notDue.takeDue(this::review);
+    notDue.tick(nowMs);
     // Once some have found room the rest may too, and must not be reported as lacking it.
     if (nowMs >= lookForRoomMs || withoutRoom.size() < withoutRoomAtLastLook) {
       withoutRoomAtLastLook = withoutRoom.size();
@@ -259,8 +259,8 @@ final class Scheduler {
     boolean trial = trials.isSuspect(id) && worker.answersTrials();
     if (stay.getSalt().isEmpty()) {
       decide(job, salting(job));
-    } else if (waitMs > 0 && !worker.knowsDueTimes()) {
-      notDue.add(id, stay.getDueMs());
+    } else if (!worker.knowsDueTimes() && !notDue.isDue(id, placement)) {
+      notDue.hold(id, placement);
     } else if (worker.isBehind()) {
       worker.deferred.add(id);
     } else if (!trial || trials.begin(id, worker)) {

@@ -10,6 +10,7 @@ import static custody.core.sink.PayingSink.step;
 import static custody.core.sink.PayingSink.unhashed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.RecordType;
 import custody.api.Refusal;
@@ -148,7 +149,13 @@ final class DueTimesTest {
 
   /** Each case: the gaps between the old payments, the next write's delay, and the guess. */
   @ParameterizedTest
-  @CsvSource({"'', 900, 900", "700 3, 900, 900", "50000 700, 700, 50000", "700 3, , 700"})
+  @CsvSource({
+    "'', 900, 900",
+    "700 3, 900, 900",
+    "50000 700, 700, 50000",
+    "700 3, , 700",
+    "9000 5 5 5 5 5 5 5 5 5 5 5, 5, 9000"
+  })
   void aDelayThatNobodyRecordedIsGuessedOnTheLateSide(String gaps, Long delayMs, long guessMs) {
     long step = 1;
     sink.write(unhashed("a", step));
@@ -161,6 +168,25 @@ final class DueTimesTest {
     assertThat(sink.write(next).getResult()).isEqualTo(EARLY);
     sink.pass(guessMs);
     assertThat(sink.write(next).getResult()).isEqualTo(PAID);
+  }
+
+  /** Each case: the gaps between the payments, with a mark on those that cross to a new epoch. */
+  @ParameterizedTest
+  @CsvSource({"'', 0", "700 690, 700", "700 >50000 >3, 700", ">50000 >700 >900, 700"})
+  void aJobWhoseWorkersSendNoDelaysIsLikelyDueAtItsOwnPace(String gaps, long paceMs) {
+    long step = 1;
+    long epoch = 1;
+    sink.write(unhashed("a", step));
+    for (String gap : gaps.isEmpty() ? List.<String>of() : List.of(gaps.split(" "))) {
+      sink.pass(Long.parseLong(gap.replace(">", "")));
+      sink.setHead("a", RecordType.REASSIGN, gap.startsWith(">") ? ++epoch : epoch);
+      assertThat(sink.write(unhashed("a", ++step).setEpoch(epoch)).getResult()).isEqualTo(PAID);
+    }
+    var ask = GetHeadsRequest.newBuilder().addJobs("a").setWithLikelyDue(true);
+    List<Reply> replies = sink.ask(Request.newBuilder().setGetHeads(ask));
+    sink.settle();
+    assertThat(replies.getFirst().getGetHeads().getJobs(0).getLikelyDueMs())
+        .isEqualTo(sink.nowMs() + paceMs);
   }
 
   private boolean clocksDisagree() {
