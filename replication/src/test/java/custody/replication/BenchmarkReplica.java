@@ -49,7 +49,7 @@ final class BenchmarkReplica implements StateMachine<ByteString> {
     int number = Integer.parseInt(args[1]);
     EventLoop thread = TrustingPeers.newThread();
     // Nobody falls so far behind as to need a copy.
-    var peers = new TrustingPeers(thread, Integer::parseInt, _ -> 0);
+    var peers = new TrustingPeers(thread, Integer::parseInt, _ -> 0, _ -> true);
     var self =
         new BenchmarkReplica(
             new ReplicaConfig(

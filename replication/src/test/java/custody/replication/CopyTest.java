@@ -173,6 +173,7 @@ class CopyTest {
       addMebibytes(group, 24);
       int number = stopAFollower(group);
       group.wipe(number);
+      group.callers = caller -> caller == number;
       group.network.callBytesPerSecond = MIB / 4;
       Node removed = group.start(number);
       await("the copy is under way", () -> group.network.callBytes.get() > MIB / 4);

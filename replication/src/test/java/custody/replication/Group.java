@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -50,6 +51,9 @@ final class Group implements AutoCloseable {
 
   /** The notes that a leader has been seen to commit. */
   final List<String> committed = new ArrayList<>();
+
+  /** Who each call is taken to come from. */
+  volatile IntPredicate callers = _ -> true;
 
   /** Of the replicas that start from now on. */
   String owner = "a root key";
@@ -118,7 +122,8 @@ final class Group implements AutoCloseable {
         new TrustingPeers(
             loop,
             address -> network.port(number, address, Network.Kind.FRAMES),
-            address -> network.port(number, address, Network.Kind.CALLS));
+            address -> network.port(number, address, Network.Kind.CALLS),
+            caller -> callers.test(caller));
     var book = new Notebook();
     var config =
         new ReplicaConfig(

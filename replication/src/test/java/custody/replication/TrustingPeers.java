@@ -15,6 +15,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -22,7 +23,10 @@ import java.util.function.ToIntFunction;
  * frames and another for calls, which the functions find by its address.
  */
 public record TrustingPeers(
-    EventLoop thread, ToIntFunction<String> framePorts, ToIntFunction<String> callPorts)
+    EventLoop thread,
+    ToIntFunction<String> framePorts,
+    ToIntFunction<String> callPorts,
+    IntPredicate callers)
     implements Peers {
   public static EventLoop newThread() {
     return new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()).next();
@@ -71,7 +75,7 @@ public record TrustingPeers(
 
   @Override
   public boolean isCaller(int number) {
-    return true;
+    return callers.test(number);
   }
 
   @Override

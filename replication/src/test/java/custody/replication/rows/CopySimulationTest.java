@@ -51,7 +51,7 @@ class CopySimulationTest {
       }
       Durable.delete(root.resolve("play"));
     }
-    assertThat(step).isGreaterThan(8);
+    assertThat(step).as("plays, of which the shortest copy has six that crash").isGreaterThan(6);
   }
 
   /** The states in which a crash can leave {@link RowStore#adopt}. */
