@@ -3,24 +3,40 @@ package custody.cli.e2e;
 import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.api.Effect;
+import custody.api.Shards;
 import custody.cli.local.LedgerCheck;
 import custody.client.CustodyClient;
+import custody.client.worker.Job;
+import custody.client.worker.Step;
+import custody.client.worker.Worker;
+import custody.client.worker.WorkerConfig;
 import custody.drill.LocalCluster;
+import custody.drill.LocalPostgres;
 import custody.drill.Node;
 import custody.drill.job.SettlementJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Follows "The sink has halted" in the runbook. */
 class RestoredSinkIT {
   private static final ByteString STATE = SettlementJob.initialState("job", 64, 100);
+  private static final List<String> LOANS = List.of("a", "b", "c", "d", "e");
+  private static final long OWED = 1_000_000;
 
   @Test
   void itPaysOnOnceAMajorityOfItsTrueDataIsBack() throws IOException {
@@ -53,6 +69,140 @@ class RestoredSinkIT {
       LedgerCheck.check(STATE, client.sink().payments("job").toList());
       cluster.ok("audit");
     }
+  }
+
+  /** The database has the steps that the backup lacks. */
+  @Test
+  @Tag("postgresql")
+  void withoutThatDataItsJobsGoOnInANewFederation() throws Exception {
+    try (LocalPostgres database = LocalPostgres.create();
+        Cluster cluster = Cluster.up("--zones=2", "--set=ledger=" + database.url("postgres"));
+        CustodyClient client = cluster.client()) {
+      var lastSteps = new TreeMap<String, Long>();
+      try (var _ = worker(cluster);
+          LocalCluster processes = cluster.processes()) {
+        restoreUnderLoans(cluster, client, processes, "sink");
+        lastSteps.putAll(lastSteps(database));
+        long restored = client.sink().payments("").count();
+        assertThat(lastSteps.values().stream().mapToLong(it -> it).sum()).isGreaterThan(restored);
+
+        assertThat(listLoans(cluster)).isEqualTo(LOANS);
+        finishElsewhere(lastSteps);
+        assertThat(client.sink().payments("")).hasSize((int) restored);
+      }
+      assertThat(lastSteps(database)).isEqualTo(lastSteps);
+    }
+  }
+
+  @Test
+  void soDoThoseOfTheShardsThatDidNotHalt() throws Exception {
+    try (Cluster cluster = Cluster.up("--zones=2", "--shards=2");
+        CustodyClient client = cluster.client();
+        LocalCluster processes = cluster.processes();
+        var _ = worker(cluster)) {
+      Shards shards = client.directory().shards();
+      Map<String, Long> books = restoreUnderLoans(cluster, client, processes, shards.site(0));
+      List<String> others =
+          listLoans(cluster).stream().filter(it -> shards.indexOf(it) == 1).toList();
+      assertThat(others).isNotEmpty().hasSizeLessThan(LOANS.size());
+      others.forEach(job -> cluster.ok("job", "retire", job));
+      others.forEach(job -> books.put(job, client.sink().payments(job).count()));
+      cluster.ok("payments", "--csv").says(LOANS.toArray(String[]::new));
+
+      long paid = client.sink().payments("").count();
+      finishElsewhere(books);
+      assertThat(client.sink().payments("")).hasSize((int) paid);
+    }
+  }
+
+  /** Returns each loan's last step as its payee knows it, if its shard is the one restored. */
+  private static Map<String, Long> restoreUnderLoans(
+      Cluster cluster, CustodyClient client, LocalCluster processes, String shard) {
+    for (String loan : LOANS) {
+      eventually(
+          () -> cluster.ok("job", "create", loan, "--zone=z01", "--kind=loan", "--state=" + OWED));
+    }
+    eventually(() -> LOANS.forEach(loan -> assertThat(client.sink().payments(loan)).isNotEmpty()));
+    List<Node> replicas = processes.nodes(shard);
+    replicas.forEach(processes::saveDisk);
+    var books = new TreeMap<String, Long>();
+    LOANS.forEach(loan -> books.put(loan, client.sink().payments(loan).count()));
+    eventually(() ->
+        books.forEach((loan, steps) ->
+            assertThat(client.sink().payments(loan).count()).isGreaterThan(steps + 10)));
+    LOANS.forEach(loan -> books.put(loan, client.sink().payments(loan).count()));
+    replicas.forEach(processes::kill);
+    replicas.forEach(processes::restoreDisk);
+    replicas.forEach(processes::start);
+    eventually(() -> cluster.run("status", shard).says("has halted"));
+    return books;
+  }
+
+  private static List<String> listLoans(Cluster cluster) {
+    return Stream.of("z01", "z02")
+        .flatMap(zone -> cluster.ok("job", "list", "--zone", zone, "--json").jsonLines().stream())
+        .map(row -> row.get("job").getAsString())
+        .toList();
+  }
+
+  /** Each loan must pay exactly the instalments that it still owed. */
+  private static void finishElsewhere(Map<String, Long> lastSteps) throws IOException {
+    try (Cluster fresh = Cluster.up("--zones=1");
+        CustodyClient client = fresh.client();
+        var _ = worker(fresh)) {
+      var rows = new StringBuilder("job,state\n");
+      lastSteps.forEach(
+          (loan, step) -> rows.append("%s,%d at once\n".formatted(loan, OWED - step)));
+      Files.writeString(fresh.file("jobs.csv"), rows);
+      eventually(() -> fresh.ok("job", "import", "jobs.csv", "--zone=z01", "--kind=loan"));
+      for (String loan : LOANS) {
+        long owed = OWED - requireNonNull(lastSteps.get(loan));
+        eventually(() -> fresh.ok("job", "show", loan).says("retired"));
+        assertThat(client.sink().payments(loan).mapToLong(it -> it.getEffects(0).getAmount()).sum())
+            .isEqualTo(owed);
+      }
+      fresh.ok("audit");
+    }
+  }
+
+  private static Map<String, Long> lastSteps(LocalPostgres database) throws SQLException {
+    var steps = new TreeMap<String, Long>();
+    try (var connection = DriverManager.getConnection(database.url("postgres"));
+        var query = connection.createStatement();
+        var row = query.executeQuery("SELECT job, max(step) FROM custody.steps GROUP BY job")) {
+      while (row.next()) {
+        steps.put(row.getString(1), row.getLong(2));
+      }
+    }
+    return steps;
+  }
+
+  /** Its state is what it owes. It pays one a step, or all if the state says "at once". */
+  private static final class Loan implements Job {
+    @Override
+    public String kind() {
+      return "loan";
+    }
+
+    @Override
+    public Step step(ByteString state, long number) {
+      String[] terms = state.toStringUtf8().split(" ", 2);
+      long owed = Long.parseLong(terms[0]);
+      var payment = Effect.newBuilder().setPayer("a").setPayee("b").setCurrency("EUR");
+      return terms.length > 1
+          ? new Step.Finish(List.of(payment.setAmount(owed).build()))
+          : new Step.Continue(
+              List.of(payment.setAmount(1).build()),
+              ByteString.copyFromUtf8(Long.toString(owed - 1)),
+              Duration.ofMillis(100));
+    }
+  }
+
+  private static Worker worker(Cluster cluster) {
+    return Worker.start(
+        new WorkerConfig(
+            cluster.home().resolve("z01/worker"), cluster.home().resolve("federation.json")),
+        List.of(new Loan()));
   }
 
   private static Path trueData(Cluster cluster, Node replica) {
