@@ -77,8 +77,22 @@ a cap, so that an outage would not pass for the job's pace. That paid early when
 logs its guess, so the rule can change. The delay after that counts from a fresh reading, so the hours of an upgrade
 cause no burst of steps.
 
-A state is past the last step only if a checkpoint, taken every 100 steps, or a Seal was the last thing that 0.2.0 did. The state before it is gone, so that step cannot be run again. Looking at more gaps than eight
-would cover rarer long delays, but make more jobs late by an old outage, and it is still a guess.
+A state is past the last step only if a checkpoint, taken every 100 steps, or a Seal was the last thing that 0.2.0 did. The state before it is gone, so that step cannot be run again. At first the sink looked at eight gaps, so that fewer jobs
+would be late by an old outage. But such a job has at least 100 payments behind it, early is the worse harm, and it happens once. So it now looks at 100, which covers a quarterly or yearly pause in a daily or monthly job.
+
+### Workers that never say a delay
+
+Holding a Start until "the due time" did nothing for a job that only old workers had run, since nobody had set one. Each move still paid it at once. And it was the zone's stored time, which is stale if the last worker died.
+The zone now asks the sink before each such Start, and the sink answers from the ledger.
+
+| The pace is | Verdict |
+| --- | --- |
+| The longest recent gap, as above | A held Start makes a gap as long as the guess, so one outage would slow a job that moves often for ever |
+| The median gap | Early for every job whose delays vary |
+| **The longest gap within one epoch, among eight payments; with none, the shortest across epochs** | Only the first kind is the worker's own wait. The second kind keeps a guess alive without raising it |
+| The same, enforced by the sink | An old worker fails a job on any answer that means "wait", and a guess must not fail a job |
+
+Eight, since a worker with 50,000 jobs asks for all of them at once. What remains cannot be known: a job with one payment has no gap, and a delay longer than any before leaves no trace.
 
 ## Cost
 

@@ -4,36 +4,58 @@
 directory beside its own. Any break began the copy again. It needed twice the disk. And the leader could discard the log that had to
 follow the copy, so a big copy arrived too old, for ever. Rows over 256 MiB were checked only as they were read.
 
-## What "difference" can mean on RocksDB
+## First answer: files named by their contents
 
-Each replica flushes and compacts by itself, so no two make the same file. A replica that was merely away shares nothing with
-the source, and no listing of files can spare it the first copy.
+Each replica flushes and compacts by itself, so no two make the same file. We named each file by a hash of its name, size and tail, and fetched those that were missing (up to f188fa38).
+That made a copy resumable, and a second copy from the same source a difference. Comparing hashes of key ranges was turned down then, since both ends must read all of their rows.
+
+It had three limits, which we wrote down and lived with. A replica that was merely away fetched everything. One damaged table did too. And [erasure](#erasure-outranks-a-copy) made a zone's
+source give up its files every 75 s, while each purge replaced the tables that hold states. So a copy ended only if the link carried all states between two purges: about 2 GB at 100 Mbit/s.
+
+That last one is a replica that never returns. `CopyTest` shows it small, with 16 MiB of rows, a link of 2 MiB/s and a purge each second: after 160 MiB and two minutes the copy was no nearer.
+
+## Second answer: rows, from the live database
+
+The trouble was not the purge's period. Any copy of a *moment* must keep that moment's values until it ends, and the promise is that nobody does.
 
 | Option | Verdict |
 | --- | --- |
-| History in append-only files that are the same on every replica | The real answer: a replica fetches only what was written while it was away. It needs new storage and a migration. Not built. |
-| Compare hashes of key ranges, and send the ranges that differ | It would spare most of a ledger, since payments are keyed by sequence. But both ends read all of their rows first, and append-only files would replace it. Not built. |
-| Keep the log for longer | Already done, in a quarter of the free disk. It is the cheapest difference, and covers a reboot at the sink. |
-| **Name each file by its contents, and fetch those that are missing** | Chosen. It makes the first copy resumable, and every later one from that source a difference. |
+| Let a slow copy keep its files and its log | Breaks the five minutes, without bound |
+| Chunk the files by content, as rsync does | Blocks are compressed only at the last level, and a deletion shifts every later one. It would usually help, and promise nothing |
+| A file for each state, or for each page | Erasure and copies become trivial, but it is new storage and a migration, and history's compactions could still outrun a link |
+| Rounds of hashes over snapshots, until one is short | Each round reads everything, so the last cannot be short once history takes minutes to read |
+| **One comparison, then resend whatever is written meanwhile,** as when a virtual machine migrates | Chosen. The source holds only keys |
 
-So a copy that arrives too old is no longer wasted. Its files are now the replica's own, the next round fetches only what the source has
-written or compacted since, and the rounds shrink as long as the link outruns the source's compactions.
+1. The receiver begins with hard links to its own rows, and sends a hash for each 64 KiB. It chooses the boundaries, so nothing need be cut by content.
+2. The source names the spans that differ, and the receiver empties them at once. That takes only the time to read a disk, so what was erased while it was away goes before the slow part begins.
+3. The source fills those ranges from its live rows. Every key that it writes meanwhile is sent again, first.
+4. When no range and no key is left, the receiver has the stored rows as they are, the index of the last entry among them. That needs no snapshot, and the log that must follow is at most a minute old.
 
-## The design
+A queue that is served faster than it fills runs empty, so the copy ends on any link that is faster than the site's writes. No replica could keep up on a slower one. The leader no longer pins its log for a copy.
 
-- **An id** is a hash of a file's name, size and last 16 KiB. A table ends with its properties, among them an id that RocksDB gives no
-  other table. Hashing whole files would have the source read all of its rows before sending anything. A wrong match cannot
-  pass: every block's checksum is checked before a copy is used.
-- **The directory is the only record.** A file gets its name once it is whole and synced. A crash costs at most one table, about 64 MiB.
-- **A copy sticks to its source,** for half a second for each file in hand and a minute at most. Turning to the next replica at each
-  failure, as before, would throw everything away because a source was busy for a moment.
-- **The leader pins its log** for a member that is in touch, or was copying in the last minute, in up to three quarters of its free disk. In a
-  zone, [erasure comes first](#erasure-outranks-a-copy).
+Since every attempt compares everything, **any rows at all will do to begin from**. That one fact gives resuming, a change of source, and repair. A damaged replica reads each of its tables by itself, oldest first, and
+deletes it. It gets some stale and deleted rows that way, which only differ. RocksDB's own ways to drop a bad table were turned down: `DeleteFilesInRanges` skips level 0, and neither works if the manifest is the damage.
+
+| `CopyTest`, MiB fetched | By files | By rows |
+| --- | --- | --- |
+| 16 MiB behind a slow link, with erasures | Over 160, unfinished | 16.7 |
+| Away for 1 MiB of 9 | 9.0 | Under 1.25 |
+| One table of 8 MiB damaged | 8.0 | That table's |
+
+Traps, all found by reasoning before the tests:
+
+- **A key in a range that is still to fill is not resent.** Otherwise an appended table crosses twice, and the link must be twice the writes.
+- **A copy now lasts, and follows new writes.** So membership is checked at every message, or a removed replica would be streamed new states.
+- **The source must not stop on damage that a copy finds.** With the receiver empty, that would be two lost of three. It only says so, and is told to scrub once the copy has come from another.
+- **A source that is itself behind** would undo progress and bring erased states back, so it refuses.
+- **An erasure can queue behind big writes.** If one has waited 75 s the attempt ends, and the next comparison empties its span.
+
+The price is that both ends read all of their rows at each attempt. A link that breaks more often than that takes would make no progress past the point reached.
 
 ## One copy's worth of disk
 
 A replica that needs a copy lacks an entry that the leader has compacted. That entry was committed by a majority without it, and they
-hold everything before it too. So its own data protects nothing, and can go. It is still dropped only when the disk is short, since it is better than nothing
+hold everything before it too. So its own data protects nothing, and can go. It is still dropped only when the disk is short or a zone's copy has taken 75 s, since it is better than nothing
 after a disaster. The decision is taken on Raft's thread, on the very message that shows the gap: a moment later a new leader with a longer log might have
 fed it, and counted it.
 
@@ -41,9 +63,10 @@ fed it, and counted it.
 | --- | --- |
 | Delete the tables and keep running | Followers read their rows to sign, and a new leader may send entries to apply. |
 | Empty the rows and the log in place | The commit index would go backwards in the applier, the compactor, the gate and the leader's record of the follower. None of that is in the model of R11. |
-| **Exit, and start empty** | Chosen. It is the path that damage takes, and an empty replica is a case that the model covers. It costs one restart, and needs a supervisor. |
+| Exit, and start empty | The first choice. It is the path that damage takes, and an empty replica is a case that the model covers. It needs a supervisor. |
+| **The same within the process** | Chosen once every slow copy of a zone had to do it. The replica is closed and opened again, with a new start id. |
 
-On a disk of 972 MiB, a zone's follower with 564 MiB was away for five minutes, and then needed a copy of 601 MiB. It exited once, and served
+By files, on a disk of 972 MiB, a zone's follower with 564 MiB was away for five minutes, and then needed a copy of 601 MiB. It exited once, and served
 7 s later.
 
 The test of that path found an older bug, in one run of several. An empty log that was reopened noted term 0, and kept the note through a copy. The entries that
@@ -96,9 +119,7 @@ replica that restarts often still reaches every table. Only that table is linked
 
 ## What is left
 
-- The first copy from a source is whole, whatever the replica already has.
-- Damage to one table still condemns the whole replica, since no other replica has that file.
-- Only the leader pins. After an election during a copy, the new leader has a quarter of its free disk, or 150 s in a zone.
+- Only the leader pins its log for a member that is catching up by it. After an election the new leader has a quarter of its free disk, or 150 s in a zone.
 - Copies are not paced.
 
 ## Erasure outranks a copy
@@ -108,13 +129,11 @@ The promise is that an erased state leaves every file in five minutes. Reading t
 | Where | For how long | Now |
 | --- | --- | --- |
 | The log, pinned for a member that is copying | An hour with no progress, and for ever with a little | A pin raises the disk budget, and no longer the age |
-| The source's hard links | The whole copy | A zone's copy ends after 75 s, and goes on by difference from newer files. A purge is at most 210 s old |
-| The adopted rows | Until the next purge | It falls due when the source's does. Purging at once was tried: it rewrote the tables, so the next copy was whole again |
+| The source's hard links | The whole copy | There are none. At first a zone's copy ended after 75 s, and went on from newer files |
+| The adopted rows | Until the next purge | The copy is purged every 150 s as it arrives, and keeps that clock |
+| The copying replica's own outdated rows and log | The whole copy | Dropped after 75 s |
 | `damaged/` | For ever | Erased once the replica has caught up and knows a leader. A report, the vote and RocksDB's log stay |
 | A removed replica | For ever | Erased as it exits |
 
 Damaged files were kept for two reasons: they may be the last copy, and they show what failed. The first ends when the site has rebuilt the replica.
 For the second, the report has the error, which names the file and offset, and every file's size and time. Encrypting them would only move the problem to the key.
-
-The price is a limit. Each purge replaces the tables that hold states, so a copy converges only if the link carries those between two purges: about 2 GB at
-100 Mbit/s. History is not rewritten, and may take any time. A replica that is down or copying still has its own outdated rows. Dropping those at once would cost a restart for every copy.

@@ -124,7 +124,7 @@ class CopySimulationTest {
         copy = attempt();
       }
       own.adopt(copy, Instant.now());
-      assertThat(contents(own)).isEqualTo(expected);
+      assertThat(contents(own)).as("the copy equals its source").isEqualTo(expected);
       return stepsLeft < 0;
     }
 
