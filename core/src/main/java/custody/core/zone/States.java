@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import custody.api.Limits;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.Checkpoint;
@@ -23,7 +24,9 @@ final class States {
 
   private static final int MAX_PAGED_BYTES = 2 << 10;
 
-  private static final int MAX_HELD_BACK_BYTES = 4 << 20;
+  /** Room for the biggest state, which its Start is about to read. */
+  private static final int MAX_HELD_BACK_BYTES = Limits.STATE_BYTES + (1 << 20);
+
   private static final int BYTES_BESIDE_STATES = 512;
 
   /** The states of one page's stays. */

@@ -1,5 +1,7 @@
 package custody.replication.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.common.hash.HashFunction;
@@ -9,7 +11,9 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -32,18 +36,24 @@ final class Overlay {
   private static final int VALUE_BYTES = 4;
   private static final int HEADER_BYTES = 8;
   private static final int DELETED = -1;
+  private static final int APART = -2;
+
+  /** A bigger value is kept as it is, since copying it would stall the loop. */
+  private static final int COPIED_BYTES = 512 << 10;
 
   private static final HashFunction HASH = Hashing.murmur3_32_fixed();
 
   private final @Nullable Table[] tables = new Table[256];
   private final Arena arena;
+  private final Map<Integer, MessageLite> apart = new HashMap<>();
+  private int apartBytes;
 
   Overlay(Arena arena) {
     this.arena = arena;
   }
 
   int bytes() {
-    return arena.bytes();
+    return Math.addExact(arena.bytes(), apartBytes);
   }
 
   /** Null if the row has not been written here. */
@@ -61,6 +71,11 @@ final class Overlay {
   /** Encodes the value in place. */
   void put(byte[] key, MessageLite value) {
     int size = value.getSerializedSize();
+    if (size > COPIED_BYTES) {
+      apart.put(append(key, APART), value);
+      apartBytes = Math.addExact(apartBytes, size);
+      return;
+    }
     int write = append(key, size);
     byte[] chunk = arena.chunk(write).array();
     try {
@@ -113,6 +128,8 @@ final class Overlay {
 
   void clear() {
     arena.clear();
+    apart.clear();
+    apartBytes = 0;
     Arrays.fill(tables, null);
   }
 
@@ -193,7 +210,11 @@ final class Overlay {
 
   private byte @Nullable [] value(int write) {
     int size = field(write, VALUE_BYTES);
-    return size == DELETED ? null : copy(write, keyAt(write) + field(write, KEY_BYTES), size);
+    return switch (size) {
+      case DELETED -> null;
+      case APART -> requireNonNull(apart.get(write)).toByteArray();
+      default -> copy(write, keyAt(write) + field(write, KEY_BYTES), size);
+    };
   }
 
   private byte[] copy(int write, int at, int bytes) {

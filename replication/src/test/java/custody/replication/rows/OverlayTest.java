@@ -1,8 +1,10 @@
 package custody.replication.rows;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Map;
@@ -51,6 +53,22 @@ class OverlayTest {
       });
       assertThat(encoded).isEqualTo(new ArrayList<>(model.entrySet()));
     }
+  }
+
+  @Test
+  void aBigValueCountsAndIsReadLikeAnyOther() {
+    byte[] key = {1};
+    var big = BytesValue.of(ByteString.copyFrom(bytes(1 << 20)));
+    overlay.put(key, BytesValue.getDefaultInstance());
+    overlay.put(key, big);
+
+    assertThat(overlay.bytes()).isGreaterThan(1 << 20);
+    assertThat(requireNonNull(overlay.get(key)).value()).isEqualTo(big.toByteArray());
+    var encoded = new ArrayList<Optional<ByteString>>();
+    overlay.encode((_, value) -> encoded.add(boxed(value)));
+    assertThat(encoded).containsExactly(Optional.of(big.toByteString()));
+    overlay.clear();
+    assertThat(overlay.bytes()).isZero();
   }
 
   private byte[] bytes(int size) {
