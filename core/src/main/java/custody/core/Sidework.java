@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the hashing of a backlog's runs off the leader's thread, which is what bounds a drain. */
 public final class Sidework {
+  /** Hashing this much of a state costs as much as one more job. */
+  public static final int BYTES_LIKE_A_JOB = 4 << 10;
+
   /** For fewer jobs, changing threads costs more than it saves. */
   private static final int LEAST_JOBS = 64;
 

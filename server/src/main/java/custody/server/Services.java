@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
 import custody.api.Caller.Role;
+import custody.api.Encodings;
 import custody.api.GetReplicaRequest;
 import custody.api.PeerAnswer;
 import custody.api.PeersGrpc;
@@ -66,7 +67,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
 
   private ServerServiceDefinition workers(ZoneMachine zone) {
     return stream(
-        WorkersGrpc.getAttachMethod(),
+        Encodings.sharing(WorkersGrpc.getAttachMethod()),
         WorkerOrders.getDefaultInstance(),
         (_, _, orders) -> {
           ZoneLeader leader = zone.wiring().leader();

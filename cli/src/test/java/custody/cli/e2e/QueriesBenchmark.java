@@ -34,13 +34,15 @@ import java.util.stream.IntStream;
 /**
  * Measures what reads and big states add to small moves between z01 and z02, on real processes
  * whose jobs pay once a minute. The arguments are the numbers of zones, jobs, runs and moves a
- * second, and then the loads to put beside them in turn.
+ * second, and then the loads to put beside them in turn. With "changed-big-states", each big job
+ * pays between its moves, so its sender must log a new state.
  */
 final class QueriesBenchmark {
   private static final int ROVERS = 50;
   private static final int HOPS = 1000;
   private static final int SHUTTLES = 5000;
   private static final int BIG_JOBS = 5;
+  private static final int STEP_MS = 60_000;
   private static final int PHASE_SECONDS = 15;
 
   private final Cluster cluster;
@@ -68,12 +70,16 @@ final class QueriesBenchmark {
           Map.of(
               "nothing", QueriesBenchmark::idle,
               "big-states", benchmark::bigStates,
+              "changed-big-states", benchmark::bigStates,
               "lineages", () -> lineages(new Auditor(reader)),
               "audit", () -> cluster.ok("audit").out().lines().findFirst().orElse(""),
               "departures", benchmark::departures);
       List<String> chosen = List.of(args).subList(4, args.length);
       benchmark.populate(
-          zones, Integer.parseInt(args[1]), chosen.contains("lineages") ? ROVERS : 0);
+          zones,
+          Integer.parseInt(args[1]),
+          chosen.contains("lineages") ? ROVERS : 0,
+          chosen.contains("changed-big-states") ? BIG_JOBS * 900 : STEP_MS);
       benchmark.beside("warm-up", QueriesBenchmark::idle);
       for (int run = 0; run < Integer.parseInt(args[2]); run++) {
         chosen.forEach(name -> benchmark.beside(name, requireNonNull(loads.get(name), name)));
@@ -92,19 +98,21 @@ final class QueriesBenchmark {
     }
   }
 
-  private void populate(int zones, int jobs, int rovers) {
+  private void populate(int zones, int jobs, int rovers, int bigStepMs) {
     String[] route =
         IntStream.rangeClosed(0, HOPS).mapToObj(hop -> zone(hop, 2)).toArray(String[]::new);
     each(rovers, rover -> Journeys.travel(client, "rover-" + rover, "", route));
-    each(SHUTTLES, shuttle -> create("z01", "shuttle-" + shuttle, 256));
-    each(BIG_JOBS, big -> create("z01", "big-" + big, Limits.STATE_BYTES));
+    each(SHUTTLES, shuttle -> create("z01", "shuttle-" + shuttle, 256, STEP_MS));
+    each(BIG_JOBS, big -> create("z01", "big-" + big, Limits.STATE_BYTES, bigStepMs));
     // Scattered, as real ids are, so that a page of jobs is spread over every zone's whole tree.
     each(
-        jobs, job -> create(zone(job, zones), "job-" + Integer.toHexString(job * 0x9E3779B1), 256));
+        jobs,
+        job ->
+            create(zone(job, zones), "job-" + Integer.toHexString(job * 0x9E3779B1), 256, STEP_MS));
   }
 
-  private void create(String zone, String job, int stateBytes) {
-    var state = SettlementJob.initialState(job, stateBytes, 60_000);
+  private void create(String zone, String job, int stateBytes, int stepMs) {
+    var state = SettlementJob.initialState(job, stateBytes, stepMs);
     var _ = await(client.create(zone, job, SettlementJob.KIND, Map.of(), state));
   }
 

@@ -27,8 +27,11 @@ final class Run {
   final String kind;
   final int shard;
   final long epoch;
-  final ByteString opening;
-  final ByteString salt;
+
+  /** Its opening record's hash, and then its salt. The Start's own may keep a big state alive. */
+  private final byte[] keys;
+
+  private final int saltAt;
 
   Phase phase = Phase.COMPUTING;
 
@@ -102,13 +105,23 @@ final class Run {
     this.job = start.getJob();
     this.kind = kind;
     this.epoch = start.getEpoch();
-    this.opening = start.getOpening();
-    this.salt = start.getSalt();
+    this.saltAt = start.getOpening().size();
+    this.keys = new byte[saltAt + start.getSalt().size()];
+    start.getOpening().copyTo(keys, 0);
+    start.getSalt().copyTo(keys, saltAt);
     this.state.set(start.getState());
     this.step = start.getStep();
     this.checkpointedStep = step;
     this.lastStep = start.getLastStep();
     this.onTrial = start.getTrial();
+  }
+
+  ByteString opening() {
+    return ByteString.copyFrom(keys, 0, saltAt);
+  }
+
+  ByteString salt() {
+    return ByteString.copyFrom(keys, saltAt, keys.length - saltAt);
   }
 
   void leaveWindow() {

@@ -123,10 +123,10 @@ public final class Task {
         Write.newBuilder()
             .setJob(run.job)
             .setEpoch(run.epoch)
-            .setOpening(run.opening)
+            .setOpening(run.opening())
             .setStep(number)
             .addAllEffects(step.effects())
-            .setStateHash(Hashes.state(run.salt, stateAfter(step)));
+            .setStateHash(Hashes.state(run.salt(), stateAfter(step)));
     previousDelayMs.ifPresent(write::setPreviousDelayMs);
     return switch (step) {
       case Step.Continue next -> write.setDelayMs(roundedUpMs(next.delay())).build();

@@ -3,6 +3,7 @@ package custody.client.worker;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import custody.api.Encodings;
 import custody.api.JobReport;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -79,7 +80,12 @@ final class WorkerLoop {
     String site = dialer.credentials().caller().site();
     var fromZone = new Post<>(site, core::onZoneConnected, this::onOrders, this::onZoneLost);
     zone =
-        new LeaderStream<>(dialer, site, WorkersGrpc.getAttachMethod(), config.timing(), fromZone);
+        new LeaderStream<>(
+            dialer,
+            site,
+            Encodings.sharing(WorkersGrpc.getAttachMethod()),
+            config.timing(),
+            fromZone);
     shards =
         IntStream.range(0, dialer.directory().shards().count())
             .mapToObj(shard -> streamTo(shard, config))

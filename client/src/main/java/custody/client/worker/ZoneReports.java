@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 final class ZoneReports {
   static final long INVENTORY_EVERY_MS = 500;
 
-  /** A message is closed once it reaches this size, so the largest holds one state more. */
+  /** A bigger report goes alone, so that those before it need not wait for it. */
   private static final int MESSAGE_BYTES = 256 << 10;
 
   private static final int INVENTORY_BYTES = Limits.MESSAGE_BYTES - (1 << 20);
@@ -87,10 +87,12 @@ final class ZoneReports {
     int next = 0;
     while (next < waiting.size()) {
       var message = WorkerReport.newBuilder();
-      for (int bytes = 0; next < waiting.size() && bytes < MESSAGE_BYTES; next++) {
+      int bytes = 0;
+      do {
         message.addJobs(waiting.get(next));
-        bytes += waiting.get(next).getSerializedSize();
-      }
+        bytes += waiting.get(next++).getSerializedSize();
+      } while (next < waiting.size()
+          && bytes + waiting.get(next).getSerializedSize() <= MESSAGE_BYTES);
       out.add(message.build());
     }
     waiting.clear();

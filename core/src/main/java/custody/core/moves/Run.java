@@ -3,6 +3,7 @@ package custody.core.moves;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.SealJobs;
@@ -144,7 +145,7 @@ public final class Run {
         stopped ->
             term.sidework()
                 .run(
-                    moves.size(),
+                    moves.size() + bytes / Sidework.BYTES_LIKE_A_JOB,
                     () -> commands(seals, stopped.takeCheckpoints()),
                     commands -> seal(commands, all, () -> workers.release(stopped))));
   }

@@ -181,7 +181,9 @@ final class WorkerLink {
         marksWanted = false;
       }
       int bytes = 0;
-      while (bytes < MESSAGE_BYTES && !orders.isEmpty()) {
+      // A big Start goes alone, since its state keeps its whole message in the worker's memory.
+      while (!orders.isEmpty()
+          && (bytes == 0 || bytes + orders.element().getSerializedSize() <= MESSAGE_BYTES)) {
         bytes += orders.element().getSerializedSize();
         message.addOrders(orders.remove());
       }

@@ -1,19 +1,13 @@
 package custody.transport.quic;
 
 import static io.grpc.Metadata.ASCII_STRING_MARSHALLER;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
-import custody.api.Encodings;
 import custody.api.carrier.Frame;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor.Marshaller;
-import io.grpc.MethodDescriptor.PrototypeMarshaller;
-import io.grpc.Status;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -39,20 +33,6 @@ final class Frames {
       throw new AssertionError("a message is longer than it says", e);
     }
     return bytes;
-  }
-
-  /** The marshaller itself would read it as a stream, and copy each state twice. */
-  @SuppressWarnings("unchecked") // A prototype's parser gives its own type.
-  static <M> M messageOf(Frame frame, Marshaller<M> marshaller) {
-    var prototype = (MessageLite) ((PrototypeMarshaller<M>) marshaller).getMessagePrototype();
-    try {
-      return (M) Encodings.parse(frame.getMessage(), requireNonNull(prototype).getParserForType());
-    } catch (InvalidProtocolBufferException e) {
-      throw Status.INTERNAL
-          .withDescription("Invalid protobuf byte sequence")
-          .withCause(e)
-          .asRuntimeException();
-    }
   }
 
   static Frame parse(byte[] bytes) throws IOException {

@@ -2,6 +2,7 @@ package custody.transport.quic;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.api.Encodings;
 import custody.api.carrier.Frame;
 import io.grpc.Attributes;
 import io.grpc.ClientCall;
@@ -135,8 +136,8 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
 
   private void onMessage(Frame frame) {
     if (!isOver) {
-      executor.execute(
-          () -> listener.onMessage(Frames.messageOf(frame, method.getResponseMarshaller())));
+      executor.execute(() ->
+          listener.onMessage(Encodings.parse(frame.getMessage(), method.getResponseMarshaller())));
     }
   }
 

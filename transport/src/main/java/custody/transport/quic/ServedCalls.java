@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Strings.nullToEmpty;
 import static java.util.Objects.requireNonNull;
 
+import custody.api.Encodings;
 import custody.api.carrier.Frame;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
@@ -176,7 +177,7 @@ final class ServedCalls {
 
     private void onMessage(Frame frame) {
       if (calls.get(number) == this) {
-        listener.onMessage(Frames.messageOf(frame, method.getRequestMarshaller()));
+        listener.onMessage(Encodings.parse(frame.getMessage(), method.getRequestMarshaller()));
       }
     }
 
