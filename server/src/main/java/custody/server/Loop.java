@@ -2,20 +2,31 @@ package custody.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import custody.core.Leader;
 import custody.transport.Network;
 import io.netty.channel.EventLoop;
+import java.lang.management.ManagementFactory;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one thread that runs a replica's TCP sockets, Raft and state. The state's work is done in
- * turns: whatever has arrived, and then a flush. Sockets and Raft are served between turns.
+ * Runs a replica's TCP sockets, Raft and state. The state's work is done in turns, one at a time:
+ * whatever has arrived, and then a flush. Usually one thread does it all, and serves sockets and
+ * Raft between turns, so that a lone move wakes no other. While the state is {@linkplain Busyness
+ * busy}, its turns have a second thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A turn reports its own failure.
 final class Loop implements Executor, AutoCloseable {
@@ -23,6 +34,9 @@ final class Loop implements Executor, AutoCloseable {
 
   /** A turn's output is sent after this long, even if more input is waiting. */
   private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
+
+  /** Raft waits for a turn that takes this long, so that a replica which hangs falls silent. */
+  private static final int HUNG_MS = 100;
 
   /** What the loop does after a turn's tasks. */
   interface Chores {
@@ -35,17 +49,36 @@ final class Loop implements Executor, AutoCloseable {
   }
 
   private final EventLoop thread = Network.newLoop("loop");
+  private final Executor second =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("turns").factory());
+  private final Busyness busyness;
+  private final Lock inTurn = new ReentrantLock(/* fair= */ true);
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnIsDue = new AtomicBoolean();
   private final Consumer<Throwable> onFailure;
   private @Nullable Chores chores;
   private boolean isTickDue;
   private boolean isAlarmSet;
+  private volatile boolean isOnSecond;
+  private volatile boolean mayUseSecond = true;
+  private volatile long turnBeganNanos;
+  private boolean isWatched;
   private volatile boolean closed;
 
   /** A task that throws has broken an invariant, so the loop runs nothing after it. */
   Loop(Consumer<Throwable> onFailure) {
+    this(onFailure, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+  }
+
+  Loop(Consumer<Throwable> onFailure, LongSupplier threadCpuNanos) {
     this.onFailure = onFailure;
+    this.busyness = new Busyness(threadCpuNanos);
   }
 
   /** For sockets and Raft. What touches the state goes through {@link #execute}. */
@@ -69,9 +102,17 @@ final class Loop implements Executor, AutoCloseable {
     if (!closed) {
       tasks.add(task);
       if (turnIsDue.compareAndSet(false, true)) {
-        thread.execute(this::turn);
+        (isOnSecond ? second : thread).execute(this::turn);
       }
     }
+  }
+
+  /** Once this returns, no turn runs beside Raft's tasks, so one of those may close the state. */
+  void keepToOneThread() {
+    mayUseSecond = false;
+    var done = new CountDownLatch(1);
+    second.execute(done::countDown);
+    var _ = Uninterruptibles.awaitUninterruptibly(done, 5, SECONDS);
   }
 
   @Override
@@ -82,8 +123,15 @@ final class Loop implements Executor, AutoCloseable {
   }
 
   private void turn() {
+    if (!mayUseSecond && !thread.inEventLoop()) {
+      thread.execute(this::turn);
+      return;
+    }
+    inTurn.lock();
     try {
       long began = System.nanoTime();
+      turnBeganNanos = began;
+      busyness.beforeTurn(began);
       Runnable task;
       while (!closed && System.nanoTime() - began < TURN_NANOS && (task = tasks.poll()) != null) {
         task.run();
@@ -91,14 +139,41 @@ final class Loop implements Executor, AutoCloseable {
       if (!closed && chores != null) {
         doChores(chores);
       }
+      busyness.afterTurn(System.nanoTime());
+      chooseThread();
     } catch (RuntimeException | Error e) {
       closed = true;
       onFailure.accept(e);
+    } finally {
+      inTurn.unlock();
     }
     turnIsDue.set(false);
     if (!closed && !tasks.isEmpty() && turnIsDue.compareAndSet(false, true)) {
-      // Unlike a plain task, a timer waits until the sockets have been polled.
-      thread.schedule(this::turn, 0, NANOSECONDS);
+      if (isOnSecond) {
+        second.execute(this::turn);
+      } else {
+        // Unlike a plain task, a timer waits until the sockets have been polled.
+        thread.schedule(this::turn, 0, NANOSECONDS);
+      }
+    }
+  }
+
+  private void chooseThread() {
+    isOnSecond = mayUseSecond && busyness.isBusy();
+    if (isOnSecond && thread.inEventLoop() && !isWatched) {
+      watchSecond();
+    }
+  }
+
+  @SuppressWarnings("LockNotBeforeTry") // It only waits for the turn to end.
+  private void watchSecond() {
+    if (System.nanoTime() - turnBeganNanos > MILLISECONDS.toNanos(HUNG_MS)) {
+      inTurn.lock();
+      inTurn.unlock();
+    }
+    isWatched = isOnSecond;
+    if (isWatched) {
+      thread.schedule(this::watchSecond, HUNG_MS, MILLISECONDS);
     }
   }
 

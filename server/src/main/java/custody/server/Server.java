@@ -154,6 +154,7 @@ public final class Server implements AutoCloseable {
     } finally {
       // First to close, since it needs the listener to hand over.
       undo.push(seat.replica()::close);
+      undo.push(loop::keepToOneThread);
     }
     seat.replica().start();
     List<Site> shards =

@@ -90,7 +90,10 @@ final class SiteStreams implements AutoCloseable {
         dialer
             .scheduler()
             .scheduleWithFixedDelay(
-                this::tellFollowers, TELL_FOLLOWERS_SECONDS, TELL_FOLLOWERS_SECONDS, SECONDS);
+                () -> loop.execute(this::tellFollowers),
+                TELL_FOLLOWERS_SECONDS,
+                TELL_FOLLOWERS_SECONDS,
+                SECONDS);
     owner = new Owner(leader, loop, telling);
     peers.forEach((zone, stream) -> {
       stream.callOnlyHinted(false);

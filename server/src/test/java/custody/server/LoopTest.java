@@ -1,0 +1,106 @@
+package custody.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LoopTest {
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  /** It seems always to compute, so that only the share of time in turns counts. */
+  private final Loop loop = new Loop(failure::complete, System::nanoTime);
+
+  @AfterEach
+  void close() {
+    loop.close();
+    assertThat(failure).isNotDone();
+  }
+
+  private boolean worksBesideRaft() {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              Uninterruptibles.sleepUninterruptibly(10, MILLISECONDS);
+              return !loop.thread().inEventLoop();
+            },
+            loop)
+        .join();
+  }
+
+  private static void until(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertThat(Thread.interrupted()).isFalse();
+    }
+  }
+
+  @Test
+  void aBusyStateGetsASecondThreadAndAQuietOneGivesItBack() {
+    assertThat(worksBesideRaft()).isFalse();
+    until(this::worksBesideRaft);
+    until(() -> {
+      Uninterruptibles.sleepUninterruptibly(200, MILLISECONDS);
+      return !worksBesideRaft();
+    });
+  }
+
+  @Test
+  void tasksKeepTheirOrderAsTheThreadChanges() {
+    int[] next = {0};
+    for (int i = 0; i < 400; i++) {
+      int number = i;
+      loop.execute(() -> {
+        assertThat(next[0]++).isEqualTo(number);
+        Uninterruptibles.sleepUninterruptibly(1, MILLISECONDS);
+      });
+    }
+    loop.keepToOneThread();
+
+    assertThat(worksBesideRaft()).isFalse();
+    assertThat(next).containsExactly(400);
+  }
+
+  @Test
+  void aTurnThatHangsOnTheSecondThreadStopsRaftToo() {
+    var release = new CountDownLatch(1);
+    until(() -> {
+      var hangs = new CompletableFuture<Boolean>();
+      until(this::worksBesideRaft);
+      loop.execute(() -> {
+        hangs.complete(!loop.thread().inEventLoop());
+        if (hangs.join()) {
+          Uninterruptibles.awaitUninterruptibly(release);
+        }
+      });
+      return hangs.join();
+    });
+
+    until(() -> !loop.thread().submit(() -> {}).awaitUninterruptibly(1, SECONDS));
+    release.countDown();
+    loop.thread().submit(() -> {}).syncUninterruptibly();
+  }
+
+  @Test
+  void turnsThatWaitMoreThanTheyComputeStayOnRaftsThread() {
+    long[] cpuNanos = {0};
+    var busyness = new Busyness(() -> cpuNanos[0]);
+    long period = Busyness.PERIOD_NANOS;
+
+    busyness.beforeTurn(0);
+    cpuNanos[0] += period * 2 / 3;
+    busyness.afterTurn(period);
+    assertThat(busyness.isBusy()).isTrue();
+
+    busyness.beforeTurn(period);
+    cpuNanos[0] += period / 3;
+    busyness.afterTurn(2 * period);
+    assertThat(busyness.isBusy()).isFalse();
+  }
+}
