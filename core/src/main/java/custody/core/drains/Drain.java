@@ -228,21 +228,30 @@ final class Drain implements Move.Listener {
       slotMs += gapMs;
       return true;
     }
-    List<Route> allowed = routes().filter(to -> objection(job, to.zone()) == null).toList();
-    if (allowed.isEmpty()) {
+    if (isOnlyFull(job)) {
+      return false;
+    }
+    if (routes().allMatch(to -> objection(job, to.zone()) != null)) {
       blocked.put(
           job.id(),
           Previews.summarize(routes().map(to -> requireNonNull(objection(job, to.zone())))));
       return true;
     }
-    boolean isOnlyFull =
-        allowed.stream()
-            .anyMatch(to -> !isSilent(to) && zones.whyNotYet(job.head(), to.zone()) == null);
-    if (isOnlyFull || routes().allMatch(Drain::isSilent)) {
+    if (routes().allMatch(Drain::isSilent)) {
       return false;
     }
     later.add(job);
     return true;
+  }
+
+  /** Whether it waits only for room, as the first job of most turns does. */
+  private boolean isOnlyFull(Job job) {
+    for (Loading to : spread.all()) {
+      if (!isSilent(to.route()) && mayGo(job, to)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean mayGo(Job job, Loading to) {

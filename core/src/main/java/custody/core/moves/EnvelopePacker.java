@@ -36,8 +36,14 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     var envelopes = Envelopes.newBuilder().setRoster(term.state().roster().note());
     var shipment = new Shipment(moves, new ArrayList<>(moves.size()));
     long[] leaves = new long[moves.size()];
+    boolean isRefused = false;
     for (int i = 0; i < leaves.length; i++) {
-      leaves[i] = ship(moves.get(i), shipment, envelopes);
+      Transfer transfer = transfer(moves.get(i));
+      if (i == 0 || !areAlike(transfer, shipment.seals().getLast())) {
+        isRefused = term.state().routing().isRefusedBy(zone, transfer.seal());
+      }
+      leaves[i] = transfer.leaf();
+      envelopes.addParcels(ship(moves.get(i), shipment, isRefused));
     }
     Archive archive = term.state().archive();
     envelopes
@@ -50,13 +56,16 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
         _ -> moves.stream().noneMatch(Move::awaitsVerdict));
   }
 
-  /** Returns the leaf of its Seal. */
-  private long ship(Move move, Shipment shipment, Envelopes.Builder envelopes) {
+  /** Rules see only a job's kind and labels. */
+  private static boolean areAlike(Transfer one, Transfer other) {
+    return one.kind().equals(other.kind()) && one.labels().equals(other.labels());
+  }
+
+  private Parcel ship(Move move, Shipment shipment, boolean isRefused) {
     move.shipment = shipment;
     shipment.seals().add(transfer(move));
-    envelopes.addParcels(parcel(move));
     move.run().onSent();
-    return transfer(move).leaf();
+    return parcel(move, isRefused);
   }
 
   private List<Move> take(SequencedCollection<Move> line, Certificate certificate, Places earlier) {
@@ -99,11 +108,11 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     }
   }
 
-  private Parcel parcel(Move move) {
+  private Parcel parcel(Move move, boolean isRefused) {
     Transfer transfer = transfer(move);
     ByteString state = move.state;
     move.state = null;
-    if (move.reclaiming || term.state().routing().isRefusedBy(zone, transfer.seal())) {
+    if (move.reclaiming || isRefused) {
       return Parcel.getDefaultInstance();
     }
     return transfer.parcel(state != null ? state : term.state().jobs().state(transfer));
