@@ -1,5 +1,8 @@
 package custody.core;
 
+import custody.core.log.ReceiveJobs;
+import custody.core.zone.Consignment;
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Bundle;
@@ -28,7 +31,7 @@ public final class Committed {
   private @Nullable ByteString hash;
   private final IdentityHashMap<Bundle, OpenBundle> opened = new IdentityHashMap<>();
 
-  private final IdentityHashMap<Envelopes, BitSet> matching = new IdentityHashMap<>();
+  private final IdentityHashMap<ReceiveJobs, Consignment> consignments = new IdentityHashMap<>();
   private final List<OpenBundle> toCertify = new ArrayList<>();
 
   public Committed(Entry entry) {
@@ -37,6 +40,9 @@ public final class Committed {
     for (Command command : entry.getCommandsList()) {
       if (command.hasReceive()) {
         open(command.getReceive().getEnvelopes());
+        if (opened(command.getReceive().getEnvelopes().getSeals()) != null) {
+          consignments.put(command.getReceive(), consignment(command.getReceive()));
+        }
       } else if (command.hasUndecidedReceive()) {
         open(command.getUndecidedReceive());
       } else if (command.hasSettle()) {
@@ -111,9 +117,15 @@ public final class Committed {
     return opened.get(bundle);
   }
 
-  /** The offsets of the parcels, in these envelopes of the entry, that hold the sealed state. */
-  public BitSet matching(Envelopes envelopes) {
-    return Objects.requireNonNull(matching.get(envelopes));
+  /** For a run whose Seals this entry has opened, though format 1 logged no decisions on them. */
+  public Consignment consignment(ReceiveJobs run) {
+    Consignment ready = consignments.get(run);
+    OpenBundle seals = Objects.requireNonNull(opened(run.getEnvelopes().getSeals()));
+    return ready != null ? ready : new Consignment(run, seals, timeMs());
+  }
+
+  public Collection<Consignment> consignments() {
+    return consignments.values();
   }
 
   /** The bundles whose certificates applying the entry will check. */
@@ -124,13 +136,6 @@ public final class Committed {
   private void open(Envelopes envelopes) {
     openToCertify(envelopes.getSeals());
     envelopes.getUnconfirmedList().forEach(this::open);
-    OpenBundle seals = opened(envelopes.getSeals());
-    var offsets = new BitSet();
-    int count = seals == null ? 0 : Math.min(seals.records().size(), envelopes.getParcelsCount());
-    for (int i = 0; seals != null && i < count; i++) {
-      offsets.set(i, Parcels.matches(envelopes.getParcels(i), seals.records().get(i).record()));
-    }
-    matching.put(envelopes, offsets);
   }
 
   private void openToCertify(Bundle bundle) {

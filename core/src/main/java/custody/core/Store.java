@@ -1,5 +1,7 @@
 package custody.core;
 
+import java.util.function.IntFunction;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -23,6 +25,15 @@ public interface Store {
   }
 
   <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);
+
+  /**
+   * Reads rows now, on any thread, so that applying an entry need not wait for the disk. Given a
+   * key's place in the list, the result returns what {@link #get} would at that later time.
+   */
+  default <V extends MessageLite> IntFunction<@Nullable V> getAhead(
+      List<ByteString> keys, Parser<V> parser) {
+    return number -> get(keys.get(number), parser);
+  }
 
   void put(ByteString key, byte[] encoded);
 

@@ -1,5 +1,8 @@
 package custody.replication;
 
+import com.google.protobuf.Parser;
+import java.util.function.IntFunction;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  * them durable. Keys that begin with a zero byte are reserved.
  */
 public interface Database extends RowReader {
+  /**
+   * Reads rows now, on any thread. The result is for the loop. Given a key's place in the list, it
+   * returns what {@link #get} then would, and seldom reads the disk.
+   */
+  <V extends MessageLite> IntFunction<@Nullable V> getAhead(List<ByteString> keys, Parser<V> parser);
+
   /** Only while applying an entry. */
   void put(ByteString key, byte[] encoded);
 

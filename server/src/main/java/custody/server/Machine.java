@@ -8,12 +8,15 @@ import custody.core.Store;
 import custody.core.Trust;
 import java.util.concurrent.Executor;
 
-/** What a site replicates: a zone or the sink. Every method is called on the loop. */
+/** What a site replicates: a zone or the sink. Methods are called on the loop, unless they say. */
 public interface Machine {
   /** Drops everything in memory, and reads the state anew. */
   void load(Store store);
 
   Trust trust();
+
+  /** May read from the disk what the entry will need. Called on any thread, before it is applied. */
+  default void readAhead(Committed entry) {}
 
   /** Applies an entry while another replica leads. */
   void follow(Committed entry);

@@ -1,5 +1,7 @@
 package custody.server;
 
+import java.util.function.IntFunction;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -15,6 +17,12 @@ record Rows(Database database) implements Store {
   @Override
   public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
     return database.get(key, parser);
+  }
+
+  @Override
+  public <V extends MessageLite> IntFunction<@Nullable V> getAhead(
+      List<ByteString> keys, Parser<V> parser) {
+    return database.getAhead(keys, parser);
   }
 
   @Override

@@ -141,6 +141,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
     if (known != null) {
       committed.toCertify().forEach(known::checkAhead);
     }
+    machine.readAhead(committed);
     return committed;
   }
 

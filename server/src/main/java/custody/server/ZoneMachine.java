@@ -34,7 +34,7 @@ final class ZoneMachine implements Machine {
   private final Siblings siblings;
 
   private @Nullable SiteStreams streams;
-  private @Nullable ZoneState state;
+  private volatile @Nullable ZoneState state;
   private @Nullable RollCall rollCall;
   private @Nullable ZoneWiring wiring;
 
@@ -70,6 +70,14 @@ final class ZoneMachine implements Machine {
   @Override
   public Trust trust() {
     return requireNonNull(state).trust();
+  }
+
+  @Override
+  public void readAhead(Committed entry) {
+    ZoneState loaded = state;
+    if (loaded != null) {
+      loaded.readAhead(entry);
+    }
   }
 
   @Override

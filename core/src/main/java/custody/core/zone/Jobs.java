@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import java.util.function.IntFunction;
 import com.google.protobuf.ByteString;
 import custody.core.Key;
 import custody.core.Lru;
@@ -77,11 +78,29 @@ public final class Jobs {
   /** The job, which is a stranger if the zone has never heard of it. */
   public Job find(String id) {
     Job job = active.get(id);
-    return job != null ? job : findPast(id);
+    return job != null ? job : past(id, store.get(Key.of(Keys.PAST_JOBS, id), JobRow.parser()));
   }
 
-  private Job findPast(String id) {
-    JobRow row = store.get(Key.of(Keys.PAST_JOBS, id), JobRow.parser());
+  /** The rows that some jobs have if they are not active. Only the reader may use them. */
+  record Past(Jobs reader, IntFunction<@Nullable JobRow> rows) {}
+
+  /** On any thread. */
+  Past readAhead(List<String> ids) {
+    var keys = new ArrayList<ByteString>(ids.size());
+    ids.forEach(id -> keys.add(Key.of(Keys.PAST_JOBS, id)));
+    return new Past(this, store.getAhead(keys, JobRow.parser()));
+  }
+
+  /** As {@link #find(String)}, given the job's number among those that were read ahead. */
+  Job find(String id, @Nullable Past past, int number) {
+    if (past == null || !equals(past.reader())) {
+      return find(id);
+    }
+    Job job = active.get(id);
+    return job != null ? job : past(id, past.rows().apply(number));
+  }
+
+  private static Job past(String id, @Nullable JobRow row) {
     return row == null ? new Job(id) : JobRows.decode(id, row);
   }
 

@@ -43,32 +43,35 @@ final class Receiver {
     }
   }
 
-  /** Returns the leaves of the verdicts. The set has the offsets of the parcels that match. */
-  long[] receive(OpenBundle seals, ReceiveJobs run, BitSet matching) {
-    int count = seals.records().size();
-    if (run.getEnvelopes().getParcelsCount() != count) {
+  /** Returns the leaves of the verdicts. */
+  long[] receive(OpenBundle seals, Consignment consignment) {
+    ReceiveJobs run = consignment.run;
+    if (run.getEnvelopes().getParcelsCount() != seals.records().size()) {
       throw Refused.invalid("each seal needs one parcel");
     }
     zone.checkDecidedBy(
         run.getPolicyVersion(), !zone.isClosed() || !run.getRefusalsList().contains(""));
     Archive.Copy copy = zone.archive().new Copy(seals);
-    var verdicts = new long[count];
+    var verdicts = new long[consignment.arrivals.size()];
     int judged = 0;
-    for (int offset = 0; offset < count; offset++) {
-      var seal = new Foreign(seals.records().get(offset), copy, offset);
-      CustodyRecord record = seal.record().record();
-      if (record.getType() == RecordType.SEAL
-          && record.getPeer().equals(zone.name())
-          && Inputs.isName(record.getJob())
-          && isCountable(record.getPosition())
-          && isCountable(record.getEpoch())) {
-        Job job = zone.jobs().find(record.getJob());
-        // A higher epoch is the usual case, which needs no read from the disk.
-        long leaf = record.getEpoch() > job.judgedEpoch ? -1 : verdictOn(job, seal.record());
-        verdicts[judged++] = leaf >= 0 ? leaf : judge(job, seal, run, matching.get(offset));
-      }
+    for (int i = 0; i < verdicts.length; i++) {
+      verdicts[judged] = verdict(consignment, i, copy);
+      judged += verdicts[judged] < 0 ? 0 : 1;
     }
     return Arrays.copyOf(verdicts, judged);
+  }
+
+  /** Its leaf, or -1 if the Seal is meant for another zone. */
+  private long verdict(Consignment consignment, int number, Archive.Copy copy) {
+    Arrival arrival = consignment.arrivals.get(number);
+    Job sealed = arrival.sealed();
+    if (!sealed.peer.equals(zone.name())) {
+      return -1;
+    }
+    Job job = zone.jobs().find(sealed.id, consignment.past, number);
+    // A higher epoch is the usual case, which needs no read from the disk.
+    long leaf = sealed.epoch > job.judgedEpoch ? -1 : verdictOn(job, arrival.seal());
+    return leaf >= 0 ? leaf : judge(job, arrival, copy, consignment.run);
   }
 
   /** The leaf of the stored verdict, or -1 if there is none. */
@@ -81,9 +84,10 @@ final class Receiver {
     return stored == null ? -1 : stored.getRecords(0).getIndex();
   }
 
-  private long judge(Job job, Foreign seal, ReceiveJobs run, boolean matches) {
-    CustodyRecord sealed = seal.record().record();
-    job.judgedEpoch = Math.max(job.judgedEpoch, sealed.getEpoch());
+  private long judge(Job job, Arrival arrival, Archive.Copy copy, ReceiveJobs run) {
+    var seal = new Foreign(arrival.seal(), copy, arrival.offset());
+    Job sealed = arrival.sealed();
+    job.judgedEpoch = Math.max(job.judgedEpoch, sealed.epoch);
     if (!follows(job, sealed)) {
       // The sink is not told, since that would displace the branch that this zone has.
       long leaf = abort(seal, run, run.getIfOtherBranch()).place().getIndex();
@@ -91,13 +95,14 @@ final class Receiver {
       return leaf;
     }
     if (!carriedByHash.isEmpty()) {
-      expectCarried(job, sealed);
+      expectCarried(job, arrival.seal().record());
     }
-    Confirmations.expect(job, seal.record(), seal.copy().place(seal.offset()));
+    Confirmations.expect(
+        job, new Unconfirmed(sealed.position, arrival.seal().hash(), copy.number(), seal.offset()));
+    if (arrival.admit() != null) {
+      return admit(job, seal, sealed, arrival.admit(), run.getWorkers(seal.offset()));
+    }
     String refusal = run.getRefusals(seal.offset());
-    if (refusal.isEmpty() && matches) {
-      return admit(job, seal, run);
-    }
     Inscribed abort = abort(seal, run, refusal.isEmpty() ? run.getIfWrongState() : refusal);
     Confirmations.expect(job, abort.head().getPosition(), abort.head().getHash(), abort.place());
     scribe.save(job);
@@ -114,54 +119,52 @@ final class Receiver {
                 .setPeer(head.getZone())
                 .setReason(reason)
                 .setPolicyVersion(run.getPolicyVersion()));
-    file(seal, hop(seal, abort.place().getIndex()));
+    file(seal, hop(seal, head.getEpoch(), abort.place().getIndex()));
     return abort;
   }
 
-  private long admit(Job job, Foreign seal, ReceiveJobs run) {
+  private long admit(Job job, Foreign seal, Job sealed, Arrival.Admit admit, String worker) {
     long leaf = zone.archive().tree().size();
     scribe.leaveDispute(job, leaf);
-    Parcel parcel = run.getEnvelopes().getParcels(seal.offset());
-    takeOver(job, seal.record(), parcel, leaf);
-    ByteString admit = zone.hopRecords().admit(job, scribe.timeMs(), run.getPolicyVersion());
-    var _ = scribe.writeHop(job, admit, scribe.timeMs(), admitted++ == 0);
+    takeOver(job, sealed, leaf);
+    if (admitted++ == 0) {
+      scribe.beginHops(job, admit.record(), scribe.timeMs());
+    }
+    var _ = scribe.writeHop(job, admit.record(), admit.hash());
     job.type = RecordType.ADMIT;
     job.epoch++;
     job.peer = job.zone;
     job.zone = zone.name();
-    Hop hop = hop(seal, leaf);
+    Hop hop = hop(seal, sealed.epoch, leaf);
     if (!zone.history().add(job, hop)) {
       file(seal, hop);
     }
-    zone.states().put(job, parcel.getState());
-    scribe.hold(job, run.getWorkers(seal.offset()));
+    zone.states().put(job, admit.state());
+    scribe.hold(job, worker);
     return leaf;
   }
 
   /** Gives the job the head and the stay that a Seal makes, with text that other jobs share. */
-  private void takeOver(Job job, HashedRecord hashed, Parcel parcel, long arrival) {
-    CustodyRecord seal = hashed.record();
+  private void takeOver(Job job, Job sealed, long arrival) {
     job.leaveTransfers();
     job.type = RecordType.SEAL;
-    job.position = seal.getPosition();
-    job.epoch = seal.getEpoch();
-    job.zone = zone.jobs().shared(seal.getZone());
+    job.position = sealed.position;
+    job.epoch = sealed.epoch;
+    job.zone = zone.jobs().shared(sealed.zone);
     job.peer = zone.name();
-    job.kind = zone.jobs().shared(seal.getKind());
-    job.labels = zone.jobs().shared(seal.getLabels());
-    hashed.hash().copyTo(job.hashes, Job.HASH);
+    job.kind = zone.jobs().shared(sealed.kind);
+    job.labels = zone.jobs().shared(sealed.labels);
+    System.arraycopy(sealed.hashes, 0, job.hashes, 0, job.hashes.length);
     job.hasStay = true;
     job.arrival = arrival;
-    job.step = seal.getStep();
-    seal.getStateHash().copyTo(job.hashes, Job.STATE_HASH);
-    job.setSalt(parcel.getSalt());
-    job.dueMs = parcel.getDueMs();
-    job.stoppedEpoch = parcel.getStoppedEpoch();
+    job.step = sealed.step;
+    job.saltBytes = sealed.saltBytes;
+    job.dueMs = sealed.dueMs;
+    job.stoppedEpoch = sealed.stoppedEpoch;
   }
 
-  private static Hop hop(Foreign seal, long verdict) {
-    long rank = Hop.rank(seal.record().record().getEpoch(), false);
-    return new Hop(rank, verdict, seal.copy().number(), seal.offset());
+  private static Hop hop(Foreign seal, long epoch, long verdict) {
+    return new Hop(Hop.rank(epoch, false), verdict, seal.copy().number(), seal.offset());
   }
 
   private void file(Foreign seal, Hop hop) {
@@ -169,11 +172,11 @@ final class Receiver {
   }
 
   /** Whether the seal can come after all that this zone knows of the job. */
-  private static boolean follows(Job job, CustodyRecord seal) {
-    return seal.getEpoch() >= job.endedEpoch
+  private static boolean follows(Job job, Job sealed) {
+    return sealed.epoch >= job.endedEpoch
         && switch (job.standing) {
           case STRANGER, DISPUTED -> true;
-          case SEALED, DEPARTED -> seal.getEpoch() > job.epoch && seal.getPosition() > job.position;
+          case SEALED, DEPARTED -> sealed.epoch > job.epoch && sealed.position > job.position;
           case HELD, RETIRED, STRANDED, UNRECOGNIZED -> false;
         };
   }
@@ -205,10 +208,5 @@ final class Receiver {
       records.add(new Foreign(record, copy, records.size()));
     }
     return records;
-  }
-
-  /** A lying peer must not be able to make this zone's own next record overflow. */
-  private static boolean isCountable(long number) {
-    return number > 0 && number < Long.MAX_VALUE / 4;
   }
 }

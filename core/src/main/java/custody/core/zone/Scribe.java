@@ -46,15 +46,16 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
   }
 
   /**
-   * Appends a record of {@link HopRecords}, and gives the job its hash and position. A run's
-   * records differ only in what each job's head gave them, so only its first is checked.
+   * Call it with a run's first record of {@link HopRecords}, before that is appended. The others
+   * differ only in what each job's head gave them, so they are not checked.
    */
-  Unconfirmed writeHop(Job job, ByteString record, long recordMs, boolean isFirst) {
-    if (isFirst) {
-      check(job.head(), HashedRecord.parse(record));
-      zone.onDated(recordMs);
-    }
-    ByteString hash = Hashes.leaf(record);
+  void beginHops(Job job, ByteString first, long recordMs) {
+    check(job.head(), HashedRecord.parse(first));
+    zone.onDated(recordMs);
+  }
+
+  /** Appends such a record, and gives the job its hash and position. */
+  Unconfirmed writeHop(Job job, ByteString record, ByteString hash) {
     hash.copyTo(job.hashes, Job.HASH);
     var written = new Unconfirmed(++job.position, hash, 0, zone.archive().append(record, hash));
     Confirmations.expect(job, written);

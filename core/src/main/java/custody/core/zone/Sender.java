@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.lineage.Hashes;
 import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.Advert;
@@ -34,27 +35,30 @@ record Sender(ZoneState zone, Scribe scribe) {
     }
     long first = zone.archive().tree().size();
     for (int i = 0; i < run.getJobsCount(); i++) {
-      Job job = zone.jobs().findActive(run.getJobs(i));
-      long epoch = run.getEpochs(i);
-      if (job != null && job.holds(epoch) && job.hasRoom() && job.transfer(epoch) == null) {
-        String requestId = run.getRequestIdsCount() > 0 ? run.getRequestIds(i) : run.getRequestId();
-        seal(run, job, run.getCheckpoints(i), requestId, zone.archive().tree().size() == first);
-      }
+      seal(run, i, first);
     }
     return LongStream.range(first, zone.archive().tree().size()).toArray();
   }
 
-  private void seal(
-      SealJobs run, Job job, Checkpoint checkpoint, String requestId, boolean isFirst) {
+  private void seal(SealJobs run, int number, long firstLeaf) {
+    Job job = zone.jobs().findActive(run.getJobs(number));
+    long epoch = run.getEpochs(number);
+    if (job == null || !job.holds(epoch) || !job.hasRoom() || job.transfer(epoch) != null) {
+      return;
+    }
+    Checkpoint checkpoint = run.getCheckpoints(number);
     if (checkpoint.getStep() > job.step) {
       zone.states().replace(job, checkpoint);
     }
     if (checkpoint.getStopped()) {
       job.stoppedEpoch = job.epoch;
     }
-    Unconfirmed seal =
-        scribe.writeHop(
-            job, zone.hopRecords().seal(job, run, requestId), run.getStoppedMs(), isFirst);
+    String requestId = run.getRequestIdsCount() > 0 ? run.getRequestIds(number) : run.getRequestId();
+    ByteString record = zone.hopRecords().seal(job, run, requestId);
+    if (zone.archive().tree().size() == firstLeaf) {
+      scribe.beginHops(job, record, run.getStoppedMs());
+    }
+    Unconfirmed seal = scribe.writeHop(job, record, Hashes.leaf(record));
     job.type = RecordType.SEAL;
     job.peer = run.getTo();
     job.standing = Standing.SEALED;
@@ -76,27 +80,31 @@ record Sender(ZoneState zone, Scribe scribe) {
   /** A verdict with no unsettled transfer is a repeat, and changes nothing. */
   void settle(OpenBundle verdicts, Map<Integer, String> workers) {
     Archive.Copy copy = zone.archive().new Copy(verdicts);
-    int admitted = 0;
-    int aborted = 0;
+    var settled = new int[RecordType.values().length];
     for (int offset = 0; offset < verdicts.records().size(); offset++) {
-      HashedRecord verdict = verdicts.records().get(offset);
-      Job job = zone.jobs().findActive(verdict.record().getJob());
-      Transfer transfer = job == null ? null : Transfers.decidedBy(job.transfers, verdict);
-      if (job == null || transfer == null) {
-        continue;
-      }
-      if (verdict.record().getType() == RecordType.ADMIT) {
-        long rank = Hop.rank(transfer.epoch(), true);
-        if (!zone.history().add(job, new Hop(rank, transfer.leaf(), copy.number(), offset))) {
-          file(job, transfer, RecordType.ADMIT, copy.place(offset));
-        }
-        depart(job, transfer);
-        admitted++;
-      } else if (takeAbort(job, transfer, verdicts, copy, offset, workers)) {
-        aborted++;
-      }
+      settled[settle(verdicts, copy, offset, workers).getNumber()]++;
     }
-    zone.peers().countSettled(verdicts.bundle().getCertificate().getZone(), admitted, aborted);
+    String peer = verdicts.bundle().getCertificate().getZone();
+    zone.peers().countSettled(peer, settled[RecordType.ADMIT_VALUE], settled[RecordType.ABORT_VALUE]);
+  }
+
+  /** Returns the verdict's type, if it has settled a transfer. */
+  private RecordType settle(
+      OpenBundle verdicts, Archive.Copy copy, int offset, Map<Integer, String> workers) {
+    HashedRecord verdict = verdicts.records().get(offset);
+    Job job = zone.jobs().findActive(verdict.record().getJob());
+    Transfer transfer = job == null ? null : Transfers.decidedBy(job.transfers, verdict);
+    if (job != null && transfer != null && verdict.record().getType() == RecordType.ADMIT) {
+      long rank = Hop.rank(transfer.epoch(), true);
+      if (!zone.history().add(job, new Hop(rank, transfer.leaf(), copy.number(), offset))) {
+        file(job, transfer, RecordType.ADMIT, copy.place(offset));
+      }
+      depart(job, transfer);
+      return RecordType.ADMIT;
+    }
+    return job != null && transfer != null && takeAbort(job, transfer, verdicts, copy, offset, workers)
+        ? RecordType.ABORT
+        : RecordType.RECORD_TYPE_UNSPECIFIED;
   }
 
   /** Returns whether that settles the transfer. */

@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import com.google.common.collect.Lists;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Certificate;
@@ -102,6 +103,13 @@ public final class ZoneState {
     return results;
   }
 
+  /** Reads from the disk what applying the entry will need. Any one thread may call it first. */
+  public void readAhead(Committed entry) {
+    for (Consignment consignment : entry.consignments()) {
+      consignment.past = jobs.readAhead(Lists.transform(consignment.arrivals, it -> it.sealed().id));
+    }
+  }
+
   public Pieces pieces() {
     return pieces;
   }
@@ -148,8 +156,7 @@ public final class ZoneState {
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
                 .toList();
         var receiver = new Receiver(this, scribe, carried);
-        return new Applied(
-            null, receiver.receive(seals, command.getReceive(), entry.matching(envelopes)));
+        return new Applied(null, receiver.receive(seals, entry.consignment(command.getReceive())));
       }
       case PIECE -> {
         Command whole = pieces.add(command.getPiece());
@@ -240,13 +247,16 @@ public final class ZoneState {
 
   private void confirm(TakenLeaves taken) {
     for (int i = 0; i < taken.getLeavesCount(); i++) {
-      Job job = jobs.atLeaf(taken.getLeaves(i));
-      if (job != null) {
-        Confirmations.takeIn(
-            job, taken.getLeaves(i), taken.getEndedEpochs(i), taken.getLastSteps(i));
-        drains.countEnded(job);
-        jobs.save(job);
-      }
+      confirm(taken.getLeaves(i), taken.getEndedEpochs(i), taken.getLastSteps(i));
+    }
+  }
+
+  private void confirm(long leaf, long endedEpoch, long lastStep) {
+    Job job = jobs.atLeaf(leaf);
+    if (job != null) {
+      Confirmations.takeIn(job, leaf, endedEpoch, lastStep);
+      drains.countEnded(job);
+      jobs.save(job);
     }
   }
 

@@ -120,6 +120,24 @@ final class Rocks implements AutoCloseable {
     return this.<byte @Nullable []>call(() -> db.get(key));
   }
 
+  /** Null if it is closed. One by one, since RocksDB's multiGet takes a failed read for no row. */
+  @Nullable List<byte @Nullable []> getAll(List<byte[]> keys) {
+    open.readLock().lock();
+    try {
+      return closed
+          ? null
+          : call(() -> {
+            var values = new ArrayList<byte @Nullable []>(keys.size());
+            for (byte[] key : keys) {
+              values.add(db.get(key));
+            }
+            return values;
+          });
+    } finally {
+      open.readLock().unlock();
+    }
+  }
+
   /** Visits the rows from one key up to, but not including, another, until told to stop. */
   void scan(byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
     run(() -> scan(null, from, limit, visitor));

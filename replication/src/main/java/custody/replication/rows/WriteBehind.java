@@ -3,6 +3,8 @@ package custody.replication.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
@@ -54,6 +56,8 @@ public final class WriteBehind implements Database {
   private final List<Runnable> heldBack = new ArrayList<>();
   private boolean applying;
   private long handedOverIndex;
+  private final AtomicLong batchesWritten = new AtomicLong();
+  private long batchesForgotten;
 
   WriteBehind(Rocks rocks, Executor writer) {
     this.rocks = rocks;
@@ -137,6 +141,21 @@ public final class WriteBehind implements Database {
   public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
     byte[] row = read(key.toByteArray());
     return row == null ? null : parse(row, parser);
+  }
+
+  @Override
+  public <V extends MessageLite> IntFunction<@Nullable V> getAhead(
+      List<ByteString> keys, Parser<V> parser) {
+    long batchesSeen = batchesWritten.get();
+    List<byte[]> plainKeys = keys.stream().map(ByteString::toByteArray).toList();
+    List<byte @Nullable []> stored = rocks.getAll(plainKeys);
+    return number -> {
+      byte[] key = plainKeys.get(number);
+      // Only the overlays can have changed the row, unless a batch has come and gone meanwhile.
+      boolean holds = stored != null && batchesSeen >= batchesForgotten && recent(key) == null;
+      byte[] row = stored != null && holds ? stored.get(number) : read(key);
+      return row == null ? null : parse(row, parser);
+    };
   }
 
   @Override
@@ -226,11 +245,13 @@ public final class WriteBehind implements Database {
   }
 
   private byte @Nullable [] read(byte[] key) {
-    Overlay.Write recent = fresh.get(key);
-    if (recent == null) {
-      recent = writing.get(key);
-    }
+    Overlay.Write recent = recent(key);
     return recent == null ? rocks.get(key) : recent.value();
+  }
+
+  private Overlay.@Nullable Write recent(byte[] key) {
+    Overlay.Write recent = fresh.get(key);
+    return recent != null ? recent : writing.get(key);
   }
 
   private void handOver() {
@@ -250,13 +271,14 @@ public final class WriteBehind implements Database {
                   sink.accept(APPLIED_KEY, snapshot);
                   batch.encode(sink);
                 });
-    written = CompletableFuture.runAsync(write, writer);
+    written = CompletableFuture.runAsync(write, writer).thenRun(batchesWritten::incrementAndGet);
   }
 
   /** As soon as it can, so that the two overlays together take little more memory than one. */
   private void forgetWritten() {
     if (writing.bytes() > 0) {
       writing.clear();
+      batchesForgotten = batchesWritten.get();
     }
   }
 
