@@ -1,20 +1,18 @@
 package custody.core;
 
-import custody.core.log.ReceiveJobs;
-import custody.core.zone.Consignment;
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.core.log.Command;
 import custody.core.log.Entry;
-import custody.core.zone.Parcels;
+import custody.core.log.ReceiveJobs;
+import custody.core.zone.Consignment;
 import custody.lineage.Hashes;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;

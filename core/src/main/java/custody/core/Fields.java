@@ -33,18 +33,6 @@ public final class Fields {
   }
 
   public Fields text(int field, String value) {
-    int start = size;
-    int length = value.length();
-    int at = begin(field, length);
-    int seen = 0;
-    for (int i = 0; i < length; i++) {
-      seen |= value.charAt(i);
-      bytes[at + i] = (byte) value.charAt(i);
-    }
-    if (seen < 0x80) {
-      return this;
-    }
-    size = start;
     byte[] encoded = value.getBytes(UTF_8);
     return bytes(field, encoded, 0, encoded.length);
   }

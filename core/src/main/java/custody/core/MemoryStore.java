@@ -1,5 +1,6 @@
 package custody.core;
 
+import java.util.BitSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -16,6 +17,17 @@ public final class MemoryStore implements Store {
   private final NavigableMap<ByteString, ByteString> rows =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   private final List<Runnable> writers = new ArrayList<>();
+  private final BitSet growingTables = new BitSet();
+
+  /** Whether a crash may leave this row as a later entry wrote it. */
+  public boolean mayBeAhead(ByteString key) {
+    return growingTables.get(key.byteAt(0) & 0xff);
+  }
+
+  @Override
+  public void onlyGrows(char table) {
+    growingTables.set(table);
+  }
 
   /** Every row, with those that were held back. Changing the map changes the store. */
   public NavigableMap<ByteString, ByteString> rows() {

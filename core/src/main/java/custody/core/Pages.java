@@ -16,7 +16,7 @@ public final class Pages {
   private final char table;
   private final int itemsInPage;
   private final Lru<Long, Page> recent = new Lru<>(CACHED_BYTES, Page::getSerializedSize);
-  private final Page.Builder last;
+  private final Page.Builder last = Page.newBuilder();
   private long lastNumber;
   private boolean changed;
 
@@ -26,7 +26,11 @@ public final class Pages {
     this.table = table;
     this.itemsInPage = itemsInPage;
     this.lastNumber = length / itemsInPage;
-    this.last = length % itemsInPage == 0 ? Page.newBuilder() : read(lastNumber).toBuilder();
+    // The page may have been stored ahead of the length.
+    int items = (int) (length % itemsInPage);
+    if (items > 0) {
+      last.addAllItems(read(lastNumber).getItemsList().subList(0, items));
+    }
     store.holdBack(this::writeLast);
   }
 

@@ -1,16 +1,17 @@
 package custody.core;
 
-import java.util.function.IntFunction;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import custody.api.Reply;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sorted rows. Only applying an entry changes them. */
@@ -41,7 +42,18 @@ public interface Store {
     put(key, value.toByteArray());
   }
 
+  /** Any thread may ask for the value, more than once, so what it is made from must not change. */
+  default void putLater(ByteString key, Supplier<byte[]> encoder) {
+    put(key, encoder.get());
+  }
+
   void delete(ByteString key);
+
+  /**
+   * Lets a table's rows be stored ahead of the others, so that a start may find them as a later
+   * entry left them. That is safe if they are only added or lengthened. Say so before writing any.
+   */
+  default void onlyGrows(char table) {}
 
   /** Has the values that are deleted from this table leave every file within minutes. */
   default void purgeDeletedFrom(char table) {}

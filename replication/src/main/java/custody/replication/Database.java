@@ -1,10 +1,11 @@
 package custody.replication;
 
-import com.google.protobuf.Parser;
-import java.util.function.IntFunction;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,8 @@ public interface Database extends RowReader {
    * Reads rows now, on any thread. The result is for the loop. Given a key's place in the list, it
    * returns what {@link #get} then would, and seldom reads the disk.
    */
-  <V extends MessageLite> IntFunction<@Nullable V> getAhead(List<ByteString> keys, Parser<V> parser);
+  <V extends MessageLite> IntFunction<@Nullable V> getAhead(
+      List<ByteString> keys, Parser<V> parser);
 
   /** Only while applying an entry. */
   void put(ByteString key, byte[] encoded);
@@ -24,8 +26,14 @@ public interface Database extends RowReader {
   /** The same, and spares a copy. */
   void put(ByteString key, MessageLite value);
 
+  /** The same for a small row, which is encoded by whichever threads come to need it. */
+  void putLater(ByteString key, Supplier<byte[]> encoder);
+
   /** Only while applying an entry. */
   void delete(ByteString key);
+
+  /** Lets a table's rows be stored ahead of their entries. Call it before writing any. */
+  void onlyGrows(char table);
 
   /** Has the values deleted from a table, which is a key's first byte, leave the disk promptly. */
   default void purgeDeletedFrom(char table) {

@@ -15,7 +15,9 @@ public interface Machine {
 
   Trust trust();
 
-  /** May read from the disk what the entry will need. Called on any thread, before it is applied. */
+  /**
+   * May read from the disk what the entry will need. Called on any thread, before it is applied.
+   */
   default void readAhead(Committed entry) {}
 
   /** Applies an entry while another replica leads. */

@@ -1,7 +1,5 @@
 package custody.server;
 
-import java.util.function.IntFunction;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -9,7 +7,10 @@ import custody.core.ReadOnlyStore;
 import custody.core.Store;
 import custody.replication.Database;
 import custody.replication.RowReader;
+import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replica's database, as the core sees it. */
@@ -33,6 +34,16 @@ record Rows(Database database) implements Store {
   @Override
   public void put(ByteString key, MessageLite value) {
     database.put(key, value);
+  }
+
+  @Override
+  public void putLater(ByteString key, Supplier<byte[]> encoder) {
+    database.putLater(key, encoder);
+  }
+
+  @Override
+  public void onlyGrows(char table) {
+    database.onlyGrows(table);
   }
 
   @Override

@@ -46,6 +46,7 @@ public final class Archive {
     this.leaves = new Pages(store, Keys.LEAVES, LEAVES_IN_PAGE, row.getTreeSize());
     this.copies = row.getCopies();
     store.holdBack(tree::flush);
+    List.of(Keys.LEAVES, Keys.TILES, Keys.COPIES).forEach(store::onlyGrows);
   }
 
   /** The history that a certificate covers, for reading from shared rows. */

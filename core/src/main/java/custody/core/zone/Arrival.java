@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One Seal of a {@link Consignment}.
  *
  * @param sealed has the Seal for its head and, if there is an Admit, the stay that came with it
- * @param admit null unless the leader allows it, and its parcel holds the very state that was sealed
+ * @param admit null unless the leader allows it, and its parcel holds the very state that was
+ *     sealed
  */
 record Arrival(int offset, HashedRecord seal, Job sealed, @Nullable Admit admit) {
   /** The record that would admit the job, and the state that it would then have. */

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of a peer's Seals, made ready off the loop. An Admit depends on nothing but its Seal and the
- * entry, so it is written and hashed here. Whether it is given is for {@link Receiver} to say.
+ * A run of a peer's Seals, made ready off the loop. An Admit depends on nothing but its Seal and
+ * the entry, so it is written and hashed here. Whether it is given is for {@link Receiver} to say.
  */
 public final class Consignment {
   final ReceiveJobs run;
@@ -27,7 +27,9 @@ public final class Consignment {
     this.run = run;
     this.timeMs = timeMs;
     int count = seals.records().size();
-    for (int offset = 0; offset < count && count == run.getEnvelopes().getParcelsCount(); offset++) {
+    for (int offset = 0;
+        offset < count && count == run.getEnvelopes().getParcelsCount();
+        offset++) {
       add(offset, seals.records().get(offset));
     }
   }
@@ -36,7 +38,8 @@ public final class Consignment {
     if (!Arrival.isSeal(seal.record())) {
       return;
     }
-    Job job = Arrival.sealedBy(seal, arrivals.isEmpty() ? new Job("") : arrivals.getLast().sealed());
+    Job job =
+        Arrival.sealedBy(seal, arrivals.isEmpty() ? new Job("") : arrivals.getLast().sealed());
     Parcel parcel = run.getEnvelopes().getParcels(offset);
     Arrival.Admit admit = null;
     if (run.getRefusals(offset).isEmpty() && Parcels.matches(parcel, seal.record())) {

@@ -34,13 +34,13 @@ public final class Drains {
   private static final int MAX_UNFINISHED = 32;
   private static final int ENDED_IN_MEMORY = 20;
 
-  private record Counted(String job, long leaf) {}
+  private record Counted(List<String> jobs, CountedMoves.Builder leaves) {}
 
   private final Store store;
   private final Map<String, DrainRow> recent = new TreeMap<>();
 
   /** The jobs that each drain has moved in the entry that is being applied. */
-  private final Map<String, List<Counted>> moved = new TreeMap<>();
+  private final Map<String, Counted> moved = new TreeMap<>();
 
   Drains(Store store) {
     this.store = store;
@@ -218,7 +218,11 @@ public final class Drains {
   }
 
   private void count(String drain, Job job, long leaf) {
-    moved.computeIfAbsent(drain, _ -> new ArrayList<>()).add(new Counted(job.id, leaf));
+    Counted counted =
+        moved.computeIfAbsent(
+            drain, _ -> new Counted(new ArrayList<>(), CountedMoves.newBuilder()));
+    counted.jobs().add(job.id);
+    counted.leaves().addLeaves(leaf);
   }
 
   /** Stores the counts, once for each entry. */
@@ -228,19 +232,18 @@ public final class Drains {
   }
 
   /** A move can end after its drain gave up on it, and then the job is no longer left behind. */
-  private void countMoved(String id, List<Counted> jobs) {
+  private void countMoved(String id, Counted counted) {
+    List<String> jobs = counted.jobs();
     DrainRow row = get(id);
     var drain = row.getInfo().toBuilder().setMoved(row.getInfo().getMoved() + jobs.size());
     for (int i = 0; i < jobs.size() && drain.getLeft() > 0; i++) {
-      ByteString key = Keys.leftJob(id, jobs.get(i).job());
+      ByteString key = Keys.leftJob(id, jobs.get(i));
       if (store.get(key, LeftJob.parser()) != null) {
         store.delete(key);
         drain.setLeft(drain.getLeft() - 1);
       }
     }
-    var counted = CountedMoves.newBuilder();
-    jobs.forEach(job -> counted.addLeaves(job.leaf()));
-    store.put(Key.of(Keys.COUNTED_MOVES, id, row.getCounts()), counted.build());
+    store.put(Key.of(Keys.COUNTED_MOVES, id, row.getCounts()), counted.leaves().build());
     put(row.toBuilder().setCounts(row.getCounts() + 1).build(), drain);
   }
 

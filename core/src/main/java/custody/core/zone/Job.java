@@ -69,6 +69,9 @@ public final class Job {
   boolean isStoredAsActive;
   boolean isHeldBack;
 
+  /** Whether another thread may be encoding it, once the present entry has been applied. */
+  boolean isPast;
+
   /** Its place among the jobs that have transfers. */
   int unsettledAt;
 
@@ -84,8 +87,7 @@ public final class Job {
   }
 
   public JobRow row() {
-    return Store.parse(
-        UnsafeByteOperations.unsafeWrap(new JobRows().encode(this)), JobRow.parser());
+    return Store.parse(UnsafeByteOperations.unsafeWrap(JobRows.encode(this)), JobRow.parser());
   }
 
   public String id() {

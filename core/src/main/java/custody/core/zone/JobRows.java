@@ -12,9 +12,13 @@ import java.util.List;
 
 /** A {@link Job} as its row, and back. */
 final class JobRows {
+  private static final ThreadLocal<JobRows> ENCODERS = ThreadLocal.withInitial(JobRows::new);
+
   private final Fields row = new Fields();
   private final Fields inner = new Fields();
   private final Fields place = new Fields();
+
+  private JobRows() {}
 
   static Job decode(String id, JobRow row) {
     var job = new Job(id);
@@ -38,7 +42,11 @@ final class JobRows {
     return job;
   }
 
-  byte[] encode(Job job) {
+  static byte[] encode(Job job) {
+    return ENCODERS.get().row(job);
+  }
+
+  private byte[] row(Job job) {
     row.clear()
         .number(JobRow.STANDING_FIELD_NUMBER, job.standing.getNumber())
         .message(JobRow.HEAD_FIELD_NUMBER, job.hasHead() ? head(job) : inner.clear())

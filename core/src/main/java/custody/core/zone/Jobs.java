@@ -1,6 +1,7 @@
 package custody.core.zone;
 
-import java.util.function.IntFunction;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import custody.core.Key;
 import custody.core.Lru;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,6 @@ public final class Jobs {
 
   private final Awaited awaiting = new Awaited();
   private final Lru<String, String> texts = new Lru<>(SHARED_TEXTS);
-  private final JobRows rows = new JobRows();
   private final List<Job> heldBack = new ArrayList<>();
   private final int[] counts = new int[Standing.values().length];
   private int unconfirmed;
@@ -213,6 +214,7 @@ public final class Jobs {
         active.remove(job.id);
       }
     } else if (isActive) {
+      checkState(!job.isPast, "a job is changing while its row is being stored");
       active.put(job.id, job);
     }
     job.countedStanding = isActive ? job.standing : null;
@@ -252,11 +254,15 @@ public final class Jobs {
 
   private void write(Job job) {
     boolean isActive = job.countedStanding != null;
-    byte[] row = rows.encode(job);
-    if (!isActive && job.isStoredAsActive) {
-      store.delete(Key.of(Keys.ACTIVE_JOBS, job.id));
+    if (isActive) {
+      store.put(Key.of(Keys.ACTIVE_JOBS, job.id), JobRows.encode(job));
+    } else {
+      if (job.isStoredAsActive) {
+        store.delete(Key.of(Keys.ACTIVE_JOBS, job.id));
+      }
+      job.isPast = true;
+      store.putLater(Key.of(Keys.PAST_JOBS, job.id), () -> JobRows.encode(job));
     }
-    store.put(Key.of(isActive ? Keys.ACTIVE_JOBS : Keys.PAST_JOBS, job.id), row);
     job.isStoredAsActive = isActive;
     job.isHeldBack = false;
   }

@@ -8,7 +8,6 @@ import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
 import custody.lineage.HashedRecord;
-import custody.lineage.Hashes;
 import custody.lineage.Succession;
 import org.jspecify.annotations.Nullable;
 

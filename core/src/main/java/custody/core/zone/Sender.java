@@ -1,6 +1,5 @@
 package custody.core.zone;
 
-import custody.lineage.Hashes;
 import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.Advert;
@@ -15,6 +14,7 @@ import custody.core.rows.Place;
 import custody.core.rows.Stay;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.List;
@@ -53,7 +53,8 @@ record Sender(ZoneState zone, Scribe scribe) {
     if (checkpoint.getStopped()) {
       job.stoppedEpoch = job.epoch;
     }
-    String requestId = run.getRequestIdsCount() > 0 ? run.getRequestIds(number) : run.getRequestId();
+    String requestId =
+        run.getRequestIdsCount() > 0 ? run.getRequestIds(number) : run.getRequestId();
     ByteString record = zone.hopRecords().seal(job, run, requestId);
     if (zone.archive().tree().size() == firstLeaf) {
       scribe.beginHops(job, record, run.getStoppedMs());
@@ -85,7 +86,8 @@ record Sender(ZoneState zone, Scribe scribe) {
       settled[settle(verdicts, copy, offset, workers).getNumber()]++;
     }
     String peer = verdicts.bundle().getCertificate().getZone();
-    zone.peers().countSettled(peer, settled[RecordType.ADMIT_VALUE], settled[RecordType.ABORT_VALUE]);
+    zone.peers()
+        .countSettled(peer, settled[RecordType.ADMIT_VALUE], settled[RecordType.ABORT_VALUE]);
   }
 
   /** Returns the verdict's type, if it has settled a transfer. */
@@ -102,7 +104,9 @@ record Sender(ZoneState zone, Scribe scribe) {
       depart(job, transfer);
       return RecordType.ADMIT;
     }
-    return job != null && transfer != null && takeAbort(job, transfer, verdicts, copy, offset, workers)
+    return job != null
+            && transfer != null
+            && takeAbort(job, transfer, verdicts, copy, offset, workers)
         ? RecordType.ABORT
         : RecordType.RECORD_TYPE_UNSPECIFIED;
   }

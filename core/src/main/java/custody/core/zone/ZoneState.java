@@ -106,7 +106,8 @@ public final class ZoneState {
   /** Reads from the disk what applying the entry will need. Any one thread may call it first. */
   public void readAhead(Committed entry) {
     for (Consignment consignment : entry.consignments()) {
-      consignment.past = jobs.readAhead(Lists.transform(consignment.arrivals, it -> it.sealed().id));
+      consignment.past =
+          jobs.readAhead(Lists.transform(consignment.arrivals, it -> it.sealed().id));
     }
   }
 

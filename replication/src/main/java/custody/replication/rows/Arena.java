@@ -53,9 +53,8 @@ final class Arena {
     return place & ((1 << OFFSET_BITS) - 1);
   }
 
-  /** Its chunks replace the spare ones, so that memory follows the last batch's size. */
+  /** Its chunks become spare. */
   void clear() {
-    spare.clear();
     chunks.stream().filter(chunk -> chunk.capacity() == CHUNK_BYTES).forEach(spare::push);
     chunks.subList(1, chunks.size()).clear();
     current = 0;

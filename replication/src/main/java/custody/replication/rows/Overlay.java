@@ -10,13 +10,15 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.Map;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,24 +38,27 @@ final class Overlay {
   private static final int VALUE_BYTES = 4;
   private static final int HEADER_BYTES = 8;
   private static final int DELETED = -1;
-  private static final int APART = -2;
 
   /** A bigger value is kept as it is, since copying it would stall the loop. */
   private static final int COPIED_BYTES = 512 << 10;
 
+  /** This length, and each below it, stands for an encoder. */
+  private static final int FIRST_ENCODER = -2;
+
   private static final HashFunction HASH = Hashing.murmur3_32_fixed();
 
   private final @Nullable Table[] tables = new Table[256];
+  private final List<Supplier<byte[]>> encoders = new ArrayList<>();
   private final Arena arena;
-  private final Map<Integer, MessageLite> apart = new HashMap<>();
-  private int apartBytes;
+  private int unencodedBytes;
 
   Overlay(Arena arena) {
     this.arena = arena;
   }
 
+  /** About what it will take as a batch. */
   int bytes() {
-    return Math.addExact(arena.bytes(), apartBytes);
+    return Math.addExact(arena.bytes(), unencodedBytes);
   }
 
   /** Null if the row has not been written here. */
@@ -72,8 +77,7 @@ final class Overlay {
   void put(byte[] key, MessageLite value) {
     int size = value.getSerializedSize();
     if (size > COPIED_BYTES) {
-      apart.put(append(key, APART), value);
-      apartBytes = Math.addExact(apartBytes, size);
+      putLater(key, value::toByteArray, size);
       return;
     }
     int write = append(key, size);
@@ -83,6 +87,12 @@ final class Overlay {
     } catch (IOException e) {
       throw new AssertionError("a message is longer than it says", e);
     }
+  }
+
+  void putLater(byte[] key, Supplier<byte[]> encoder, int aboutBytes) {
+    var _ = append(key, FIRST_ENCODER - encoders.size());
+    encoders.add(encoder);
+    unencodedBytes = Math.addExact(unencodedBytes, aboutBytes);
   }
 
   void delete(byte[] key) {
@@ -128,8 +138,8 @@ final class Overlay {
 
   void clear() {
     arena.clear();
-    apart.clear();
-    apartBytes = 0;
+    encoders.clear();
+    unencodedBytes = 0;
     Arrays.fill(tables, null);
   }
 
@@ -210,11 +220,10 @@ final class Overlay {
 
   private byte @Nullable [] value(int write) {
     int size = field(write, VALUE_BYTES);
-    return switch (size) {
-      case DELETED -> null;
-      case APART -> requireNonNull(apart.get(write)).toByteArray();
-      default -> copy(write, keyAt(write) + field(write, KEY_BYTES), size);
-    };
+    if (size <= FIRST_ENCODER) {
+      return encoders.get(FIRST_ENCODER - size).get();
+    }
+    return size == DELETED ? null : copy(write, keyAt(write) + field(write, KEY_BYTES), size);
   }
 
   private byte[] copy(int write, int at, int bytes) {

@@ -3,8 +3,6 @@ package custody.replication.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
@@ -21,19 +19,28 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The loop's view of the rows. Writes gather in an overlay, which is handed between entries to a
  * writer thread, and stored together with the index of the last entry in it.
+ *
+ * <p>Such a batch must also hold every row that is changing at that moment, which in a drain is
+ * half of it. So tables that only grow have an overlay of their own, which is stored ahead by
+ * itself.
  */
 public final class WriteBehind implements Database {
   private static final byte[] APPLIED_KEY = {0, 'a'};
@@ -44,13 +51,18 @@ public final class WriteBehind implements Database {
    */
   private static final int BATCH_BYTES = 9 << 20;
 
+  private static final int AHEAD_BYTES = 3 << 20;
+  private static final int SMALL_ROW_BYTES = 200;
+
   private static final int SHARED_BYTES = 1 << 20;
 
   private final Rocks rocks;
   private final Executor writer;
   private final Deque<ByteBuffer> spareChunks = new ArrayDeque<>();
-  private Overlay fresh = new Overlay(new Arena(spareChunks));
-  private Overlay writing = new Overlay(new Arena(spareChunks));
+  private final BitSet growingTables = new BitSet();
+  private Overlay changing = newOverlay();
+  private Overlay growing = newOverlay();
+  private List<Overlay> writing = List.of();
   private CompletableFuture<?> written = CompletableFuture.completedFuture(true);
   private final Snapshot.Builder applied;
   private final List<Runnable> heldBack = new ArrayList<>();
@@ -85,8 +97,11 @@ public final class WriteBehind implements Database {
     if (record.hasMembership()) {
       applied.setMembership(record.getMembership());
     }
-    if (fresh.bytes() >= BATCH_BYTES || written.isCompletedExceptionally()) {
+    if (changing.bytes() >= BATCH_BYTES || written.isCompletedExceptionally()) {
       handOver();
+    } else if (growing.bytes() >= (written.isDone() ? AHEAD_BYTES : BATCH_BYTES)) {
+      write(List.of(growing), null);
+      growing = newOverlay();
     } else if (written.state() == Future.State.SUCCESS) {
       forgetWritten();
     }
@@ -160,20 +175,27 @@ public final class WriteBehind implements Database {
 
   @Override
   public void put(ByteString key, byte[] encoded) {
-    checkWritable(key);
-    fresh.put(key.toByteArray(), encoded);
+    toWrite(key).put(key.toByteArray(), encoded);
   }
 
   @Override
   public void put(ByteString key, MessageLite value) {
-    checkWritable(key);
-    fresh.put(key.toByteArray(), value);
+    toWrite(key).put(key.toByteArray(), value);
+  }
+
+  @Override
+  public void putLater(ByteString key, Supplier<byte[]> encoder) {
+    toWrite(key).putLater(key.toByteArray(), encoder, SMALL_ROW_BYTES);
   }
 
   @Override
   public void delete(ByteString key) {
-    checkWritable(key);
-    fresh.delete(key.toByteArray());
+    toWrite(key).delete(key.toByteArray());
+  }
+
+  @Override
+  public void onlyGrows(char table) {
+    growingTables.set(table);
   }
 
   @Override
@@ -202,7 +224,9 @@ public final class WriteBehind implements Database {
     var merge =
         new Merge(
             Iterators.mergeSorted(
-                List.of(fresh.keysFrom(start, limit), writing.keysFrom(start, limit)),
+                Stream.concat(Stream.of(changing, growing), writing.stream())
+                    .map(overlay -> overlay.keysFrom(start, limit))
+                    .toList(),
                 Arrays::compareUnsigned),
             parsing(parser, visitor));
     rocks.scan(start, limit, merge::visitStored);
@@ -234,7 +258,7 @@ public final class WriteBehind implements Database {
           && recent.hasNext()
           && (last == null || Arrays.compareUnsigned(recent.peek(), last) <= 0)) {
         byte[] key = recent.next();
-        // Both overlays may have the key.
+        // Two overlays may have the key.
         byte[] row = Arrays.equals(key, lastRecent) ? null : read(key);
         lastRecent = key;
         if (row != null) {
@@ -250,41 +274,63 @@ public final class WriteBehind implements Database {
   }
 
   private Overlay.@Nullable Write recent(byte[] key) {
-    Overlay.Write recent = fresh.get(key);
-    return recent != null ? recent : writing.get(key);
+    Overlay.Write recent = fresh(key[0]).get(key);
+    for (int i = 0; recent == null && i < writing.size(); i++) {
+      recent = writing.get(i).get(key);
+    }
+    return recent;
+  }
+
+  private Overlay fresh(byte table) {
+    return growingTables.get(Byte.toUnsignedInt(table)) ? growing : changing;
+  }
+
+  private Overlay toWrite(ByteString key) {
+    checkState(applying, "rows change only while an entry is applied");
+    checkArgument(!key.isEmpty() && key.byteAt(0) != 0, "a key must begin with a non-zero byte");
+    return fresh(key.byteAt(0));
   }
 
   private void handOver() {
     writeHeldBack();
-    written.join();
-    forgetWritten();
     handedOverIndex = appliedIndex();
-    Overlay batch = fresh;
-    byte[] snapshot = applied.build().toByteArray();
-    fresh = writing;
-    writing = batch;
-    Runnable write =
-        () ->
-            rocks.write(
-                batch.bytes(),
-                sink -> {
-                  sink.accept(APPLIED_KEY, snapshot);
-                  batch.encode(sink);
-                });
-    written = CompletableFuture.runAsync(write, writer).thenRun(batchesWritten::incrementAndGet);
+    write(List.of(changing, growing), applied.build().toByteArray());
+    changing = newOverlay();
+    growing = newOverlay();
   }
 
-  /** As soon as it can, so that the two overlays together take little more memory than one. */
+  /** Waits for the batch before. Without a snapshot, these rows are ahead of the stored one. */
+  private void write(List<Overlay> batch, byte @Nullable [] snapshot) {
+    written.join();
+    forgetWritten();
+    writing = batch;
+    Runnable write =
+        () -> {
+          rocks.write(
+              batch.stream().mapToInt(Overlay::bytes).sum(),
+              sink -> {
+                if (snapshot != null) {
+                  sink.accept(APPLIED_KEY, snapshot);
+                }
+                batch.forEach(overlay -> overlay.encode(sink));
+              });
+          batchesWritten.incrementAndGet();
+        };
+    written = CompletableFuture.runAsync(write, writer);
+  }
+
+  /** As soon as it can. Its chunks replace the spare ones, so memory follows the last batch. */
   private void forgetWritten() {
-    if (writing.bytes() > 0) {
-      writing.clear();
+    if (!writing.isEmpty()) {
+      spareChunks.clear();
+      writing.forEach(Overlay::clear);
+      writing = List.of();
       batchesForgotten = batchesWritten.get();
     }
   }
 
-  private void checkWritable(ByteString key) {
-    checkState(applying, "rows change only while an entry is applied");
-    checkArgument(!key.isEmpty() && key.byteAt(0) != 0, "a key must begin with a non-zero byte");
+  private Overlay newOverlay() {
+    return new Overlay(new Arena(spareChunks));
   }
 
   private static <V extends MessageLite> BiPredicate<byte[], byte[]> parsing(

@@ -3,6 +3,11 @@ package custody.replication.rows;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.BytesValue;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.IntFunction;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
 import custody.replication.RowReader;
@@ -69,9 +74,12 @@ class WriteBehindTest {
       try (var store = new RowStore(directory, 1 << 20);
           var writer = Executors.newSingleThreadExecutor()) {
         WriteBehind rows = store.view(writer);
+        rows.onlyGrows((char) ALPHABET[0]);
         assertThat(rows.appliedIndex()).isEqualTo(flushedIndex);
         model.clear();
         model.putAll(flushed);
+        List<ByteString> keys = List.of();
+        IntFunction<@Nullable Int32Value> ahead = _ -> null;
         for (int step = 0; step < 1000; step++) {
           var record = LogRecord.newBuilder().setIndex(rows.appliedIndex() + 1).build();
           rows.apply(record, () -> change(rows, model));
@@ -81,6 +89,13 @@ class WriteBehindTest {
             flushedIndex = rows.appliedIndex();
           }
           compare(rows, model);
+          for (int i = 0; i < keys.size(); i++) {
+            assertThat(ahead.apply(i)).isEqualTo(model.get(keys.get(i)));
+          }
+          if (random.nextInt(150) == 0) {
+            keys = Stream.generate(() -> key(1 + random.nextInt(2))).limit(8).toList();
+            ahead = rows.getAhead(keys, Int32Value.parser());
+          }
         }
       }
     }
@@ -108,6 +123,33 @@ class WriteBehindTest {
     }
   }
 
+  @Test
+  void onlyATableThatGrowsIsStoredAheadOfItsEntries(@TempDir Path directory) throws IOException {
+    var page = BytesValue.of(ByteString.copyFrom(new byte[256 << 10]));
+    ByteString grown = ByteString.copyFromUtf8("g1");
+    try (var store = new RowStore(directory, 1 << 20)) {
+      WriteBehind rows = store.view(Runnable::run);
+      rows.onlyGrows('g');
+      rows.holdBack(() -> rows.put(ByteString.copyFromUtf8("k"), Int32Value.of(1)));
+      for (int index = 1; index <= 20; index++) {
+        ByteString name = ByteString.copyFromUtf8("" + index);
+        rows.apply(
+            LogRecord.newBuilder().setIndex(index).build(),
+            () -> {
+              rows.put(grown.substring(0, 1).concat(name), page);
+              rows.put(name, Int32Value.of(1));
+            });
+        assertThat(rows.get(grown, BytesValue.parser())).isEqualTo(page);
+      }
+
+      WriteBehind stored = store.view(Runnable::run);
+      assertThat(stored.appliedIndex()).isZero();
+      assertThat(stored.get(grown, BytesValue.parser())).isEqualTo(page);
+      assertThat(stored.get(ByteString.copyFromUtf8("1"), Int32Value.parser())).isNull();
+      assertThat(stored.get(ByteString.copyFromUtf8("k"), Int32Value.parser())).isNull();
+    }
+  }
+
   private void change(WriteBehind rows, Map<ByteString, Int32Value> model) {
     ByteString key = key(1 + random.nextInt(3));
     if (random.nextInt(3) == 0) {
@@ -115,7 +157,11 @@ class WriteBehindTest {
       model.remove(key);
     } else {
       var value = Int32Value.of(random.nextInt(4));
-      rows.put(key, value.toByteArray());
+      if (random.nextBoolean()) {
+        rows.put(key, value.toByteArray());
+      } else {
+        rows.putLater(key, value::toByteArray);
+      }
       model.put(key, value);
     }
   }
