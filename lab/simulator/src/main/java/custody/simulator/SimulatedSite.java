@@ -2,6 +2,7 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.Reply;
@@ -213,12 +214,23 @@ abstract class SimulatedSite<T extends Term> {
   }
 
   void checkReplay() {
+    var steady = new MemoryStore();
+    follow(steady, log);
+    // Another crashes half way, and finds that its history was stored ahead of its other rows.
+    var crashed = new MemoryStore();
+    follow(crashed, log.subList(0, log.size() / 2));
     var replayed = new MemoryStore();
-    Consumer<Committed> follower = newFollower(replayed);
-    log.forEach(entry -> follower.accept(new Committed(entry)));
+    replayed.rows().putAll(crashed.rows());
+    replayed.rows().putAll(Maps.filterKeys(store.rows(), store::mayBeAhead));
+    follow(replayed, log.subList(log.size() / 2, log.size()));
     Promise.REPLICAS_AGREE.require(
-        replayed.rows().equals(store.rows()),
+        steady.rows().equals(store.rows()) && replayed.rows().equals(store.rows()),
         "a follower of %s has other rows than its leader",
         name);
+  }
+
+  private void follow(MemoryStore rows, List<Entry> entries) {
+    Consumer<Committed> follower = newFollower(rows);
+    entries.forEach(entry -> follower.accept(new Committed(entry)));
   }
 }

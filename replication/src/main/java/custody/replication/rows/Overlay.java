@@ -1,7 +1,5 @@
 package custody.replication.rows;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.common.hash.HashFunction;
@@ -12,7 +10,6 @@ import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
