@@ -7,7 +7,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import custody.replication.proto.LogRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,6 +39,8 @@ final class Segment {
 
   /** The JDK keeps a native buffer for each thread, as big as its biggest transfer. */
   private static final int TRANSFER_BYTES = 256 << 10;
+
+  private static final int JOINED_BYTES = 16 << 10;
 
   private record Framed(LogRecord record, long synced, long end) {}
 
@@ -89,7 +93,7 @@ final class Segment {
   void appendAndSync(List<LogRecord> records) throws IOException {
     long synced = end;
     for (LogRecord record : records) {
-      ByteString body = Chunks.encode(record);
+      ByteString body = encode(record);
       var header = ByteBuffer.allocate(HEADER_BYTES).putInt(4, body.size()).putLong(8, synced);
       header.putInt(0, checksum(unsafeWrap(header.array()).concat(body)));
       write(unsafeWrap(header.array()).concat(body), end);
@@ -217,10 +221,34 @@ final class Segment {
     return bytes;
   }
 
+  /** The usual bytes, of which the command's are not copied. */
+  private static ByteString encode(LogRecord record) throws IOException {
+    ByteString.Output head = ByteString.newOutput();
+    CodedOutputStream out = CodedOutputStream.newInstance(head, Long.SIZE);
+    if (record.hasCommand()) {
+      record.toBuilder().clearCommand().build().writeTo(out);
+      out.writeTag(LogRecord.COMMAND_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      out.writeUInt32NoTag(record.getCommand().size());
+    } else {
+      record.writeTo(out);
+    }
+    out.flush();
+    return head.toByteString().concat(record.getCommand());
+  }
+
+  /** Small bytes are joined, since that costs less than a call for each of their pieces. */
   private void write(ByteString bytes, long offset) throws IOException {
-    for (int done = 0; done < bytes.size(); ) {
-      ByteString next = bytes.substring(done, Math.min(done + TRANSFER_BYTES, bytes.size()));
-      done += channel.write(next.asReadOnlyByteBuffer(), offset + done);
+    long at = offset;
+    for (ByteBuffer piece :
+        bytes.size() <= JOINED_BYTES
+            ? List.of(bytes.asReadOnlyByteBuffer())
+            : bytes.asReadOnlyByteBufferList()) {
+      while (piece.hasRemaining()) {
+        int length = Math.min(TRANSFER_BYTES, piece.remaining());
+        int written = channel.write(piece.slice(piece.position(), length), at);
+        piece.position(piece.position() + written);
+        at += written;
+      }
     }
   }
 
