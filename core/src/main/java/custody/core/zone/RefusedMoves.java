@@ -1,5 +1,7 @@
 package custody.core.zone;
 
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
 import com.google.protobuf.ByteString;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
@@ -21,16 +23,36 @@ public final class RefusedMoves {
 
   static final int BYTES_FOR_EACH_LEAF = 128;
 
+  /** With more than this, a start does not read them, and each request looks on the disk. */
+  private static final int MOST_READ = 50_000;
+
   private final Store store;
   private final ZoneRow.Builder zone;
+
+  /** The jobs that may have a refusal. Nearly every request is for another. */
+  private final BloomFilter<CharSequence> jobs =
+      BloomFilter.create(Funnels.unencodedCharsFunnel(), MOST_READ);
+
+  private int read;
 
   RefusedMoves(Store store, ZoneRow.Builder zone) {
     this.store = store;
     this.zone = zone;
+    ByteString table = Key.of(Keys.REFUSED_MOVES);
+    store.scan(
+        table,
+        table,
+        MoveReply.parser(),
+        (key, _) -> {
+          jobs.put(Key.name(key));
+          return ++read < MOST_READ;
+        });
   }
 
   public @Nullable MoveReply find(MoveRequest request) {
-    return store.get(key(request), MoveReply.parser());
+    return read == MOST_READ || jobs.mightContain(request.getJob())
+        ? store.get(key(request), MoveReply.parser())
+        : null;
   }
 
   /** Without room the request gets no outcome, so it is promised nothing. */
@@ -48,6 +70,7 @@ public final class RefusedMoves {
       zone.setRefusalBytes(bytes);
     }
     store.put(key, reply);
+    jobs.put(command.getRequest().getJob());
   }
 
   /** No name has a line break, and the reason comes last. */

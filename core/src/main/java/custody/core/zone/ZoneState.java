@@ -48,6 +48,7 @@ public final class ZoneState {
   private final Drains drains;
   private final Dates dates;
   private final Pieces pieces;
+  private final RefusedMoves refusedMoves;
   private final HopRecords hopRecords = new HopRecords();
   private final Routing routing = new Routing(this);
   private final Format1 format1 = new Format1(this);
@@ -75,6 +76,7 @@ public final class ZoneState {
     drains = new Drains(store);
     dates = new Dates(store);
     pieces = new Pieces(store);
+    refusedMoves = new RefusedMoves(store, row);
     store.holdBack(this::writeRow);
     Keys.WITH_SECRETS.forEach(store::purgeDeletedFrom);
   }
@@ -124,7 +126,7 @@ public final class ZoneState {
   }
 
   public RefusedMoves refusedMoves() {
-    return new RefusedMoves(store, row);
+    return refusedMoves;
   }
 
   public SinkMarks sinkMarks() {
@@ -207,7 +209,7 @@ public final class ZoneState {
           peers.witness(command.getWitness(), entry.timeMs());
         }
       }
-      case REFUSE_MOVE -> refusedMoves().add(command.getRefuseMove(), archive.tree().size());
+      case REFUSE_MOVE -> refusedMoves.add(command.getRefuseMove(), archive.tree().size());
       case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
       case SINK_CALL,
           LEDGER_MARK,

@@ -10,6 +10,7 @@ import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.RefuseMove;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RefusedMovesTest {
@@ -46,6 +47,19 @@ class RefusedMovesTest {
 
     assertThat(zone.refusedMoves().find(request(-1))).isEqualTo(REPLY);
     assertThat(zone.refusedMoves().find(request(-2))).isEqualTo(REPLY);
+  }
+
+  @Test
+  void aStartThatCannotReadThemAllStillFindsEach() {
+    int count = 60_000;
+    for (int i = 0; i < count; i++) {
+      apply(Command.newBuilder().setRefuseMove(RefuseMove.newBuilder().setRequest(request(i))))
+          .check();
+    }
+    store.writeHeldBack();
+    RefusedMoves restarted = new ZoneState("z1", store).refusedMoves();
+
+    assertThat(IntStream.range(0, count)).allMatch(i -> restarted.find(request(i)) != null);
   }
 
   private int fill() {
