@@ -312,7 +312,9 @@ public final class WriteBehind implements Database {
                 if (snapshot != null) {
                   sink.accept(APPLIED_KEY, snapshot);
                 }
-                batch.forEach(overlay -> overlay.encode(sink));
+                for (Overlay overlay : batch) {
+                  overlay.encode(sink);
+                }
               });
           batchesWritten.incrementAndGet();
         };
