@@ -73,10 +73,9 @@ final class Evidence {
   }
 
   private long copyLedger(String shard, MessageFile<ListPaymentsReply> file, long openEpochs) {
-    var ledger = new LedgerCopy(callerOf(shard), jobs, file::append);
     // The two sums meet once every job has paid in its newest epoch, which may take a whole step.
-    return Await.poll(
-        PATIENCE.plus(Op.Create.SOON), POLL_INTERVAL, ledger::catchUp, paid -> paid >= openEpochs);
+    return new LedgerCopy(callerOf(shard), jobs, file::append)
+        .followUntil(openEpochs, PATIENCE.plus(Op.Create.SOON), POLL_INTERVAL);
   }
 
   /** Returns the size of the tree. */

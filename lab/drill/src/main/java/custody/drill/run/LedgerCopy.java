@@ -9,7 +9,9 @@ import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.drill.Await;
 import custody.drill.scenario.JobNames;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,6 +40,13 @@ final class LedgerCopy {
     this.shard = shard;
     this.jobs = jobs;
     this.pages = pages;
+  }
+
+  /** Copies until {@link #catchUp} reaches that sum, or has all that was paid within the time. */
+  long followUntil(long epochs, Duration patience, Duration interval) {
+    long paid = Await.poll(patience, interval, this::catchUp, sum -> sum >= epochs);
+    // The last pass ended at a count from before the deadline, and a long ledger's takes minutes.
+    return paid >= epochs ? paid : catchUp();
   }
 
   /** Returns the sum of the last epochs with a payment, over the scenario's jobs that pay soon. */

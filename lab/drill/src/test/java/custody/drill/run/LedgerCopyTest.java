@@ -8,6 +8,7 @@ import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.drill.scenario.ScenarioReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,18 @@ class LedgerCopyTest {
 
     pay("j2", 2, 5);
     assertThat(copy.catchUp()).isEqualTo(1 + 3 + 5);
+  }
+
+  @Test
+  void aPassThatOutlastsThePatienceIsFollowedByAnother() {
+    pay("j0", 1, 1);
+    var slow =
+        new LedgerCopy(
+            this::answer,
+            ScenarioReader.parse(SCENARIO).jobs(),
+            _ -> pay("j0", ledger.size() + 1L, 2));
+
+    assertThat(slow.followUntil(2, Duration.ZERO, Duration.ZERO)).isEqualTo(2);
   }
 
   private void pay(String job, long step, long epoch) {
