@@ -42,6 +42,9 @@ deletes it. It gets some stale and deleted rows that way, which only differ. Roc
 | Away for 1 MiB of 9 | 9.0 | Under 1.25 |
 | One table of 8 MiB damaged | 8.0 | That table's |
 
+On real processes, a zone's follower with 330 MiB was away for five minutes while 100 MiB of states arrived, on a disk with 330 MiB free. It dropped its own data half way, fetched the last 54 MiB, and served 9.9 s after its start.
+With a table of 32 MiB cut in half, it fetched 33 MiB and served in 3.8 s.
+
 Traps, all found by reasoning before the tests:
 
 - **A key in a range that is still to fill is not resent.** Otherwise an appended table crosses twice, and the link must be twice the writes.
@@ -109,6 +112,10 @@ RocksDB's `SstFileManager` can put off compactions that do not fit. We did not t
 | The same | 2 million | About 0.6 GB | 11.5 s | 533 | 1,065, 1,164 |
 | Empty | 500,000 | 5.4 GB | 21.9 s | 5,227 | Not known: a file that was renamed or linked counted twice |
 | The same, counting each file once | 500,000 | 1.6 GB | 9.3 s | 1,567 | 1,560, 1,671 |
+| Empty, copying rows | 500,000 | 1.0 GB | 9.9 s | 955 | 897, 1,017 |
+| The same | 500,000 | 4.4 GB | 28.7 s | 4,223 | 4,107, 4,255 |
+
+The first five rows copied files. Rows come at about 150 MiB/s here, where files came at 240: that is the price of the second answer.
 
 The one that was away is fed from the log, so it fetches what it missed whatever the ledger's size. The others pay for that: they keep those 520 MiB of log meanwhile, which is a tenth only of a ledger of 5 GB.
 

@@ -88,7 +88,9 @@ class StorageTest {
       tables(damaged).forEach(table -> assertThat(table.setLastModified(1)).isTrue());
 
       await("the damage is found", () -> !group.failures.isEmpty());
-      assertThat(group.failures.removeFirst()).isInstanceOf(CorruptionException.class);
+      Throwable found = group.failures.removeFirst();
+      assertThat(found).isInstanceOf(CorruptionException.class);
+      assertThat(tables(damaged)).anyMatch(table -> found.toString().contains(table.getName()));
       assertThat(group.node(2).waitingFor()).contains("failed");
       await("the rest is checked", () -> tables(sound).allMatch(it -> it.lastModified() > 1));
     }

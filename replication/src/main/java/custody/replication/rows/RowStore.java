@@ -123,7 +123,8 @@ public final class RowStore implements AutoCloseable {
   /** Checks every byte of a table, unless compaction has removed it. Returns how many it read. */
   public long check(Path table) throws IOException {
     Rocks checking = rocks;
-    Path link = scratchName();
+    // An error names the link.
+    Path link = Path.of(scratchName() + "-" + table.getFileName());
     try {
       Files.createLink(link, table);
       checking.verify(link);

@@ -112,6 +112,12 @@ class HealthTest {
   }
 
   @Test
+  void soDoesOneWithJobsThatItsStayRuleForbids() {
+    zone.setOutOfPlace(2);
+    assertKinds(Kind.JOBS_OUT_OF_PLACE);
+  }
+
+  @Test
   void aLinkIsSilentUnlessItIsNewOrWrittenOff() {
     zone.addLinks(LinkInfo.newBuilder().setZone("z02").setSilent(true).setDialling(true));
     zone.addLinks(LinkInfo.newBuilder().setZone("z03").setSilent(true).setWrittenOff(true));

@@ -242,11 +242,13 @@ class HttpFrontTest implements Backend {
   @Test
   @Tag("promtool")
   void metricsAreWellFormedAndCoverEveryAlert() throws Exception {
+    replica = replica.toBuilder().setDataBytes(11).setDiskFreeBytes(13).build();
     var zone =
         ZoneInfo.newBuilder()
             .setSite(site)
             .setRoster(Files.readString(home.resolve("z01/replica-1").resolve(SiteKeys.ROSTER)))
             .setHeld(7)
+            .setOutOfPlace(2)
             .addLinks(
                 LinkInfo.newBuilder()
                     .setZone("z02")
@@ -256,15 +258,21 @@ class HttpFrontTest implements Backend {
     String ofZone = get(operator, "/metrics").body();
     var lateness = new Durations(50, 250);
     List.of(50, 51, 999).forEach(lateness::add);
-    var sink = SinkInfo.newBuilder().setLateness(lateness.describe());
+    var sink = SinkInfo.newBuilder().setLateness(lateness.describe()).setPayments(9);
+    sink.getDatabaseBuilder().setSequence(4);
     answer = completedFuture(Reply.newBuilder().setGetSink(sink).build());
     String ofSink = get(operator, "/metrics").body();
     assertThat(ofZone)
         .contains(
             "custody_jobs_held{site=\"z01\"} 7.0",
+            "custody_jobs_out_of_place{site=\"z01\"} 2.0",
+            "problem=\"jobs_out_of_place\",site=\"z01\"} 1.0",
+            "custody_data_bytes{site=\"z01\"} 11.0",
+            "custody_disk_free_bytes{site=\"z01\"} 13.0",
             "custody_problem{level=\"failing\",problem=\"no_worker\",site=\"z01\"} 1.0",
             "custody_moves_admitted_total{peer=\"z02\",site=\"z01\"} 3.0");
     assertThat(ofSink).contains("le=\"0.05\"} 1\n", "le=\"0.25\"} 2\n", "le=\"+Inf\"} 3\n");
+    assertThat(ofSink).contains("custody_sink_database_lag_payments{site=\"z01\"} 5.0");
     promtool(ofZone, "check", "metrics");
     promtool(ofSink, "check", "metrics");
     assertThat(Pattern.compile("custody_\\w+").matcher(Files.readString(ALERTS)).results())
