@@ -79,7 +79,7 @@ public final class Encodings {
   }
 
   /** The result shares the bytes if they are many, and in one array. */
-  public static <M> M parse(ByteString bytes, Parser<M> parser)
+  private static <M> M parse(ByteString bytes, Parser<M> parser)
       throws InvalidProtocolBufferException {
     CodedInputStream in = bytes.newCodedInput();
     in.enableAliasing(bytes.size() > SHARED_BYTES);

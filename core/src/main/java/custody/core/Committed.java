@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Bundle;
 import custody.api.Envelopes;
+import custody.api.Parcel;
 import custody.core.log.Command;
 import custody.core.log.Entry;
 import custody.core.log.ReceiveJobs;
 import custody.core.zone.Consignment;
+import custody.core.zone.Parcels;
 import custody.lineage.Hashes;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
@@ -16,6 +18,7 @@ import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +34,15 @@ public final class Committed {
 
   private final IdentityHashMap<ReceiveJobs, Consignment> consignments = new IdentityHashMap<>();
   private final List<OpenBundle> toCertify = new ArrayList<>();
+  private final Function<Parcel, ByteString> hashOf;
 
   public Committed(Entry entry) {
+    this(entry, Parcels::hashOf);
+  }
+
+  /** For a caller that has hashed a state already. */
+  public Committed(Entry entry, Function<Parcel, ByteString> hashOf) {
+    this.hashOf = hashOf;
     checkFormat(entry.getFormat());
     this.entry = entry;
     for (Command command : entry.getCommandsList()) {
@@ -119,7 +129,7 @@ public final class Committed {
   public Consignment consignment(ReceiveJobs run) {
     Consignment ready = consignments.get(run);
     OpenBundle seals = Objects.requireNonNull(opened(run.getEnvelopes().getSeals()));
-    return ready != null ? ready : new Consignment(run, seals, timeMs());
+    return ready != null ? ready : new Consignment(run, seals, timeMs(), hashOf);
   }
 
   public Collection<Consignment> consignments() {

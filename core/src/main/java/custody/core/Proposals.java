@@ -1,6 +1,5 @@
 package custody.core;
 
-import com.google.protobuf.ByteString;
 import custody.core.log.Command;
 import custody.core.log.Piece;
 import java.util.ArrayDeque;
@@ -25,14 +24,6 @@ public final class Proposals<R> {
 
   /** An entry this full takes no bulk command: the two together could pass the log's limit. */
   private static final int SHARED_BYTES = 2 << 20;
-
-  /**
-   * A bulk command with more states than this enters the log in pieces, one in each entry. For a
-   * state of 1 MiB, pieces would add about 27 ms to its own move, and spare the others less.
-   */
-  private static final int WHOLE_BYTES = 1280 << 10;
-
-  static final int PIECE_BYTES = 128 << 10;
 
   /** How long an unhurried command waits for an entry to ride in. */
   private static final int LINGER_MS = 1000;
@@ -69,25 +60,13 @@ public final class Proposals<R> {
   /** Submits a command that the other kinds may overtake, so that a backlog delays only itself. */
   public void submitBulk(Command.Builder command, Consumer<R> applied) {
     Command whole = command.build();
-    if (whole.getSerializedSize() <= WHOLE_BYTES || !carriesStates(whole)) {
+    List<Piece> pieces = Cutting.piecesOf(whole);
+    if (pieces.isEmpty()) {
       bulk.add(whole, applied);
-      return;
     }
-    ByteString bytes = whole.toByteString();
-    for (int number = 0, from = 0; from < bytes.size(); number++, from += PIECE_BYTES) {
-      int to = Math.min(bytes.size(), from + PIECE_BYTES);
-      boolean last = to == bytes.size();
-      var piece =
-          Piece.newBuilder().setNumber(number).setBytes(bytes.substring(from, to)).setLast(last);
-      bulk.add(Command.newBuilder().setPiece(piece).build(), last ? applied : _ -> {});
+    for (Piece piece : pieces) {
+      bulk.add(Command.newBuilder().setPiece(piece).build(), piece.getLast() ? applied : _ -> {});
     }
-  }
-
-  private static boolean carriesStates(Command command) {
-    return command.hasCreate()
-        || command.hasCheckpoint()
-        || command.hasSeal()
-        || command.hasReceive();
   }
 
   /** Whether so much is waiting that new work should be refused. */

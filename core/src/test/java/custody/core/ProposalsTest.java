@@ -99,7 +99,7 @@ class ProposalsTest {
       proposals.flush();
     }
     assertThat(host.proposed)
-        .allMatch(entry -> entry.getSerializedSize() < Proposals.PIECE_BYTES + 100);
+        .allMatch(entry -> entry.getSerializedSize() < Cutting.PIECE_BYTES + 100);
     assertThat(heard).containsExactly("" + (host.proposed.size() - 1));
   }
 

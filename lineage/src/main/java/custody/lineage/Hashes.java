@@ -26,6 +26,23 @@ public final class Hashes {
     return HASHERS.get().add(salt).add(state).finish();
   }
 
+  /** The same, of a state that comes in parts. */
+  public static final class OfState {
+    private final Hasher hasher = new Hasher();
+
+    public OfState(ByteString salt) {
+      hasher.add(salt);
+    }
+
+    public void add(ByteString part) {
+      hasher.add(part);
+    }
+
+    public ByteString finish() {
+      return hasher.finish();
+    }
+  }
+
   /** The hash of a leaf, which is also a record's hash. */
   public static ByteString leaf(ByteString data) {
     return HASHERS.get().add(LEAF_PREFIX).add(data).finish();

@@ -123,7 +123,7 @@ public final class Format1 {
       Parcel parcel = envelopes.getParcels(i);
       if (!parcel.hasState()) {
         run.addRefusals("reclaimed by " + seal.getZone());
-      } else if (!Parcels.matches(parcel, seal)) {
+      } else if (!Parcels.matches(parcel, seal, Parcels::hashOf)) {
         run.addRefusals(run.getIfWrongState());
       } else if (zone.isClosed()) {
         run.addRefusals(zone.name() + " is closed to arrivals");

@@ -1,11 +1,13 @@
 package custody.core.zone;
 
+import com.google.protobuf.ByteString;
 import custody.api.Parcel;
 import custody.core.log.ReceiveJobs;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,18 +25,19 @@ public final class Consignment {
   private final HopRecords records = new HopRecords();
 
   /** The Seals need not be certified, nor be meant for this zone. */
-  public Consignment(ReceiveJobs run, OpenBundle seals, long timeMs) {
+  public Consignment(
+      ReceiveJobs run, OpenBundle seals, long timeMs, Function<Parcel, ByteString> hashOf) {
     this.run = run;
     this.timeMs = timeMs;
     int count = seals.records().size();
     for (int offset = 0;
         offset < count && count == run.getEnvelopes().getParcelsCount();
         offset++) {
-      add(offset, seals.records().get(offset));
+      add(offset, seals.records().get(offset), hashOf);
     }
   }
 
-  private void add(int offset, HashedRecord seal) {
+  private void add(int offset, HashedRecord seal, Function<Parcel, ByteString> hashOf) {
     if (!Arrival.isSeal(seal.record())) {
       return;
     }
@@ -42,7 +45,7 @@ public final class Consignment {
         Arrival.sealedBy(seal, arrivals.isEmpty() ? new Job("") : arrivals.getLast().sealed());
     Parcel parcel = run.getEnvelopes().getParcels(offset);
     Arrival.Admit admit = null;
-    if (run.getRefusals(offset).isEmpty() && Parcels.matches(parcel, seal.record())) {
+    if (run.getRefusals(offset).isEmpty() && Parcels.matches(parcel, seal.record(), hashOf)) {
       Arrival.unpack(parcel, seal.record(), job);
       admit = Arrival.Admit.of(records.admit(job, timeMs, run.getPolicyVersion()), parcel);
     }

@@ -2,14 +2,14 @@ package custody.core.zone;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
-import custody.api.Encodings;
+import custody.core.Committed;
+import custody.core.Cutting;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.log.Command;
 import custody.core.log.Piece;
+import custody.lineage.Hashes;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,10 @@ public final class Pieces {
   private final Store store;
   private final List<ByteString> pieces = new ArrayList<>();
   private int stored;
+  private ByteString salt = ByteString.EMPTY;
+
+  /** Of the salt and the pieces so far. It is not stored, and then the whole is hashed at once. */
+  private Hashes.@Nullable OfState hash;
 
   Pieces(Store store) {
     this.store = store;
@@ -39,32 +43,50 @@ public final class Pieces {
 
   /** The command that this piece would complete, if it is the last of one. */
   public @Nullable Command completedBy(Piece piece) {
-    if (!piece.getLast() || piece.getNumber() != pieces.size()) {
-      return null;
-    }
-    byte[] whole = ByteString.copyFrom(pieces).concat(piece.getBytes()).toByteArray();
-    try {
-      return Encodings.parse(UnsafeByteOperations.unsafeWrap(whole), Command.parser());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("the log's pieces make no command", e);
-    }
+    return piece.getLast() && piece.getNumber() == pieces.size()
+        ? Cutting.join(piece, bytesThrough(piece))
+        : null;
   }
 
-  /** Returns the command, once it is whole. */
-  @Nullable Command add(Piece piece) {
+  /** It copies nothing. */
+  private ByteString bytesThrough(Piece last) {
+    return ByteString.copyFrom(pieces).concat(last.getBytes());
+  }
+
+  /** Returns the command as an entry of its own, once it is whole. */
+  @Nullable Committed add(Piece piece, long timeMs) {
     if (piece.getNumber() == 0) {
       erase();
+      salt = piece.getSalt();
+      hash = piece.hasSalt() ? new Hashes.OfState(salt) : null;
     }
     if (piece.getNumber() != pieces.size()) {
       throw Refused.notNow("a piece of a big command is missing; try again");
     }
-    Command whole = completedBy(piece);
-    if (whole != null) {
-      erase();
-    } else if (!piece.getBytes().isEmpty()) {
+    if (hash != null) {
+      hash.add(piece.getBytes());
+    }
+    if (piece.getLast()) {
+      return finish(piece, timeMs);
+    }
+    if (!piece.getBytes().isEmpty()) {
       pieces.add(piece.getBytes());
     }
-    return whole;
+    return null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only these very bytes are known to have that hash.
+  private Committed finish(Piece last, long timeMs) {
+    ByteString bytes = bytesThrough(last);
+    ByteString known = hash == null ? null : hash.finish();
+    ByteString knownSalt = salt;
+    erase();
+    return new Committed(
+        Committed.entry(timeMs, List.of(Cutting.join(last, bytes))),
+        parcel ->
+            known != null && parcel.getState() == bytes && parcel.getSalt().equals(knownSalt)
+                ? known
+                : Parcels.hashOf(parcel));
   }
 
   private void erase() {
@@ -72,6 +94,8 @@ public final class Pieces {
       store.delete(Key.of(Keys.PIECES, stored - 1));
     }
     pieces.clear();
+    salt = ByteString.EMPTY;
+    hash = null;
   }
 
   private void writeHeldBack() {

@@ -162,10 +162,9 @@ public final class ZoneState {
         return new Applied(null, receiver.receive(seals, entry.consignment(command.getReceive())));
       }
       case PIECE -> {
-        Command whole = pieces.add(command.getPiece());
+        Committed whole = pieces.add(command.getPiece(), entry.timeMs());
         if (whole != null) {
-          var alone = new Committed(Committed.entry(entry.timeMs(), List.of(whole)));
-          return apply(whole, alone, scribe);
+          return apply(whole.commands().getFirst(), whole, scribe);
         }
       }
       case CREATE -> {
