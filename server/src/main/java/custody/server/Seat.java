@@ -1,6 +1,7 @@
 package custody.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +12,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Committed;
 import custody.core.Trust;
+import custody.lineage.OpenBundle;
 import custody.replication.Database;
 import custody.replication.Replica;
 import custody.replication.ReplicaConfig;
@@ -34,6 +36,9 @@ final class Seat implements StateMachine<Committed>, Siblings {
   private static final Logger LOG = LoggerFactory.getLogger(Seat.class);
 
   private static final int MAX_STANDBYS = 10_000;
+
+  /** These take about a millisecond to check, which repays waking other threads. */
+  private static final int MANY_CERTIFICATES = 8;
 
   private final String site;
   private final int number;
@@ -139,10 +144,26 @@ final class Seat implements StateMachine<Committed>, Siblings {
     Committed committed = Committed.parse(entry);
     Trust known = trust;
     if (known != null) {
-      committed.toCertify().forEach(known::checkAhead);
+      checkAhead(known, committed.toCertify());
     }
     machine.readAhead(committed);
     return committed;
+  }
+
+  /**
+   * Every zone's certificates meet at the sink, and in a burst they are more than one core can
+   * check. Each zone's stay on one thread, since they share keys and often repeat.
+   */
+  private static void checkAhead(Trust known, List<OpenBundle> bundles) {
+    if (bundles.size() < MANY_CERTIFICATES) {
+      bundles.forEach(known::checkAhead);
+    } else {
+      bundles.stream()
+          .collect(groupingBy(it -> it.bundle().getCertificate().getZone()))
+          .values()
+          .parallelStream()
+          .forEach(ofZone -> ofZone.forEach(known::checkAhead));
+    }
   }
 
   @Override
