@@ -241,3 +241,79 @@ stopped its site's moves for 0.9 s at most, though single moves took up to 3.9 s
 We suspected a leak, but after a full collection it held 210 MiB, of which 171 are the cache's fixed table, against 195 in use before the first job. Its heap
 had 1,612 MiB committed, so the likely cause is the collector touching pages for the first time. The run was too short to show that end, and native memory was not
 measured apart. The worker held 64 MiB after a full collection, and the z02 replica that we looked at 35.
+
+## What 0.3.0 had to show
+
+Unless a section says otherwise, three zones and the sink had a machine of 4 cores for each replica and each worker, and the launcher's flags. The zones were 90, 235 and 340 ms
+apart, and the sink 20, 90 and 235 ms from them. The MTU was 1,500, TCP was CUBIC, and UDP buffers were limited to 212,992 B. `custody drill --cluster` played 30,000
+moves a minute with the mix, spread evenly over the six directions, on jobs that paid every 10 to 30 s. It checked every run.
+
+These machines are slow and unequal. One follower took 0.15 of a core for the work that took its twin 0.46, and the host took up to 0.7 of a core from another. A
+zone's leader sends 130 Mbit/s at this load, through a tunnel that runs on its own cores.
+
+### Leaders that die or fall ill
+
+All at f188fa38 with 1% loss, in two runs of 100,096 and 134,925 moves with no violation. A pause is the longest that a zone with waiting moves finished none. The last column
+runs from the fault until the last quarter of a second in which two or more moves were asked for that took over 500 ms.
+
+| Fault of the leader | Site | Pause, s | Slowest move, s | Under 500 ms again after, s |
+| --- | --- | --- | --- | --- |
+| Killed, twice each | z01; z02; z03; sink | 0.38; 0.31; 0.53; 0.30 at most | 0.9; 1.1; 1.1; 0.7 | 0.3 to 2.3 |
+| Paused | z03 | 0.74 | 1.4 | 1.0 |
+| Stopped for 200 ms in 250 | z01; sink | 0.46; under 0.3 | 1.5; 0.8 | 1.8; 1.3 |
+| Stopped for 100 ms in 200 | z02; sink | Under 0.3; 0.34 | 1.2; 0.7 | 2.3; 1.5 |
+| Stopped for 300 ms in 330 | z03 | 1.45 | 3.7 | **5.5** |
+| Cut off from other sites | z01; sink; z03 | 1.49; 1.62; 1.52 | 2.2; 1.9; 2.5 | 1.8; 2.1; 1.9 |
+| Cut off from z03 alone | z02 | Under 0.3 | 2.7 | 2.1 |
+
+The floors are 1 s of pause for a death, and 5 s for an illness. In the case that missed, the median move was under 500 ms after 4 s, and a few stragglers make the 5.5.
+The leader decided after 1.6 s, since it takes four stalls to be slow. Handing over took two more stalls, 0.75 s. Its heir had never led, and took 1.3 s
+over the first run of the backlog, of which 0.4 was the worker's stop.
+
+### Power loss in checkpoints, copies and archiving
+
+A power cut at a random time seldom lands in any of these. So a watcher froze the machine's replicas 0 to 100 ms after the telling file appeared, and the power was cut after that, which drops whatever was not synced.
+
+| Frozen when | Times | Who then lost power |
+| --- | --- | --- |
+| A new table appeared in `rows/`, from a flush or a compaction | 9, in four rounds | All three machines, each with a replica of two zones and the sink |
+| An emptied replica began to store its copy | 4 | All three twice, and twice the copier alone |
+| The sink began a file of the archive | 8 | One machine with the archive and the sink's three replicas, since there was no network file system |
+
+At f188fa38, the first two had 68,208 moves and 1,971,000 payments, and the third 13,653 and 729,935, read back through the archive. There was no violation, and no draft was left.
+
+### A dead machine, and a disk from the past
+
+[The journal on suspension](suspension.md#on-separate-machines) has the first trial. At f188fa38, z03's leader was destroyed at peak and suspended 128 s later. The power was then cut at the leader, at the follower,
+and at both. The first move was done 3.0, 3.0 and 3.3 s after the processes started, and the 124,466 moves had no violation.
+
+In another run, moves were committed for 10 s on replicas 1 and 2 alone. Then 1 was killed, 2 was rolled back by 30 s, and 3 was started. They elected nobody for 135 s, which is
+longer than a suspension takes. Replica 1 led 1.5 s after it was started again, and nothing was lost.
+
+### Where a move's time goes with three zones
+
+Without loss, the first 100 s at f188fa38 had a p99 of 439 ms, and an overhead of 38 ms at the median. A zone's loop was 50 to 70% busy with 167 moves a second each way, and its profile was flat: the
+largest items were the sync (8%), checks of signatures (8%) and look-ups of rows that do not exist (5%). Once warm, 75e7dee5 had 376 to 386 ms.
+
+We suspected the collector. After each marking G1 shrinks the heap to little more than the young generation, and so starts to mark again at once: a pause of 12 to 24 ms every
+two seconds. Raising the heap's free share in running replicas ended the marking, and cut a leader's time in pauses from 2.6% to 0.6%. But p99 went only from 381 to 379 ms, and each leader
+took 50 to 160 MiB more. **Dropped.**
+
+### Forty zones
+
+Machines and links were as in [Full size](#full-size), with 2 million jobs, zones drawn by Zipf 0.8, and three times the rate for half a second in ten. The zones had the manual's flags
+for a shared machine, but G1. Each run began cold.
+
+With the mix, f188fa38 played ten minutes at 30,000 a minute. **p99 was 367 to 386 ms in every ten seconds, and there was no election.** It then went faster:
+
+| Moves a minute, with the mix | p99 of each ten seconds |
+| --- | --- |
+| 120,000 | 513 to 659 ms |
+| 200,000 | 1.3 to 1.5 s |
+| 300,000 | 15 to 43 s, with one election |
+
+That is 72 MB of states a second, and the busiest leader's machine was sending 400 to 500 Mbit/s, which is all that its tunnel carries. It recovered in 35 s. In that overload a few
+messages from its onset waited for up to 50 s while newer ones passed, since the carrier gives late messages one turn in four.
+
+**That run failed its check, and the drill was wrong.** It said that 3,745 jobs never paid in their last epoch. The three that we looked up in the sink had paid on time. The drill copies the ledger up to the count that it finds at the start,
+and looks again for 90 s. This copy of 28 million payments took longer than that, so it never looked again. It now makes one more pass.
