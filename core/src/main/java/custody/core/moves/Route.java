@@ -81,7 +81,7 @@ public final class Route {
    * open, or that a fault has shrunk.
    */
   private boolean isTrusted(Traffic traffic) {
-    boolean isLate = neighbour.channel(traffic.lane()).isBehind(neighbour.pulse().heardMs());
+    boolean isLate = neighbour.channel(traffic.lane()).isBehindWithNew(neighbour.pulse().heardMs());
     return switch (traffic) {
       case SMALL -> !isLate;
       case MEDIUM, HUGE -> !isLate && load.isBelow(Window.FIRST_BYTES, traffic);

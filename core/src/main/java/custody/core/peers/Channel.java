@@ -27,6 +27,7 @@ public final class Channel<M extends MessageLite, A> {
   static final int ID_STEP = 8;
 
   static final int GRACE_MS = 100;
+  private static final int PAUSE_MS = 50;
 
   /** Bigger messages are given the time that a link of 1.6 Mbit/s would need. */
   static final int SLOW_BYTES_PER_MS = 200;
@@ -67,6 +68,11 @@ public final class Channel<M extends MessageLite, A> {
 
   /** When the oldest call became the oldest. Until then it may have queued behind others. */
   private long oldestSinceMs = Long.MIN_VALUE;
+
+  private long answeredMs = Long.MIN_VALUE / 2;
+
+  /** The calls up to this one were sent before the end of the last cut. */
+  private long thawedId;
 
   private long fencedMs = Long.MIN_VALUE / 2;
   private long doubtedId;
@@ -109,7 +115,23 @@ public final class Channel<M extends MessageLite, A> {
 
   /** Whether a call had been unanswered for too long when the site was last heard. */
   public boolean isBehind(long heardMs) {
-    return oldestSentMs() < heardMs - roundTripMs - BEHIND_MS;
+    return oldestSentMs() < behindIfBeforeMs(heardMs);
+  }
+
+  /** The same, but for what piled up in a cut, since later calls overtake that. */
+  public boolean isBehindWithNew(long heardMs) {
+    return isBehind(heardMs)
+        && calls.values().stream()
+            .anyMatch(call -> call.id() > thawedId && call.sentMs() < behindIfBeforeMs(heardMs));
+  }
+
+  private long behindIfBeforeMs(long heardMs) {
+    return heardMs - roundTripMs - BEHIND_MS;
+  }
+
+  /** For how long calls have waited, and none has been answered. */
+  private long stalledMs() {
+    return clockMs.getAsLong() - Math.max(answeredMs, oldestSentMs());
   }
 
   /** Whether the id is that of a call on this stream which is no longer awaited. */
@@ -130,8 +152,8 @@ public final class Channel<M extends MessageLite, A> {
     calls.put(lastId, new Call<>(lastId, clockMs.getAsLong(), call.getSerializedSize(), outcome));
     bytes += call.getSerializedSize();
     if (call.getSerializedSize() <= SMALL_BYTES && isBehind(clockMs.getAsLong())) {
-      // A full call costs a fifth as much for each job.
-      pause();
+      // A full call costs a fifth as much for each job, and the receiver lets small ones pass it.
+      pausedUntilMs = clockMs.getAsLong() + Math.clamp(stalledMs() / 4, PAUSE_MS, BEHIND_MS);
     }
     return true;
   }
@@ -140,6 +162,9 @@ public final class Channel<M extends MessageLite, A> {
   void onAnswer(long id, A answer, boolean isRefusal) {
     Call<A> call = calls.get(id);
     if (call != null) {
+      thawedId = stalledMs() > 2 * BEHIND_MS ? lastId : thawedId;
+      answeredMs = clockMs.getAsLong();
+      pausedUntilMs = Math.min(pausedUntilMs, answeredMs + PAUSE_MS);
       answeredId = Math.max(answeredId, id);
       learnFrom(call);
       end(call);
@@ -237,7 +262,7 @@ public final class Channel<M extends MessageLite, A> {
   }
 
   private void pause() {
-    pausedUntilMs = clockMs.getAsLong() + GRACE_MS / 2;
+    pausedUntilMs = clockMs.getAsLong() + PAUSE_MS;
   }
 
   private void loseUpTo(long id) {

@@ -134,6 +134,25 @@ class ChannelTest {
   }
 
   @Test
+  void inACutItGathersASecondsCallsAndAfterwardsOnlyNewOnesMakeItBehind() {
+    send("first", 100);
+    pass(10_000);
+    send("second", 100);
+    pass(900);
+    assertThat(channel.isOpen()).isFalse();
+
+    channel.onAnswer(sent.getFirst(), "answered", false);
+    pass(50);
+    assertThat(channel.isOpen()).isTrue();
+    send("new", 100);
+    pass(500);
+    assertThat(channel.isBehind(nowMs)).isTrue();
+    assertThat(channel.isBehindWithNew(nowMs)).isFalse();
+    pass(600);
+    assertThat(channel.isBehindWithNew(nowMs)).isTrue();
+  }
+
+  @Test
   void itClosesWhenFullAndForAMomentAfterARefusal() {
     send("a", Channel.MAX_BYTES);
     assertThat(channel.isOpen()).isFalse();
