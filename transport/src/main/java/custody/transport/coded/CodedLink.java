@@ -80,6 +80,7 @@ public final class CodedLink {
 
   public void close() {
     crowd.setLeaving(sender, false);
+    receiver.close();
   }
 
   static boolean isProbe(Datagram datagram) {

@@ -6,18 +6,38 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
 
-/** What the links of one process share: the backlogs that leave and enter it, and their losses. */
+/** What the links of one process share: the backlogs that leave and enter it, losses and memory. */
 public final class Crowd {
+  /** For what all receivers hold. Each may have as much as is still free, so none gets it all. */
+  static final long ROOM = 3L * Receiver.ROOM;
+
   private static final long REMEMBERED_US = 500_000;
   private static final long SLICE_US = 50_000;
 
   final LossModel.History losses = new LossModel.History();
+
+  /** When the next paced datagram may go, on any link. They take turns, each at its own rate. */
+  double freeAt;
 
   private final Set<Sender> leaving = new HashSet<>();
   private final SequencedMap<Receiver, Long> enteringAt = new LinkedHashMap<>();
   private final RecentLeast negatedSliceBytes = new RecentLeast(REMEMBERED_US, 0);
   private long sliceEndsAt;
   private long sliceBytes;
+  private long freeWeight = ROOM;
+
+  /** Whether they have lost next to nothing, of a thousand datagrams or more. */
+  public boolean isClean() {
+    return losses.share(1, 1) < 0.001;
+  }
+
+  long freeWeight() {
+    return freeWeight;
+  }
+
+  void hold(long weight) {
+    freeWeight -= weight;
+  }
 
   void setLeaving(Sender sender, boolean hasBacklog) {
     if (hasBacklog) {

@@ -4,15 +4,27 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
-/** Where one piece lies in its message, and the size of its shards. Both ends work it out. */
-record Cut(int messageBytes, int part) {
+/**
+ * Where one piece lies in its message, and the size of its shards. Both ends work it out.
+ *
+ * @param dataShards how many shards make the piece whole
+ */
+record Cut(int messageBytes, int part, int pieceBytes, int dataShards, int words) {
   /**
    * With its headers it fits QUIC's least packet, so a handshake proves that shards get through.
    */
   static final int SHARD_BYTES = 1128;
 
   private static final int PIECE_BYTES = 128 * SHARD_BYTES;
+
+  static Cut of(int messageBytes, int part) {
+    int pieceBytes = Math.ceilDiv(messageBytes, parts(messageBytes));
+    int shards = Math.ceilDiv(pieceBytes, SHARD_BYTES);
+    return new Cut(
+        messageBytes, part, pieceBytes, shards, Math.ceilDiv(pieceBytes, Long.BYTES * shards));
+  }
 
   static int parts(int messageBytes) {
     return Math.ceilDiv(messageBytes, PIECE_BYTES);
@@ -23,17 +35,8 @@ record Cut(int messageBytes, int part) {
     return messageBytes + 256;
   }
 
-  /** How many shards make the piece whole. */
-  int dataShards() {
-    return Math.ceilDiv(pieceBytes(), SHARD_BYTES);
-  }
-
   int bytes() {
-    return start(dataShards()) - start(0);
-  }
-
-  int words() {
-    return Math.ceilDiv(pieceBytes(), Long.BYTES * dataShards());
+    return start(dataShards) - start(0);
   }
 
   /** A data shard. The last ones may be short, or empty. */
@@ -46,12 +49,16 @@ record Cut(int messageBytes, int part) {
   }
 
   int sizeOf(int index) {
-    return index < dataShards() ? start(index + 1) - start(index) : words() * Long.BYTES;
+    return index < dataShards ? start(index + 1) - start(index) : words * Long.BYTES;
   }
 
   long[] toWords(ByteString shard) {
-    var words = new long[words()];
+    return toWords(shard, new long[words]);
+  }
+
+  static long[] toWords(ByteString shard, long[] words) {
     int whole = shard.size() / Long.BYTES;
+    Arrays.fill(words, whole, words.length, 0);
     shard.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(words, 0, whole);
     for (int i = whole * Long.BYTES; i < shard.size(); i++) {
       words[whole] |= Byte.toUnsignedLong(shard.byteAt(i)) << (i % Long.BYTES * Byte.SIZE);
@@ -66,11 +73,7 @@ record Cut(int messageBytes, int part) {
   }
 
   private int start(int index) {
-    int offset = Math.min(pieceBytes(), index * words() * Long.BYTES);
-    return Math.min(messageBytes, part * pieceBytes() + offset);
-  }
-
-  private int pieceBytes() {
-    return Math.ceilDiv(messageBytes, parts(messageBytes));
+    int offset = Math.min(pieceBytes, index * words * Long.BYTES);
+    return Math.min(messageBytes, part * pieceBytes + offset);
   }
 }

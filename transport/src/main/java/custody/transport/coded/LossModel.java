@@ -28,6 +28,11 @@ final class LossModel {
 
   private static final double MOST_SHARE = 0.1;
 
+  /** A backlog finds its rate by overflowing now and then. Small messages beside it expect that. */
+  private static final double OVERFLOW_SHARE = 0.03;
+
+  private static final double OVERFLOW_BURST = 1.7;
+
   /** A longer gap is an outage, which no parity would outlast. */
   private static final int LONGEST_BURST = 48;
 
@@ -89,13 +94,12 @@ final class LossModel {
         MOST_SHARE);
   }
 
-  boolean isBursty() {
-    return burst() > 1.5;
-  }
-
-  Odds odds(int needed) {
+  Odds odds(int needed, boolean mayOverflow) {
     // Part of each burst falls on other connections' datagrams, so it is longer than it looks.
-    return new Odds(needed, share(), 1 + 1.25 * (burst() - 1));
+    double burst = 1 + 1.25 * (burst() - 1);
+    return mayOverflow
+        ? new Odds(needed, Math.max(OVERFLOW_SHARE, share()), Math.max(OVERFLOW_BURST, burst))
+        : new Odds(needed, share(), burst);
   }
 
   private double burst() {

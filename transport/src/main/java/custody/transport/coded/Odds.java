@@ -8,6 +8,7 @@ final class Odds {
   private static final double NEGLIGIBLE = 1e-9;
 
   private final double share;
+  private final double burst;
   private final double memory;
 
   // The chance that just so many have arrived, with the last shard lost and with it not.
@@ -20,6 +21,7 @@ final class Odds {
 
   Odds(int needed, double share, double burst) {
     this.share = share;
+    this.burst = burst;
     memory = Math.max(0, 1 - 1 / burst - share) / (1 - share);
     afterLoss = new double[needed];
     afterArrival = new double[needed + 1];
@@ -40,6 +42,10 @@ final class Odds {
     while (fewest < most && afterLoss[fewest] + afterArrival[fewest] < NEGLIGIBLE) {
       fewest++;
     }
+  }
+
+  boolean isBursty() {
+    return burst > 1.625;
   }
 
   double risk() {

@@ -15,11 +15,15 @@ final class Path {
   /** Timers are late by about this much, so that much of the rate may go at once. */
   private static final long BURST_US = 2000;
 
+  /** Or one narrow link would hold up the process's others. */
+  private static final double LONGEST_TURN_US = 1000;
+
   /** Urgent messages are charged to the pace, but leave the others this much of it. */
   private static final double LEAST_PACED_SHARE = 0.25;
 
   final LossModel losses;
 
+  private final Crowd all;
   private final Pace pace;
   private final ArrayDeque<Sent> flight = new ArrayDeque<>();
   private final RecentLeast leastTripUs = new RecentLeast(2_000_000, 500_000);
@@ -32,8 +36,9 @@ final class Path {
   private double freeAt;
   private double freeAtLatest;
 
-  Path(LossModel losses) {
-    this.losses = losses;
+  Path(Crowd all) {
+    this.all = all;
+    losses = new LossModel(all.losses);
     pace = new Pace(losses);
   }
 
@@ -43,7 +48,7 @@ final class Path {
   }
 
   /** How many backlogs share the link at the more crowded end. */
-  private int backlogs() {
+  int backlogs() {
     return Math.max(backlogsHere, backlogsThere);
   }
 
@@ -59,7 +64,7 @@ final class Path {
   /** When the pace lets the next datagram go, or never, if a report must come first. */
   long nextSendAt() {
     double mayFly = Math.max(LEAST_FLIGHT_BYTES, pace.windowBytes(leastTripUs()) / crowd());
-    return pacedFlightBytes() > mayFly ? Long.MAX_VALUE : (long) freeAt;
+    return pacedFlightBytes() > mayFly ? Long.MAX_VALUE : (long) Math.max(freeAt, all.freeAt);
   }
 
   long nextSequence() {
@@ -73,6 +78,9 @@ final class Path {
     double crossingUs = bytes / rate(now);
     freeAt = Math.max(freeAt, (double) (now - BURST_US)) + crossingUs;
     if (isPaced) {
+      all.freeAt =
+          Math.max(all.freeAt, (double) (now - BURST_US))
+              + Math.min(LONGEST_TURN_US, crossingUs / crowd());
       freeAtLatest = freeAt + crossingUs * (1 / LEAST_PACED_SHARE - 1);
     }
     freeAt = Math.min(freeAt, Math.max(freeAtLatest, (double) (now - BURST_US)));

@@ -2,7 +2,7 @@ package custody.transport.coded;
 
 import com.google.protobuf.ByteString;
 import custody.api.carrier.Shard;
-import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A piece that the receiver has yet to confirm. It is sent in {@link Round}s. */
@@ -13,7 +13,6 @@ final class Piece {
   boolean isReply;
 
   private final Cut cut;
-  private long @Nullable [][] words;
   private long number = -1;
   private int nextIndex;
   private int needed;
@@ -37,7 +36,7 @@ final class Piece {
 
   Piece(Message message, int part) {
     this.message = message;
-    cut = new Cut(message.bytes.length, part);
+    cut = Cut.of(message.bytes.length, part);
     needed = cut.dataShards();
   }
 
@@ -91,10 +90,10 @@ final class Piece {
   }
 
   /** Returns how long to rest before the next shard. */
-  long onSent(long sequence, LossModel losses) {
+  long onSent(long sequence, LossModel losses, boolean mayOverflow) {
     lastSequence = sequence;
     if (round == null) {
-      round = new Round(needed, losses);
+      round = new Round(needed, losses.odds(needed, mayOverflow));
     }
     return round.onSent(sequence);
   }
@@ -123,10 +122,8 @@ final class Piece {
   }
 
   private ByteString parity(int index) {
-    if (words == null) {
-      words = new long[cut.dataShards()][];
-      Arrays.setAll(words, i -> cut.toWords(cut.slice(message.bytes, i)));
-    }
-    return Cut.toBytes(ReedSolomon.parity(words, index, cut.words()));
+    var words = new long[cut.words()];
+    IntFunction<long[]> data = i -> Cut.toWords(cut.slice(message.bytes, i), words);
+    return Cut.toBytes(ReedSolomon.parity(data, cut.dataShards(), index, words.length));
   }
 }

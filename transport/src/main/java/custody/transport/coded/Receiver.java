@@ -24,6 +24,9 @@ final class Receiver {
   /** How long a report waits for a datagram to ride on, unless it is of a flow or of a loss. */
   static final long RIDE_US = 100_000;
 
+  /** Whatever the other links of the process hold. */
+  static final int LEAST_ROOM = 64 << 10;
+
   private static final int FLOW_BYTES = 16 << 10;
   private static final int MOST_SHORT_PIECES = ROOM / Cut.weight(0);
   private static final int PIECES_REPORTED = 160;
@@ -97,11 +100,25 @@ final class Receiver {
 
   private void add(Shard shard) {
     long firstPiece = shard.getPiece() - shard.getSinceFirst();
-    var cut = new Cut(shard.getMessageBytes(), shard.getPart());
-    Message message = messages.computeIfAbsent(firstPiece, _ -> newMessage(cut.messageBytes()));
-    Assembly piece =
-        assemblies.computeIfAbsent(shard.getPiece(), _ -> newPiece(cut, firstPiece, message));
-    require(piece.cut.equals(cut) && piece.firstPiece == firstPiece, "a piece has changed");
+    Message message = messages.get(firstPiece);
+    if (message == null) {
+      message = newMessage(shard.getMessageBytes());
+      if (message == null) {
+        return;
+      }
+      messages.put(firstPiece, message);
+    }
+    Assembly piece = assemblies.get(shard.getPiece());
+    if (piece == null) {
+      piece = newPiece(shard.getPart(), firstPiece, message);
+      assemblies.put(shard.getPiece(), piece);
+    }
+    Cut cut = piece.cut;
+    require(
+        cut.messageBytes() == shard.getMessageBytes()
+            && cut.part() == shard.getPart()
+            && piece.firstPiece == firstPiece,
+        "a piece has changed");
     if (piece.add(shard.getIndex(), shard.getData())) {
       assemblies.remove(shard.getPiece());
       shortPieces.remove(shard.getPiece());
@@ -115,28 +132,39 @@ final class Receiver {
     }
   }
 
-  private Message newMessage(int bytes) {
+  /** Null if the process has no room just now. The piece is then reported as lost. */
+  private @Nullable Message newMessage(int bytes) {
     require(bytes > 0 && bytes <= CodedLink.MESSAGE_BYTES, "a message is empty or too big");
-    heldWeight += Cut.weight(bytes);
-    require(heldWeight <= ROOM, "there is no room for a message");
+    long wanted = heldWeight + Cut.weight(bytes);
+    require(wanted <= ROOM, "there is no room for a message");
+    if (wanted > Math.max(crowd.freeWeight(), LEAST_ROOM)) {
+      return null;
+    }
+    hold(Cut.weight(bytes));
     return new Message(bytes);
   }
 
-  private static Assembly newPiece(Cut cut, long firstPiece, Message message) {
+  private void hold(long weight) {
+    heldWeight += weight;
+    crowd.hold(weight);
+  }
+
+  void close() {
+    hold(-heldWeight);
+  }
+
+  private static Assembly newPiece(int part, long firstPiece, Message message) {
     require(
-        cut.messageBytes() == message.bytes.length
-            && cut.part() >= 0
-            && cut.part() < Cut.parts(cut.messageBytes())
-            && !message.begun.get(cut.part()),
+        part >= 0 && part < Cut.parts(message.bytes.length) && !message.begun.get(part),
         "a piece does not fit its message");
-    message.begun.set(cut.part());
-    return new Assembly(cut, firstPiece, message.bytes);
+    message.begun.set(part);
+    return new Assembly(Cut.of(message.bytes.length, part), firstPiece, message.bytes);
   }
 
   byte @Nullable [] take() {
     byte[] message = unread.take();
     if (message != null) {
-      heldWeight -= Cut.weight(message.length);
+      hold(-Cut.weight(message.length));
       takenWeight += Cut.weight(message.length);
     }
     return message;

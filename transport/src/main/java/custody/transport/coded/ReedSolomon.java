@@ -3,6 +3,7 @@ package custody.transport.coded;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -26,10 +27,13 @@ final class ReedSolomon {
 
   private ReedSolomon() {}
 
-  /** Shard number {@code index}, of data in which an empty shard stands for zeros. */
-  static long[] parity(long[][] data, int index, int words) {
-    var factors = new int[data.length];
-    Arrays.setAll(factors, i -> data[i].length == 0 ? 0 : inverse(index ^ i));
+  /**
+   * Shard number {@code index}, of so many data shards. An empty one stands for zeros, and each is
+   * used only until the next is asked for.
+   */
+  static long[] parity(IntFunction<long[]> data, int shards, int index, int words) {
+    var factors = new int[shards];
+    Arrays.setAll(factors, i -> factor(index, i, shards));
     return combine(factors, data, words);
   }
 
@@ -40,16 +44,23 @@ final class ReedSolomon {
     var remainders = new long[missing.length][];
     var matrix = new int[missing.length][missing.length];
     for (int row = 0; row < missing.length; row++) {
-      remainders[row] = parity(data, indexes[row], words);
+      remainders[row] = parity(i -> data[i], data.length, indexes[row], words);
       add(remainders[row], parity[row]);
       for (int column = 0; column < missing.length; column++) {
-        matrix[row][column] = inverse(indexes[row] ^ missing[column]);
+        matrix[row][column] = factor(indexes[row], missing[column], data.length);
       }
     }
     invert(matrix);
     for (int row = 0; row < missing.length; row++) {
-      data[missing[row]] = combine(matrix[row], remainders, words);
+      data[missing[row]] = combine(matrix[row], i -> remainders[i], words);
     }
+  }
+
+  /**
+   * Columns are scaled so that the first parity, which is all that a clean link needs, is a sum.
+   */
+  private static int factor(int index, int column, int shards) {
+    return times(inverse(index ^ column), shards ^ column);
   }
 
   /** Gauss-Jordan, in place. Every minor of a Cauchy matrix is regular, so no pivot is zero. */
@@ -73,15 +84,18 @@ final class ReedSolomon {
   }
 
   /** The sum of each shard times its factor, by Horner's rule over the factors' bits. */
-  private static long[] combine(int[] factors, long[][] shards, int words) {
-    var sum = new long[words];
-    for (int bit = 128; bit > 0; bit >>= 1) {
-      twice(sum);
-      for (int i = 0; i < factors.length; i++) {
-        if ((factors[i] & bit) != 0) {
-          add(sum, shards[i]);
-        }
+  private static long[] combine(int[] factors, IntFunction<long[]> shards, int words) {
+    var byBit = new long[Byte.SIZE][words];
+    for (int i = 0; i < factors.length; i++) {
+      long[] shard = shards.apply(i);
+      for (int bits = factors[i]; bits != 0; bits &= bits - 1) {
+        add(byBit[Integer.numberOfTrailingZeros(bits)], shard);
       }
+    }
+    long[] sum = byBit[Byte.SIZE - 1];
+    for (int bit = Byte.SIZE - 2; bit >= 0; bit--) {
+      twice(sum);
+      add(sum, byBit[bit]);
     }
     return sum;
   }
@@ -99,7 +113,7 @@ final class ReedSolomon {
   }
 
   private static void add(long[] sum, long[] shard) {
-    for (int i = 0; i < sum.length; i++) {
+    for (int i = 0; i < shard.length; i++) {
       sum[i] ^= shard[i];
     }
   }

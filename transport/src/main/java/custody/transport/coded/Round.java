@@ -28,10 +28,10 @@ final class Round {
   private int groupEnd;
   private boolean isOver;
 
-  Round(int needed, LossModel losses) {
+  Round(int needed, Odds odds) {
     this.needed = needed;
-    odds = losses.odds(needed);
-    group = losses.isBursty() ? 0 : GROUP_RISK.length - 1;
+    this.odds = odds;
+    group = odds.isBursty() ? 0 : GROUP_RISK.length - 1;
     // Even a link that has lost nothing gets one parity shard, for when it begins to.
     groupEnd = needed + 1;
   }

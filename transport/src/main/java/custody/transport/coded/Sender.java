@@ -22,8 +22,10 @@ final class Sender {
   /** After this long a silence only probes and urgent messages are sent. */
   private static final long SILENT_US = 1_000_000;
 
-  /** Sending without a break for this long is a backlog. */
+  /** Sending without a break for this long is a backlog, and so is having this much to send. */
   private static final long BACKLOG_US = 60_000;
+
+  private static final int BACKLOG_BYTES = 600 << 10;
 
   /** Late and huge messages have one turn in so many, so that nothing starves them. */
   private static final int TURNS = 4;
@@ -56,7 +58,7 @@ final class Sender {
     this.crowd = crowd;
     this.receiver = receiver;
     this.out = out;
-    path = new Path(new LossModel(crowd.losses));
+    path = new Path(crowd);
   }
 
   void add(byte[] bytes, long now) {
@@ -90,9 +92,8 @@ final class Sender {
   private long sendShards(long now) {
     path.setBacklogsHere(crowd.leaving());
     while (true) {
-      boolean isUrgent = path.hasRoomForUrgent() && waiting.hasUrgent(this::fits, now);
-      Piece piece =
-          isUrgent ? waiting.chosen() : waiting.choose(turn % TURNS == 0, this::fits, now);
+      boolean isUrgent = path.hasRoomForUrgent() && waiting.hasUrgent(room(), now);
+      Piece piece = isUrgent ? waiting.chosen() : waiting.choose(turn % TURNS == 0, room(), now);
       if (piece == null) {
         heldBackSince = Long.MAX_VALUE;
         return Long.MAX_VALUE;
@@ -107,8 +108,9 @@ final class Sender {
     }
   }
 
-  private boolean fits(Piece piece) {
-    return begunWeight + piece.weight() <= takenWeight + Receiver.ROOM;
+  /** The weight that the receiver can still take. */
+  private long room() {
+    return takenWeight + Receiver.ROOM - begunWeight;
   }
 
   private void sendShard(Piece piece, boolean isUrgent, long now) {
@@ -122,7 +124,7 @@ final class Sender {
       ask(reportUs + FIRST_PROBE_US, now);
     }
     var datagram = Datagram.newBuilder().setShard(piece.nextShard()).setReply(!isAsking());
-    long restUs = piece.onSent(path.nextSequence(), path.losses);
+    long restUs = piece.onSent(path.nextSequence(), path.losses, isUrgent && path.backlogs() > 0);
     boolean hasRider = receiver.canRideWith(datagram.getShard().getData().size());
     write(hasRider ? withReport(datagram, now) : datagram, !isUrgent, now);
     if (piece.isRoundOver() || restUs > 0) {
@@ -239,6 +241,6 @@ final class Sender {
   }
 
   private boolean hasBacklog(long now) {
-    return now - heldBackSince > BACKLOG_US || unsentBytes > 3 << 19;
+    return now - heldBackSince > BACKLOG_US || unsentBytes > BACKLOG_BYTES;
   }
 }

@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ final class Waiting {
   private static final Comparator<Piece> OLDEST_FIRST =
       Comparator.<Piece>comparingLong(piece -> piece.message.serial).thenComparingInt(Piece::part);
 
-  /** Pieces that are begun go first in their line, so that none waits for room that they hold. */
+  /** Pieces that are begun are apart, so that none waits behind one that needs their room. */
   private record Line(Queue<Piece> begun, Queue<Piece> fresh) {
     Line() {
       this(new PriorityQueue<>(OLDEST_FIRST), new PriorityQueue<>(OLDEST_FIRST));
@@ -41,15 +40,19 @@ final class Waiting {
   }
 
   /** Whether a piece is small and on time, and so need not wait for the pace. It is then chosen. */
-  boolean hasUrgent(Predicate<Piece> fits, long now) {
-    return firstOf(0, fits, now) != null;
+  boolean hasUrgent(long room, long now) {
+    return firstOf(0, room, now) != null;
   }
 
   /** The next piece, which stays first until {@link #removeChosen}. */
-  @Nullable Piece choose(boolean lastLineFirst, Predicate<Piece> fits, long now) {
-    Piece piece = lastLineFirst ? firstOf(lines.size() - 1, fits, now) : null;
+  @Nullable Piece choose(boolean lastLineFirst, long room, long now) {
+    Piece piece = null;
+    // Looking at each line moves what is late there to the last, even if it never gets a turn.
+    for (int line = 0; lastLineFirst && line < lines.size(); line++) {
+      piece = firstOf(line, room, now);
+    }
     for (int line = 0; piece == null && line < lines.size(); line++) {
-      piece = firstOf(line, fits, now);
+      piece = firstOf(line, room, now);
     }
     return piece;
   }
@@ -62,16 +65,18 @@ final class Waiting {
     chosenFrom.remove();
   }
 
-  private @Nullable Piece firstOf(int line, Predicate<Piece> fits, long now) {
-    Piece piece = firstOf(lines.get(line).begun, line, now);
-    if (piece == null) {
-      piece = firstOf(lines.get(line).fresh, line, now);
-    }
-    return piece != null && (piece.isBegun() || fits.test(piece)) ? piece : null;
+  private @Nullable Piece firstOf(int line, long room, long now) {
+    Piece begun = firstOf(lines.get(line).begun, line, now);
+    Piece fresh = firstOf(lines.get(line).fresh, line, now);
+    boolean isFresh =
+        fresh != null
+            && fresh.weight() <= room
+            && (begun == null || OLDEST_FIRST.compare(fresh, begun) < 0);
+    chosenFrom = isFresh ? lines.get(line).fresh : lines.get(line).begun;
+    return isFresh ? fresh : begun;
   }
 
   private @Nullable Piece firstOf(Queue<Piece> queue, int line, long now) {
-    chosenFrom = queue;
     for (Piece first = queue.peek(); first != null; first = queue.peek()) {
       if (!first.isWhole() && lineOf(first, now) == line) {
         return first;

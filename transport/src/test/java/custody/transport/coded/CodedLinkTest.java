@@ -126,6 +126,17 @@ class CodedLinkTest {
     assertThat(big.tookUs).hasSize(big.sent);
   }
 
+  @Test
+  void norDoMiddlingOnes() {
+    out.mbit = 10;
+    near.sendFor(60 * SECOND, 100, () -> 16_000);
+    wan.run(SECOND);
+    Flow big = near.sendBacklog(new Flow(), 1);
+    wan.run(58 * SECOND);
+
+    assertThat(big.percentileMs(100)).isLessThan(20_000);
+  }
+
   @ParameterizedTest
   @CsvSource({"0,1", "0.05,1", "0.05,10"})
   void healthShowsWhatWasLostAtOnceAndNoGuess(double loss, int burst) {
@@ -336,6 +347,28 @@ class CodedLinkTest {
     near.peer().flush();
     wan.run(20 * SECOND);
     assertThat(backlog.tookUs).hasSize(backlog.sent);
+  }
+
+  @Test
+  void manyBacklogsForAReaderThatStopsFitOneBoundAndAllArriveLater() {
+    var hub = new Crowd();
+    var backlog = new Flow();
+    var ends =
+        Stream.generate(() -> wan.connect(new Crowd(), out, hub, back, TRIP)).limit(10).toList();
+    for (End end : ends) {
+      end.peer().reads = false;
+      end.sendBacklog(backlog, 12 << 20);
+    }
+    wan.run(15 * SECOND);
+    assertThat(hub.freeWeight()).isBetween(0L, 12L << 20);
+
+    for (End end : ends) {
+      end.peer().reads = true;
+      end.peer().flush();
+    }
+    wan.run(20 * SECOND);
+    assertThat(backlog.tookUs).hasSize(backlog.sent);
+    assertThat(hub.freeWeight()).isEqualTo(Crowd.ROOM);
   }
 
   @Test

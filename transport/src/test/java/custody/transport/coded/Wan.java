@@ -120,6 +120,7 @@ final class Wan {
     int sent;
     long bytes;
     long lastArrivedAt;
+    Runnable onArrival = () -> {};
 
     long over(long ms) {
       return sent - tookUs.stream().filter(us -> us <= ms * MS).count();
@@ -200,6 +201,7 @@ final class Wan {
         posted.flow.tookUs.add(now - posted.at);
         posted.flow.bytes += bytes.length;
         posted.flow.lastArrivedAt = now;
+        posted.flow.onArrival.run();
         onMessage.run();
       }
       long dueAt = link.flush(now);
