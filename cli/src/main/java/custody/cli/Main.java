@@ -90,6 +90,8 @@ public final class Main {
   boolean version;
 
   public static void main(String[] args) {
+    // Netty would take a stack trace for some of its buffers, which costs a twentieth of a packet.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     var preload = new Preload(args);
     CommandLine line = parserOf(args);
     preload.await();

@@ -11,7 +11,10 @@ import custody.api.Replies;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -79,6 +83,30 @@ class CarriersTest {
 
     echo(stream, 1000, 3000);
     assertThat(events).isEmpty();
+  }
+
+  @Test
+  void aStrangerThatReplaysAPacketIsSentNothing() throws Exception {
+    var seen = new CopyOnWriteArrayList<byte[]>();
+    relay.tamper =
+        packet -> {
+          seen.add(packet);
+          return List.of(packet);
+        };
+    var stream = overQuic(open(route, NEVER));
+    relay.tamper = List::of;
+
+    var anyPort = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+    try (var stranger = DatagramChannel.open().bind(anyPort)) {
+      for (int round = 0; round < 20; round++) {
+        for (byte[] packet : seen) {
+          relay.fromServer(stranger.getLocalAddress(), packet);
+        }
+        echo(stream, 1, 100);
+      }
+      stranger.configureBlocking(false);
+      assertThat(stranger.receive(ByteBuffer.allocate(2000))).isNull();
+    }
   }
 
   @Test

@@ -50,7 +50,8 @@ final class UdpRelay implements AutoCloseable {
     }
   }
 
-  private void fromServer(SocketAddress from, byte[] datagram) throws IOException {
+  /** Passes a datagram to the client, as coming from that address. */
+  void fromServer(SocketAddress from, byte[] datagram) throws IOException {
     for (byte[] bytes : tamper.apply(datagram)) {
       ByteBuf headed = Unpooled.buffer().writeZero(RelayedDatagrams.HEADER_BYTES).writeBytes(bytes);
       RelayedDatagrams.setFarEnd(headed, (InetSocketAddress) from);

@@ -2,7 +2,6 @@ package custody.transport.quic;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DatagramPacket;
@@ -14,15 +13,11 @@ import io.netty.channel.socket.DatagramPacket;
 final class DelayedAcks extends ChannelInboundHandlerAdapter {
   static final int SECONDS_AT_MOST = 5;
 
-  private static final int LONG_HEADER = 0x80;
-
   private boolean isScheduled;
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object packet) {
-    ByteBuf bytes = ((DatagramPacket) packet).content();
-    boolean isHandshake =
-        bytes.isReadable() && (bytes.getByte(bytes.readerIndex()) & LONG_HEADER) != 0;
+    boolean isHandshake = Udp.isOfHandshake(((DatagramPacket) packet).content());
     context.fireChannelRead(packet);
     if (isHandshake) {
       // Only this ends a handshake, and until then QUIC drops the datagrams that follow it.

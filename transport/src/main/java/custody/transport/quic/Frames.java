@@ -12,23 +12,28 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Between gRPC's values and frames. Metadata is text, with one value a key. */
 final class Frames {
   private Frames() {}
 
+  static int sizeOf(Frame heading, @Nullable MessageLite message) {
+    return heading.getSerializedSize()
+        + (message == null
+            ? 0
+            : CodedOutputStream.computeMessageSize(Frame.MESSAGE_FIELD_NUMBER, message));
+  }
+
   /** Encodes the message in its place, so that a big one is copied once. */
-  static byte[] encode(Frame.Builder heading, Object message) {
-    Frame frame = heading.build();
-    var inner = (MessageLite) message;
-    var bytes =
-        new byte
-            [frame.getSerializedSize()
-                + CodedOutputStream.computeMessageSize(Frame.MESSAGE_FIELD_NUMBER, inner)];
+  static byte[] encode(Frame heading, @Nullable MessageLite message) {
+    var bytes = new byte[sizeOf(heading, message)];
     try {
       var out = CodedOutputStream.newInstance(bytes);
-      frame.writeTo(out);
-      out.writeMessage(Frame.MESSAGE_FIELD_NUMBER, inner);
+      heading.writeTo(out);
+      if (message != null) {
+        out.writeMessage(Frame.MESSAGE_FIELD_NUMBER, message);
+      }
     } catch (IOException e) {
       throw new AssertionError("a message is longer than it says", e);
     }

@@ -12,17 +12,12 @@ import java.util.Queue;
  * Packets are handed on a few at a time, and the sockets are emptied in between, so code that has
  * yet to be compiled loses none.
  */
-public final class Inbox extends ChannelInboundHandlerAdapter {
+final class Inbox extends ChannelInboundHandlerAdapter {
   static final int MOST_PACKETS = 4096;
   static final int PACKETS_PER_TURN = 16;
 
   private final Queue<Object> packets = new ArrayDeque<>();
-  private final Runnable onDropped;
   private boolean hasTurn;
-
-  public Inbox(Runnable onDropped) {
-    this.onDropped = onDropped;
-  }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object packet) {
@@ -30,7 +25,6 @@ public final class Inbox extends ChannelInboundHandlerAdapter {
       packets.add(packet);
     } else {
       ReferenceCountUtil.release(packet);
-      onDropped.run();
     }
   }
 

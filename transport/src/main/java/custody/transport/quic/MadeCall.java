@@ -2,6 +2,7 @@ package custody.transport.quic;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.MessageLite;
 import custody.api.Encodings;
 import custody.api.carrier.Frame;
 import io.grpc.Attributes;
@@ -68,7 +69,7 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
     Place now = place;
     if (now != null) {
       var heading = Frame.newBuilder().setCall(now.number).setHasHeaders(isAccepted);
-      now.connection.wire.send(Frames.encode(heading, requireNonNull(message)));
+      now.connection.wire.send(heading, (MessageLite) message);
     }
   }
 
@@ -136,8 +137,8 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
 
   private void onMessage(Frame frame) {
     if (!isOver) {
-      executor.execute(() ->
-          listener.onMessage(Encodings.parse(frame.getMessage(), method.getResponseMarshaller())));
+      I message = Encodings.parse(frame.getMessage(), method.getResponseMarshaller());
+      executor.execute(() -> listener.onMessage(message));
     }
   }
 

@@ -1,14 +1,18 @@
 package custody.transport.quic;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import custody.api.carrier.Frame;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.quic.QuicChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /** A connection between two processes, on which both may make calls. Used on the UDP thread. */
@@ -19,7 +23,7 @@ final class QuicConnection implements Wire.Owner {
 
   final Wire wire = new Wire(this).waitingForPeer();
 
-  private final QuicChannel channel;
+  private final Channel channel;
   private final ServedCalls served;
   private final List<MadeCall<?, ?>> made = new ArrayList<>();
   private @Nullable QuicPeer peer;
@@ -27,8 +31,12 @@ final class QuicConnection implements Wire.Owner {
   private boolean wasUnused;
 
   QuicConnection(QuicChannel channel, Methods methods) {
+    this(channel, () -> requireNonNull(channel.sslEngine()).getSession(), methods);
+  }
+
+  QuicConnection(Channel channel, Supplier<SSLSession> session, Methods methods) {
     this.channel = channel;
-    this.served = new ServedCalls(this, channel, methods);
+    this.served = new ServedCalls(this, session, methods);
     channel.pipeline().addLast(wire);
   }
 

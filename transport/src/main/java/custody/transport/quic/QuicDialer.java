@@ -176,7 +176,7 @@ public final class QuicDialer implements AutoCloseable {
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
       own = context;
-      if (message instanceof DatagramPacket packet && hasLongHeader(packet.content())) {
+      if (message instanceof DatagramPacket packet && Udp.isOfHandshake(packet.content())) {
         Dial dial = dials.get(packet.recipient());
         if (dial != null && dial.hello.size() < HELLO_PACKETS) {
           dial.hello.add(
@@ -190,10 +190,6 @@ public final class QuicDialer implements AutoCloseable {
       ByteBuf copy =
           buffers.directBuffer(sent.bytes().size()).writeBytes(sent.bytes().toByteArray());
       requireNonNull(own).writeAndFlush(new DatagramPacket(copy, sent.to()));
-    }
-
-    private static boolean hasLongHeader(ByteBuf packet) {
-      return packet.getByte(packet.readerIndex()) < 0;
     }
   }
 }

@@ -2,8 +2,8 @@ package custody.transport.quic;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Strings.nullToEmpty;
-import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.MessageLite;
 import custody.api.Encodings;
 import custody.api.carrier.Frame;
 import io.grpc.Attributes;
@@ -13,10 +13,11 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
-import io.netty.handler.codec.quic.QuicChannel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLSession;
 
 /** The calls that the far end of a connection has made. Used on the UDP thread. */
 final class ServedCalls {
@@ -26,7 +27,7 @@ final class ServedCalls {
   private static final int MOST_UNREAD_CALLS = 1024;
 
   private final QuicConnection connection;
-  private final QuicChannel channel;
+  private final Supplier<SSLSession> session;
   private final Methods methods;
   private final Map<Integer, Call<?, ?>> calls = new HashMap<>();
 
@@ -35,9 +36,9 @@ final class ServedCalls {
 
   private int unreadCalls;
 
-  ServedCalls(QuicConnection connection, QuicChannel channel, Methods methods) {
+  ServedCalls(QuicConnection connection, Supplier<SSLSession> session, Methods methods) {
     this.connection = connection;
-    this.channel = channel;
+    this.session = session;
     this.methods = methods;
   }
 
@@ -124,9 +125,7 @@ final class ServedCalls {
 
     @Override
     public Attributes getAttributes() {
-      return Attributes.newBuilder()
-          .set(Grpc.TRANSPORT_ATTR_SSL_SESSION, requireNonNull(channel.sslEngine()).getSession())
-          .build();
+      return Attributes.newBuilder().set(Grpc.TRANSPORT_ATTR_SSL_SESSION, session.get()).build();
     }
 
     @Override
@@ -150,8 +149,7 @@ final class ServedCalls {
         Frame.Builder frame = Frame.newBuilder().setCall(number).setAnswer(true);
         Map<String, String> owed = headers;
         connection.wire.send(
-            Frames.encode(
-                owed.isEmpty() ? frame : frame.putAllMetadata(owed), requireNonNull(message)));
+            owed.isEmpty() ? frame : frame.putAllMetadata(owed), (MessageLite) message);
       }
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import custody.transport.coded.Crowd;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -11,7 +12,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -43,9 +43,6 @@ public final class Udp {
 
   static final int RECEIVE_BYTES = 1500;
 
-  /** Their buffer must stay within the 32 KiB that the allocator caches for a thread. */
-  private static final int PACKETS_PER_READ = 20;
-
   /** Outlasts the longest cut. */
   private static final int IDLE_SECONDS = 100;
 
@@ -58,6 +55,11 @@ public final class Udp {
   /** What the kernel granted the sockets of the newest port. */
   public static int grantedBytes() {
     return grantedBytes;
+  }
+
+  /** Only those have a long header, whose first bit is set. */
+  static boolean isOfHandshake(ByteBuf packet) {
+    return packet.isReadable() && packet.getByte(packet.readerIndex()) < 0;
   }
 
   static long nowUs() {
@@ -76,7 +78,7 @@ public final class Udp {
         .maxAckDelay(DelayedAcks.SECONDS_AT_MOST + 1, SECONDS)
         .flushStrategy((_, _) -> true)
         .maxSendUdpPayloadSize(PACKET_BYTES)
-        .localConnectionIdLength(8)
+        .localConnectionIdLength(Long.BYTES)
         .activeMigration(false)
         .datagram(4096, 4096);
   }
@@ -92,11 +94,13 @@ public final class Udp {
                 // Linux reports twice what it grants.
                 grantedBytes = socket.config().getReceiveBufferSize() / 2 * Stripes.SOCKETS;
                 ChannelPipeline pipeline = socket.pipeline();
-                pipeline.addLast(new Stripes(sockets(buffers)));
+                // A filter or queue on this machine would drop a whole row, parity and all.
+                pipeline.addLast(new Segments(CROWD::isClean), new Stripes(sockets(buffers)));
                 pipeline.addLast(
-                    new FlushConsolidationHandler(PACKETS_PER_READ, true), new Inbox(() -> {}));
+                    new FlushConsolidationHandler(Stripes.PACKETS_PER_STRIPE, true), new Inbox());
                 pipeline.addLast(handlers);
                 pipeline.addBefore(pipeline.lastContext().name(), null, new DelayedAcks());
+                pipeline.addBefore(pipeline.lastContext().name(), null, new Recipients());
               }
             })
         .bind(address);
@@ -111,9 +115,6 @@ public final class Udp {
         .option(ChannelOption.SO_SNDBUF, BUFFER_BYTES * Stripes.SOCKETS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 20, 2 << 20))
         .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, RECEIVE_BYTES)
-        .option(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new FixedRecvByteBufAllocator(PACKETS_PER_READ * RECEIVE_BYTES)
-                .maxMessagesPerRead(256));
+        .option(ChannelOption.RECVBUF_ALLOCATOR, new Reads());
   }
 }

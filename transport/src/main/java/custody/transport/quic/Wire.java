@@ -2,6 +2,7 @@ package custody.transport.quic;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.google.protobuf.MessageLite;
 import custody.api.carrier.Datagram;
 import custody.api.carrier.Frame;
 import custody.transport.coded.CodedLink;
@@ -47,6 +48,8 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Owner owner;
   private final CodedLink link = new CodedLink(Udp.CROWD, this::write);
+  private final Runnable takeTurn = this::takeTurn;
+  private final Runnable wake = this::wake;
   private final AtomicLong postedBytes = new AtomicLong();
   private final AtomicBoolean owesReady = new AtomicBoolean();
   private volatile long unsentBytes;
@@ -73,16 +76,18 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Any thread may call this. */
   void send(Frame.Builder frame) {
-    send(frame.build().toByteArray());
+    send(frame, null);
   }
 
-  /** The same, for a frame that is encoded already. */
-  void send(byte[] bytes) {
-    postedBytes.addAndGet(bytes.length);
+  /** The same, with a message. It is encoded on the UDP thread, which spares the caller's. */
+  void send(Frame.Builder heading, @Nullable MessageLite message) {
+    Frame frame = heading.build();
+    int bytes = Frames.sizeOf(frame, message);
+    postedBytes.addAndGet(bytes);
     Udp.LOOP.execute(() -> {
-      link.send(bytes, Udp.nowUs());
+      link.send(Frames.encode(frame, message), Udp.nowUs());
       unsentBytes = link.unsentBytes();
-      postedBytes.addAndGet(-bytes.length);
+      postedBytes.addAndGet(-bytes);
       workSoon();
     });
   }
@@ -159,11 +164,13 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private void workSoon() {
     if (!hasTurn) {
       hasTurn = true;
-      Udp.LOOP.execute(() -> {
-        hasTurn = false;
-        work();
-      });
+      Udp.LOOP.execute(takeTurn);
     }
+  }
+
+  private void takeTurn() {
+    hasTurn = false;
+    work();
   }
 
   private void work() {
@@ -221,7 +228,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     timer =
         dueAt == Long.MAX_VALUE
             ? null
-            : Udp.LOOP.schedule(this::wake, Math.max(LEAST_SLEEP_US, dueAt - now), MICROSECONDS);
+            : Udp.LOOP.schedule(wake, Math.max(LEAST_SLEEP_US, dueAt - now), MICROSECONDS);
   }
 
   private void wake() {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
-  private final EmbeddedChannel socket = new EmbeddedChannel(new Inbox(() -> {}));
+  private final EmbeddedChannel socket = new EmbeddedChannel(new Inbox());
   private final List<ByteBuf> packets =
       IntStream.rangeClosed(0, Inbox.MOST_PACKETS).mapToObj(Unpooled::copyInt).toList();
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Splitter;
 import custody.drill.DrillException;
-import custody.transport.quic.Inbox;
+import custody.transport.quic.Segments;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -43,8 +43,11 @@ final class Gates implements AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
   private static final int ATTEMPTS = 100;
   private static final int SOCKET_BUFFER_BYTES = 16 << 20;
-  private static final int READ_BYTES = 2048;
-  private static final int PACKETS_PER_READ = 16;
+
+  /** A row of packets that was sent as one arrives as one. */
+  private static final int READ_BYTES = 64 << 10;
+
+  private static final int PACKETS_PER_READ = 8;
   private static final int MOST_READ_AT_ONCE = 256;
 
   private final EventLoopGroup loops = loops(/* coresEach= */ 4, "proxy");
@@ -112,11 +115,12 @@ final class Gates implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel gate) {
                     gate.pipeline()
-                        .addLast(new Inbox(unsent::increment), new PacketRelay(ways, unsent));
+                        .addLast(new Segments(() -> EPOLL), new PacketRelay(ways, unsent));
                   }
                 });
     if (EPOLL) {
       socket.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, READ_BYTES);
+      socket.option(EpollChannelOption.UDP_GRO, true);
     }
     return socket.bind(address);
   }

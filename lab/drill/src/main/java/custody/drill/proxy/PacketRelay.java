@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import custody.transport.RelayedDatagrams;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
@@ -28,10 +29,13 @@ final class PacketRelay extends SimpleChannelInboundHandler<DatagramPacket> {
   /** Packets that fall due this close together share a wake-up. None is ever early. */
   private static final long TICK_NANOS = 200_000;
 
+  /** A gate that is behind must go on reading, or its socket would drop what it should delay. */
+  private static final int MOST_AT_ONCE = 64;
+
   private record Flight(long dueNanos, long serial, Way way, DatagramPacket packet) {}
 
   private final Ways ways;
-  private final LongAdder unsent;
+  private final ChannelFutureListener countUnsent;
   private final Queue<Flight> flights =
       new PriorityQueue<>(
           Comparator.comparingLong(Flight::dueNanos).thenComparingLong(Flight::serial));
@@ -42,7 +46,7 @@ final class PacketRelay extends SimpleChannelInboundHandler<DatagramPacket> {
   /** Counts in {@code unsent} each packet that its socket fails to send. */
   PacketRelay(Ways ways, LongAdder unsent) {
     this.ways = ways;
-    this.unsent = unsent;
+    countUnsent = sent -> unsent.add(sent.isSuccess() ? 0 : 1);
   }
 
   @Override
@@ -74,18 +78,22 @@ final class PacketRelay extends SimpleChannelInboundHandler<DatagramPacket> {
 
   private void deliver(ChannelHandlerContext context) {
     long nowNanos = System.nanoTime();
-    while (!flights.isEmpty() && flights.element().dueNanos() <= nowNanos) {
+    for (int i = 0; i < MOST_AT_ONCE && isDue(nowNanos); i++) {
       Flight flight = flights.remove();
       if (flight.way().dropsPackets()) {
         flight.packet().release();
       } else {
-        context.write(flight.packet()).addListener(sent -> unsent.add(sent.isSuccess() ? 0 : 1));
+        context.write(flight.packet()).addListener(countUnsent);
       }
     }
     context.flush();
     if (!flights.isEmpty()) {
       wakeBy(context, flights.element().dueNanos() + TICK_NANOS);
     }
+  }
+
+  private boolean isDue(long nowNanos) {
+    return !flights.isEmpty() && flights.element().dueNanos() <= nowNanos;
   }
 
   private void wakeBy(ChannelHandlerContext context, long atNanos) {
