@@ -242,7 +242,10 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     long sleep = attempt == null ? Long.MAX_VALUE : watch(attempt, now);
     if (udp != null) {
       boolean isOverdue = attempt != null && heartbeats.nanosUntilOverdue(now) <= 0;
-      sleep = Math.min(sleep, udp.tick(replicas(), attempt, isOverdue, now));
+      // Where UDP is blocked each call means endless dials, and one is enough to see it return.
+      boolean isBlocked = attempt != null && attempt.isGrpc() && !isOverdue;
+      List<String> called = isBlocked ? List.of(requireNonNull(attempt).address) : replicas();
+      sleep = Math.min(sleep, udp.tick(called, attempt, isOverdue, now));
     }
     if (attempt == null || heartbeats.nanosUntilSuspect(now) <= 0) {
       search.begin(now);
