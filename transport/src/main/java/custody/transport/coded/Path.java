@@ -12,6 +12,9 @@ final class Path {
 
   private static final int LEAST_FLIGHT_BYTES = 16 << 10;
 
+  private static final int BLIND_BYTES = 300 << 10;
+  private static final long BLIND_US = 1_000_000;
+
   /** Timers are late by about this much, so that much of the rate may go at once. */
   private static final long BURST_US = 2000;
 
@@ -31,6 +34,7 @@ final class Path {
   private Sent newest = Progress.NONE.sent();
   private Progress reported = Progress.NONE;
   private long calmUs;
+  private long pacedReportedAt = -BLIND_US;
   private int backlogsHere;
   private int backlogsThere;
   private double freeAt;
@@ -121,8 +125,16 @@ final class Path {
     if (report.getPeakIntake() > 0 && 2 * covered.crowd() < backlogsThere) {
       pace.onJoining(report.getPeakIntake() / 1000.0, now);
     }
+    if (covered.pacedBytes() > reported.sent().pacedBytes()) {
+      pacedReportedAt = now;
+    }
     reported = latest;
     return true;
+  }
+
+  /** Whether more than one run is on its way, with no recent report to say that there is room. */
+  boolean isBlind(long now) {
+    return pacedFlightBytes() > BLIND_BYTES && now - pacedReportedAt > BLIND_US;
   }
 
   private long pacedFlightBytes() {

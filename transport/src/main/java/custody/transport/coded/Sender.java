@@ -25,7 +25,7 @@ final class Sender {
   /** Sending without a break for this long is a backlog, and so is having this much to send. */
   private static final long BACKLOG_US = 60_000;
 
-  private static final int BACKLOG_BYTES = 600 << 10;
+  private static final int BACKLOG_BYTES = 3 << 19;
 
   /** Late and huge messages have one turn in so many, so that nothing starves them. */
   private static final int TURNS = 4;
@@ -240,7 +240,8 @@ final class Sender {
     return unsentBytes;
   }
 
+  /** Drains that begin together must learn of each other from their first flights. */
   private boolean hasBacklog(long now) {
-    return now - heldBackSince > BACKLOG_US || unsentBytes > BACKLOG_BYTES;
+    return now - heldBackSince > BACKLOG_US || unsentBytes > BACKLOG_BYTES || path.isBlind(now);
   }
 }
