@@ -111,3 +111,5 @@ On separate machines at 30,000 a minute, with 1% loss and from cold, 03ade17c ha
 - **After a cut** of 25 s with 50,000 transfers and 1% loss, all ran again in 6.8 s, and new moves to that zone were late throughout. Striping cut the packets that sockets dropped from 28,000 to 4,300, and the time from 7.9 s. New moves
   then still waited up to 3 s in the sender's outbox behind the backlog, and 3 s for a receiver that was short of cores. `Delivery` now lets small messages pass in the carrier, and was not measured there.
 - Fan-out, fan-in and TCP beside a drain were only simulated.
+
+What came after is in [overflows](overflows.md).
