@@ -45,7 +45,8 @@ class DrainsTest {
       End end =
           wan.connect(fanOut ? hub : new Crowd(), out, fanOut ? new Crowd() : hub, back, TRIP);
       smalls.add(end.sendFor(20 * SECOND, 200.0 / peers, () -> 1700));
-      wan.after(5 * SECOND + 3 * MS * peer, new Drain(end, fanOut ? 3 * MS * peers : 25 * MS)::fill);
+      wan.after(
+          5 * SECOND + 3 * MS * peer, new Drain(end, fanOut ? 3 * MS * peers : 25 * MS)::fill);
     }
     long startedAt = wan.now + 5 * SECOND;
     wan.run(120 * SECOND);
