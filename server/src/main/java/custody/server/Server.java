@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Member;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.core.Setting;
 import custody.core.sink.Shard;
@@ -157,9 +158,7 @@ public final class Server implements AutoCloseable {
       undo.push(loop::keepToOneThread);
     }
     seat.replica().start();
-    List<Site> shards =
-        directory.shards().sites().stream().map(it -> requireNonNull(directory.site(it))).toList();
-    if (Spread.favours(shards, site, member.getNumber())) {
+    if (Spread.favours(Shards.sitesIn(federation), site, member.getNumber())) {
       seat.replica().askForTurn();
     }
     served = front;

@@ -1,5 +1,6 @@
 package custody.server;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.HashMultiset;
@@ -10,33 +11,35 @@ import custody.transport.Addresses;
 import java.util.Collections;
 import java.util.List;
 
-/** Gives the leaders of shards that share machines a machine each, as far as there are enough. */
+/**
+ * Shares out the leaders of sites that share machines. Otherwise the machine that starts first wins
+ * nearly every election.
+ */
 final class Spread {
   private Spread() {}
 
-  /** Whether that replica is the one that should lead its shard. Every replica finds the same. */
-  static boolean favours(List<Site> shards, String site, int number) {
+  /** Whether that replica is the one that should lead its site. Every replica finds the same. */
+  static boolean favours(List<Site> sites, String name, int number) {
     Multiset<String> leaders = HashMultiset.create();
-    for (Site shard : shards) {
+    for (Site site : sites.stream().sorted(comparing(Site::getName)).toList()) {
       Member best =
-          Collections.min(shard.getReplicasList(), comparingInt(it -> leaders.count(host(it))));
-      if (shard.getName().equals(site)) {
-        return best.getNumber() == number && hasAChoice(shard, shards);
+          Collections.min(site.getReplicasList(), comparingInt(it -> leaders.count(host(it))));
+      if (site.getName().equals(name)) {
+        return best.getNumber() == number && hasAChoice(site, sites);
       }
       leaders.add(host(best));
     }
     return false;
   }
 
-  private static boolean hasAChoice(Site shard, List<Site> shards) {
-    List<String> own = hosts(shard);
+  private static boolean hasAChoice(Site site, List<Site> sites) {
+    List<String> own = hosts(site);
     return own.size() > 1
-        && shards.stream()
-            .anyMatch(it -> !it.equals(shard) && !Collections.disjoint(own, hosts(it)));
+        && sites.stream().anyMatch(it -> !it.equals(site) && !Collections.disjoint(own, hosts(it)));
   }
 
-  private static List<String> hosts(Site shard) {
-    return shard.getReplicasList().stream().map(Spread::host).distinct().toList();
+  private static List<String> hosts(Site site) {
+    return site.getReplicasList().stream().map(Spread::host).distinct().toList();
   }
 
   private static String host(Member replica) {

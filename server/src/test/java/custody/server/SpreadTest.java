@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class SpreadTest {
   @Test
-  void shardsOnTheSameMachinesAreLedFromEachInTurn() {
+  void sitesOnTheSameMachinesAreLedFromEachInTurn() {
     assertThat(favoured("abc", "abc", "bac", "cab")).containsExactly("a", "b", "c", "c");
   }
 
@@ -21,22 +21,33 @@ class SpreadTest {
     assertThat(favoured("aaa", "aaa")).isEmpty();
   }
 
-  /**
-   * Each shard is given as its replicas' hosts, a letter each. Returns the favoured ones' hosts.
-   */
-  private static List<String> favoured(String... layout) {
-    var shards = new ArrayList<Site>();
+  @Test
+  void federationFilesInAnyOrderFavourTheSameReplica() {
+    List<Site> sites = sites("abc", "abc");
+
+    assertThat(Spread.favours(sites, "z1", 2)).isTrue();
+    assertThat(Spread.favours(sites.reversed(), "z1", 2)).isTrue();
+  }
+
+  /** Each site is given as its replicas' hosts, a letter each. */
+  private static List<Site> sites(String... layout) {
+    var sites = new ArrayList<Site>();
     for (String hosts : layout) {
-      var shard = Site.newBuilder().setName("sink-" + shards.size());
+      var site = Site.newBuilder().setName("z" + sites.size());
       for (int i = 0; i < hosts.length(); i++) {
-        shard.addReplicas(Member.newBuilder().setNumber(i + 1).setAddress(hosts.charAt(i) + ":70"));
+        site.addReplicas(Member.newBuilder().setNumber(i + 1).setAddress(hosts.charAt(i) + ":70"));
       }
-      shards.add(shard.build());
+      sites.add(site.build());
     }
-    return shards.stream()
-        .flatMap(shard ->
-            shard.getReplicasList().stream()
-                .filter(it -> Spread.favours(shards, shard.getName(), it.getNumber())))
+    return sites;
+  }
+
+  private static List<String> favoured(String... layout) {
+    List<Site> sites = sites(layout);
+    return sites.stream()
+        .flatMap(site ->
+            site.getReplicasList().stream()
+                .filter(it -> Spread.favours(sites, site.getName(), it.getNumber())))
         .map(replica -> replica.getAddress().substring(0, 1))
         .toList();
   }
