@@ -1,7 +1,10 @@
 package custody.replication.link;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.replication.disk.Chunks;
@@ -9,6 +12,7 @@ import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
 import custody.replication.proto.Member;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -109,7 +113,10 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       throws InvalidProtocolBufferException {
     heard = true;
     if (!closed) {
-      take(Frame.parseFrom(bytes.nioBuffer()));
+      // Protobuf would copy the socket's bytes, and then each entry again.
+      CodedInputStream in = unsafeWrap(ByteBufUtil.getBytes(bytes)).newCodedInput();
+      in.enableAliasing(true);
+      take(Frame.parser().parseFrom(in));
     }
   }
 
