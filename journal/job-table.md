@@ -88,7 +88,7 @@ place of their ids ([runs.md](runs.md)).
 
 **What is left.** Applying is flat: a fifth is finding the job, a fifth its row, and a fifth hashing and appending. RocksDB's 6.7 follows
 bytes, of which history is half, so files beside it would save the memtable and one compaction: about 3 µs a replica, for a second kind of
-recovery, checksum and copy. We did not build that. An arrival's look-up, which nearly always misses, costs 1 to 2 µs.
+recovery, checksum and copy. We did not build that. An arrival's look-up, which nearly always misses, costs 1 to 2 µs. [A third round](off-the-loop.md) took work off the loop.
 
 ## Memory
 

@@ -36,6 +36,17 @@ A refusal was not remembered, so a repeat, or an older copy still in the network
 retryable would have left that stray copy. Each refusal already waited for a barrier, which costs what an entry does, so **it is now an entry instead**, and a row of about 100 bytes that is kept like a verdict.
 The simulator requires every request to hear one outcome, and no Seal after a refusal.
 
+Those rows were kept for any request, even for a job that never existed, so an operator's script in a loop could fill the disk.
+
+| Option | Why not, or why |
+| --- | --- |
+| Forget the oldest | A repeat of a forgotten request can seal |
+| Store none for an epoch that the zone has never held | The job can arrive at that epoch, and a stray copy then moves it |
+| So many for each job and epoch | Ids of jobs can be invented too |
+| **Room of 64 MiB, and 128 bytes for each leaf** | Chosen. Past it, a move that cannot be made gets a retryable error and no outcome, so nothing is promised and nothing forgotten. Moves that can be made go on, and make room. An operator's abort is always stored |
+
+The log decides, and not the leader, so a deposed leader never says that a move changed nothing.
+
 ## Drains
 
 The feed of moves was a list in the leader's memory. Replaying history after an election would repeat moves, and a feed in order of leaf would stop at one stalled Seal. So each entry that

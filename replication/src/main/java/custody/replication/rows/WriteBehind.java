@@ -321,10 +321,14 @@ public final class WriteBehind implements Database {
     written = CompletableFuture.runAsync(write, writer);
   }
 
-  /** As soon as it can. Its chunks replace the spare ones, so memory follows the last batch. */
+  /**
+   * As soon as it can. A whole batch's chunks replace the spare ones, so memory follows its size.
+   */
   private void forgetWritten() {
     if (!writing.isEmpty()) {
-      spareChunks.clear();
+      if (writing.size() > 1) {
+        spareChunks.clear();
+      }
       writing.forEach(Overlay::clear);
       writing = List.of();
       batchesForgotten = batchesWritten.get();
