@@ -18,6 +18,9 @@ import custody.api.SetPolicyRequest;
 import custody.api.UpdateDrainRequest;
 import custody.api.WatchDrainReply;
 import custody.api.WatchDrainRequest;
+import custody.core.Committed;
+import custody.core.log.Command;
+import custody.core.log.RefuseMove;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -170,6 +173,34 @@ class RepeatsTest extends Script {
     assertThat(forbidden.again().outcome()).isEqualTo(MoveReply.Outcome.FORBIDDEN);
     assertThat(aborted.again().outcome()).isEqualTo(MoveReply.Outcome.GAVE_UP);
     assertThat(lineage()).isEqualTo("z1 CREATE");
+    moveAndWait(z1, z2);
+  }
+
+  @Test
+  void aZoneThatIsFullOfRefusalsGivesNoOutcomeThatItCouldForget() {
+    // One stands in for half a million.
+    var huge = MoveReply.newBuilder().setDetail("x".repeat((64 << 20) - 1000));
+    var refuse = RefuseMove.newBuilder().setReply(huge).setIfRoom(true);
+    List<Command> commands = List.of(Command.newBuilder().setRefuseMove(refuse).build());
+    z1.depose().loop().kill();
+    z1.commit(Committed.entry(1, commands), z1.restart(z1.store().rows()));
+    z1.elect();
+    List<Call> invented =
+        Stream.generate(() -> z1.operator.move("nobody", 1, "z2", 0))
+            .limit(100)
+            .peek(Call::await)
+            .toList();
+    network.cut("z1", "z3");
+    seconds(5);
+    Call aborted = z1.operator.move(JOB, "z3");
+    seconds(1);
+    z1.operator.abort(JOB).await();
+    network.heal();
+    seconds(2);
+
+    assertThat(invented.getFirst().again().outcome()).isEqualTo(EPOCH_NOT_HELD);
+    assertThat(invented.getLast().await().getRefusal().getMessage()).contains("no room");
+    assertThat(aborted.again().outcome()).isEqualTo(MoveReply.Outcome.GAVE_UP);
     moveAndWait(z1, z2);
   }
 
