@@ -14,8 +14,8 @@ every figure by up to two fifths between runs. So each change's own gain is take
 | Of a receiver | 10.5 | 7.4 | 2.8 | 2.8 | 2.1 | Later | 4.3 | 19 |
 
 - A receiver's loop spent 2 on RocksDB's finding no row, and 1.5 on an Admit, which needs no state at all.
-- RocksDB cost the sender twice its loop. A batch was 9 MiB, and **then** took every move that was half way: a row and a state for each of up to 16,500. By
-  arithmetic that is nearly half of all bytes, and it gets worse as a drain gets faster, since more is then in flight for each batch.
+- RocksDB cost the sender twice its loop. A batch was 9 MiB, and **then** took every move that was half way: a row and a state for each of up to 16,500. That
+  gets worse as a drain gets faster, since more is then in flight for each batch.
 
 ## What changed
 
@@ -25,17 +25,18 @@ every figure by up to two fifths between runs. So each change's own gain is take
 | **Admits are written and hashed on the decoder.** The loop only says whether each is given, and appends it | 0.7 off a receiver's loop, and 1.2 onto its decoder, which includes the states' hashes that were there before |
 | **Old rows are read on the decoder.** What it read holds unless an overlay has the key, or a batch has come and gone since | 2.0 off a receiver's loop. It helps a job that comes back as much as a stranger, and a cold disk no longer stops the loop |
 | **The writer encodes a departed job's row.** Such a job never changes again, and is in the old generation already | 0.25 off the sender's loop |
-| **History is stored ahead of its batch.** Leaves, tiles and peers' bundles only grow, and a replay writes the same ones, so they need no consistent moment | A batch holds about 38,000 departures, not 16,000. The sender's writer, flushing and compacting went from 11.4 to 5.3. Some of that is a compaction that now comes later |
+| **History is stored ahead of its batch.** Leaves, tiles and peers' bundles only grow, and a replay writes the same ones, so they need no consistent moment | Switched off and on, two runs each: the sender flushes 635 bytes a job, not 775, and its writer and flushing take 4.2, not 5.3. Compacting fell from 7 to 3, but mostly it comes later: over ten drains of 50,000 on 8 cores, where less is in flight, all three took 9.2 against 9.4 |
 | A page is cached as its bytes, in 2 MiB | The leader had read and parsed each page twice to prove it: 4% of its garbage |
 | An entry is logged without being copied, and copied once on its way in | About 1.2 of a follower's 5.6 KB of garbage a job. No time that we could measure |
 | A filter in memory says which jobs may have a stored refusal | That look-up was 4% of a leader's loop under 200,000 lone moves a minute. Not measured again |
 
-| After the first five | Applying | Loop | All threads |
+| After the first five, on a quiet machine | Applying | Loop | All threads |
 | --- | --- | --- | --- |
 | A follower of the sender | 4.6 to 3.4 | 6.4 to 5.7 | 32 to 21 |
 | A follower of a receiver | 7.4 to 4.5 | 10.5 to 9.1 | 44 to 42 |
 
-Applying here includes signing and the rows that are held back. **Half of a follower's CPU is missed.** At a receiver the work only moved, and the compilers are still 19 of the 42: it has
+Applying here includes signing and the rows that are held back. On a busy machine, all threads went from 36 to 29 at the sender, and from 64 to 65 at a receiver. About 4 of the sender's gain is the compaction that comes later.
+**Half of a follower's CPU is missed.** At a receiver the work only moved, and the compilers are still 19 of the 42: it has
 never seen a big entry, so it compiles Netty, TLS, Raft and the parsers during the drain. No method is over a twelfth of that.
 
 The stored format is the same, but for one thing: after a crash the last page of leaves may be longer than the tree. The simulator now replays each log's second half from such rows.
@@ -52,4 +53,21 @@ The stored format is the same, but for one thing: after a crash the last page of
 | Active rows encoded by the writer too | They change, so each needs a copy. That costs half of what encoding a row that is in the cache does |
 | The mesh's TLS on another thread | Two more wake-ups for each lone commit. A busy replica moves its state to a second thread instead |
 
-**Wrong guess.** The first round blamed history for RocksDB's cost, and weighed files. History was a third of the bytes. Its real harm was to fill batches, each of which then stored the moves in flight.
+**Wrong guess.** By arithmetic, the moves that batches catch were nearly half of the bytes, and the first run seemed to halve RocksDB's cost. Counting bytes showed a fifth, and a long run showed next to nothing.
+It stays for fast drains, and for about 25 MiB off a leader's peak.
+
+## Memory
+
+Quicker drains keep more in flight, and the floor of 512 MiB was passed. At a leader's peak the heap was 243 MiB, the start-up cache 80, native allocations 125 and libraries 45. Three tenths of what a drain allocates outlives a young
+collection, and G1 cleared that in eight steps, during which as much again arrived. `GrowthBenchmark 500000`, on a quiet machine of 8 cores, single runs:
+
+| Collector | Leader: median, peak | Followers' peaks | Leader's pauses, s | CPU a move, µs |
+| --- | --- | --- | --- | --- |
+| As it was, with history in its batch | 461, 537 | 425, 437 | 3.3 | 332 |
+| As it was | 465, 507; 465, 514 | 428 to 433 | 3.0; 3.5 | 318; 345 |
+| **Old garbage in two steps** | 413, 468 | 400, 412 | 3.9 | 376 |
+| And marking from 35% full | 420, 458 | 407, 411 | 3.7 | 341 |
+| One step, marking from 45%, and less kept free | 400, 450 | 396, 406 | 4.8 | 329 |
+
+Two steps double the markings, which costs a leader about 4 µs a move, mostly off its loop. A fixed threshold would have a big zone marking all the time, so it was not taken. The target of 256 is still [out of reach](cpu.md#the-launchers-inlining-and-memory).
+In these runs a replica had 370 to 530 bytes of disk for each move, its log included, and lone moves afterwards had a median of 6 to 12 ms, where it had been 12 to 14.

@@ -38,9 +38,8 @@ import org.jspecify.annotations.Nullable;
  * The loop's view of the rows. Writes gather in an overlay, which is handed between entries to a
  * writer thread, and stored together with the index of the last entry in it.
  *
- * <p>Such a batch must also hold every row that is changing at that moment, which in a drain is
- * half of it. So tables that only grow have an overlay of their own, which is stored ahead by
- * itself.
+ * <p>Such a batch must also hold every move that is half way, so fewer are cheaper. Tables that
+ * only grow therefore have an overlay of their own, which is stored ahead by itself.
  */
 public final class WriteBehind implements Database {
   private static final byte[] APPLIED_KEY = {0, 'a'};
