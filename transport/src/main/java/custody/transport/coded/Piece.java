@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A piece that the receiver has yet to confirm. It is sent in {@link Round}s. */
 final class Piece {
+  private static final int MOST_REPAIRED = 64;
+
   final Message message;
 
   /** It was begun before the report of a piece that the peer waits on. */
@@ -64,8 +66,10 @@ final class Piece {
     needed = Math.clamp(cut.dataShards() - (long) held, 1, cut.dataShards());
     round = null;
     isReply = false;
-    if (held == 0) {
-      nextIndex = 0; // Data costs neither end any arithmetic.
+    if (held == 0 || needed > MOST_REPAIRED) {
+      // Data costs neither end any arithmetic, and repairs hold up all that arrives behind them.
+      nextIndex = 0;
+      needed = cut.dataShards();
     } else if (nextIndex + needed > ReedSolomon.SHARDS) {
       // The indexes come round again, and the receiver may hold any of them already.
       needed = cut.dataShards();
