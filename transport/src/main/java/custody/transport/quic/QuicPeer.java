@@ -46,7 +46,7 @@ public final class QuicPeer extends Channel {
   private static final long MEND_US = 250_000;
 
   /** Where UDP is blocked for good, a dial's packets are repeated ever more seldom. */
-  private static final int SILENCE_PER_REPEAT = 100;
+  private static final int SILENCE_PER_REPEAT = 400;
 
   private static final long DIAL_LIFE_US = 10_000_000;
 
@@ -206,7 +206,9 @@ public final class QuicPeer extends Channel {
     if (dial == null) {
       dial = dialer.dial(this, address.get(), tls.get());
     } else {
-      dial.repeatIfOlderThan(MEND_US + (now - silentSinceUs) / SILENCE_PER_REPEAT);
+      // In a cut it goes at every turn, since the heal is found no sooner.
+      dial.repeatIfOlderThan(
+          isUnreachable() ? (now - silentSinceUs) / SILENCE_PER_REPEAT : MEND_US);
     }
   }
 
