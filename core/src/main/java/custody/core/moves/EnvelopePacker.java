@@ -2,7 +2,6 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import custody.api.Certificate;
 import custody.api.Envelopes;
 import custody.api.Parcel;
@@ -110,12 +109,12 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
 
   private Parcel parcel(Move move, boolean isRefused) {
     Transfer transfer = transfer(move);
-    ByteString state = move.state;
-    move.state = null;
+    Parcel ready = move.parcel;
+    move.parcel = null;
     if (move.reclaiming || isRefused) {
       return Parcel.getDefaultInstance();
     }
-    return transfer.parcel(state != null ? state : term.state().jobs().state(transfer));
+    return ready != null ? ready : transfer.parcel(term.state().jobs().state(transfer));
   }
 
   private static int bytes(Move move) {

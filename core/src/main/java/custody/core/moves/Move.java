@@ -2,8 +2,8 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import custody.api.MoveReply;
+import custody.api.Parcel;
 import custody.api.RecordType;
 import custody.core.zone.Job;
 import custody.core.zone.Transfer;
@@ -43,8 +43,8 @@ public final class Move {
   /** From the Seal until its settlement. */
   @Nullable Transfer transfer;
 
-  /** The sealed state, while it is at hand. */
-  @Nullable ByteString state;
+  /** Made as the job was sealed, if its state was at hand, and kept until it is first sent. */
+  @Nullable Parcel parcel;
 
   /** The last that took it, until its verdict. */
   Shipment shipment = Shipment.NONE;

@@ -394,7 +394,7 @@ public final class Moves {
 
   private void onSettled(Move move) {
     move.transfer = null;
-    move.state = null;
+    move.parcel = null;
     move.run().route.release(move);
     move.run().onSettled();
     if (move.listener == null) {

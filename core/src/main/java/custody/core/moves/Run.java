@@ -206,18 +206,18 @@ public final class Run {
   /** The log has left out any job that could no longer be sealed. */
   private void onSealed(SealJobs command, List<Move> part, List<Transfer> transfers) {
     for (int i = 0, next = 0; next < transfers.size(); i++) {
-      Move move = part.get(i);
-      Transfer transfer = transfers.get(next);
-      if (transfer.job().equals(move.jobId)) {
-        next++;
-        unsettled++;
-        move.transfer = transfer;
-        move.leaf = transfer.leaf();
-        Checkpoint handed = command.getCheckpoints(i);
-        if (handed.getStep() > 0 && handed.getStep() == transfer.step()) {
-          move.state = handed.getState();
-        }
+      if (transfers.get(next).job().equals(part.get(i).jobId)) {
+        onSealed(part.get(i), transfers.get(next++), command.getCheckpoints(i));
       }
+    }
+  }
+
+  private void onSealed(Move move, Transfer transfer, Checkpoint handed) {
+    unsettled++;
+    move.transfer = transfer;
+    move.leaf = transfer.leaf();
+    if (handed.getStep() > 0 && handed.getStep() == transfer.step()) {
+      move.parcel = transfer.parcel(handed.getState());
     }
   }
 

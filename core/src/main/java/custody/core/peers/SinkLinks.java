@@ -41,7 +41,12 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
    * Whether every shard is heard, but has advances to work off. More Seals would only wait there.
    */
   public boolean isBehind() {
-    return all.stream().allMatch(SinkLink::isBehind);
+    for (SinkLink link : all) {
+      if (!link.isBehind()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A bit for each shard that answers, and lets this zone's jobs pay. */

@@ -28,8 +28,12 @@ public final class Job {
 
   private static final byte[] NO_HOPS = {};
 
-  /** The leader's own, which is lost once the job is not active. No replica reads it. */
-  public @Nullable Object note;
+  // A leader's Notes, which no replica reads. In an array, each visit would cost a cache miss more.
+  @Nullable Object notedBy;
+  @Nullable Object note0;
+  @Nullable Object note1;
+  @Nullable Object note2;
+  @Nullable Object note3;
 
   final String id;
   Standing standing = Standing.STRANGER;

@@ -10,29 +10,39 @@ import org.jspecify.annotations.Nullable;
 public final class Notes {
   private static final int COLUMNS = 4;
 
-  /** The first cell of a job's note, so that no leader reads another's. */
+  /** Marks the jobs that it has noted, so that no leader reads another's notes. */
   private final Object owner = new Object();
 
   private int columns;
 
   /** One value for each job, which is lost once the job is not active. */
   public final class Column<T> {
-    private final int cell = 1 + Objects.checkIndex(columns++, COLUMNS);
+    private final int number = Objects.checkIndex(columns++, COLUMNS);
 
-    @SuppressWarnings("unchecked") // Only set writes this cell.
+    @SuppressWarnings("unchecked") // Only set writes this note.
     public @Nullable T get(@Nullable Job job) {
-      @Nullable Object[] cells = job == null ? null : cellsOf(job);
-      return cells == null ? null : (T) cells[cell];
+      if (job == null || !owner.equals(job.notedBy)) {
+        return null;
+      }
+      return (T)
+          switch (number) {
+            case 0 -> job.note0;
+            case 1 -> job.note1;
+            case 2 -> job.note2;
+            default -> job.note3;
+          };
     }
 
     public void set(Job job, @Nullable T value) {
-      @Nullable Object[] cells = cellsOf(job);
-      if (cells == null) {
-        cells = new Object[1 + COLUMNS];
-        cells[0] = owner;
-        job.note = cells;
+      if (!owner.equals(job.notedBy)) {
+        clear(job, owner);
       }
-      cells[cell] = value;
+      switch (number) {
+        case 0 -> job.note0 = value;
+        case 1 -> job.note1 = value;
+        case 2 -> job.note2 = value;
+        default -> job.note3 = value;
+      }
     }
   }
 
@@ -42,10 +52,16 @@ public final class Notes {
 
   /** A note would keep all of a deposed leader in memory. */
   public void erase(Jobs jobs) {
-    jobs.activeJobs().stream().filter(job -> cellsOf(job) != null).forEach(job -> job.note = null);
+    jobs.activeJobs().stream()
+        .filter(job -> owner.equals(job.notedBy))
+        .forEach(job -> clear(job, null));
   }
 
-  private @Nullable Object @Nullable [] cellsOf(Job job) {
-    return job.note instanceof Object[] cells && owner.equals(cells[0]) ? cells : null;
+  private static void clear(Job job, @Nullable Object nextOwner) {
+    job.notedBy = nextOwner;
+    job.note0 = null;
+    job.note1 = null;
+    job.note2 = null;
+    job.note3 = null;
   }
 }
