@@ -12,9 +12,12 @@ import java.util.function.LongSupplier;
 final class Busyness {
   static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
 
+  /** So that one pause, here or at another site, does not end it in the middle of a drain. */
+  static final int LASTS_PERIODS = 3;
+
   private final LongSupplier threadCpuNanos;
   private boolean isOpen;
-  private boolean isBusy;
+  private int periodsLeft;
   private long openedNanos;
   private long openedCpuNanos;
   private long turnsNanos;
@@ -25,7 +28,7 @@ final class Busyness {
 
   /** The answer changes only with a new period, so all of one's turns are on one thread. */
   boolean isBusy() {
-    return isBusy;
+    return periodsLeft > 0;
   }
 
   void beforeTurn(long nowNanos) {
@@ -42,9 +45,10 @@ final class Busyness {
     turnsNanos += nowNanos;
     if (nowNanos - openedNanos >= PERIOD_NANOS) {
       isOpen = false;
-      isBusy =
+      boolean wasBusy =
           4 * turnsNanos > nowNanos - openedNanos
               && 2 * (threadCpuNanos.getAsLong() - openedCpuNanos) > turnsNanos;
+      periodsLeft = wasBusy ? LASTS_PERIODS : Math.max(0, periodsLeft - 1);
     }
   }
 }

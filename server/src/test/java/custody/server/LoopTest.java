@@ -96,11 +96,13 @@ class LoopTest {
     busyness.beforeTurn(0);
     cpuNanos[0] += period * 2 / 3;
     busyness.afterTurn(period);
-    assertThat(busyness.isBusy()).isTrue();
 
-    busyness.beforeTurn(period);
-    cpuNanos[0] += period / 3;
-    busyness.afterTurn(2 * period);
+    for (int number = 1; number <= Busyness.LASTS_PERIODS; number++) {
+      assertThat(busyness.isBusy()).isTrue();
+      busyness.beforeTurn(number * period);
+      cpuNanos[0] += period / 3;
+      busyness.afterTurn((number + 1) * period);
+    }
     assertThat(busyness.isBusy()).isFalse();
   }
 }
