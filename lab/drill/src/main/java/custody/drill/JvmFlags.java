@@ -48,8 +48,9 @@ final class JvmFlags {
                 "-XX:-UsePerfData",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-    if (processors < CORES_FOR_SOME_INLINING) {
-      // Shallow inlining makes compiling 6 times cheaper, and the code about a tenth slower.
+    if (!node.isOfSink() || processors < CORES_FOR_SOME_INLINING) {
+      // Shallow inlining makes compiling 6 times cheaper, and the code about a tenth slower. A
+      // zone's replicas and worker share its cores, and all compile the same code at once.
       flags.addAll(
           List.of(
               "-XX:FreqInlineSize=35",
