@@ -65,7 +65,7 @@ collection, and G1 cleared that in eight steps, during which as much again arriv
 | --- | --- | --- | --- | --- |
 | As it was, with history in its batch | 461, 537 | 425, 437 | 3.3 | 332 |
 | As it was | 465, 507; 465, 514 | 428 to 433 | 3.0; 3.5 | 318; 345 |
-| **Old garbage in two steps** | 413, 468 | 400, 412 | 3.9 | 376 |
+| **Old garbage in two steps** | 413, 468; 424, 465 | 400 to 412 | 3.9; 3.6 | 376; 353 |
 | And marking from 35% full | 420, 458 | 407, 411 | 3.7 | 341 |
 | One step, marking from 45%, and less kept free | 400, 450 | 396, 406 | 4.8 | 329 |
 

@@ -120,7 +120,10 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   }
 
   private static Consumer<Committed> following(ZoneState follower) {
-    return entry -> follower.apply(entry, Changes.IGNORED);
+    return entry -> {
+      follower.readAhead(entry);
+      follower.apply(entry, Changes.IGNORED);
+    };
   }
 
   @Override
