@@ -20,6 +20,7 @@ public enum Recipe {
   TIMEOUT_RACE(Troubles::timeoutRace, new Knobs(5, 3, 1, 50_000, 600_000, 60, 340)),
   CUTS(Troubles::cuts, new Knobs(5, 3, 1, 100_000, 30_000, 112, 340)),
   MINORITY(Troubles::minority, new Knobs(5, 3, 1, 100_000, 30_000, 144, 340)),
+  BAD_DAY(Troubles::badDay, new Knobs(40, 3, 1, 2_000_000, 30_000, 80, 340)),
   CHAOS(Troubles::chaos, new Knobs(5, 3, 1, 100_000, 240_000, 360, 340));
 
   @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.

@@ -18,6 +18,7 @@ final class Troubles {
   private static final List<Harm.Kind> HARMS =
       List.of(
           Harm.Kind.KILL, Harm.Kind.PAUSE, Harm.Kind.ISOLATE, Harm.Kind.WIPE, Harm.Kind.ROLLBACK);
+  private static final int BAD_DAY_HARMS = 100;
   private static final List<String> Z01 = List.of("z01");
   private static final List<String> Z02 = List.of("z02");
   private static final List<String> Z03 = List.of("z03");
@@ -106,6 +107,36 @@ final class Troubles {
     for (int zone = 0; zone < knobs.zones(); zone++) {
       script.harm(
           atMs, kinds.get(zone % kinds.size()), draft.zones().get(zone), WORKER, turnMs / 4);
+    }
+  }
+
+  /**
+   * Under peak traffic every leader is killed at once. Then z01 drains, while a hundred harms
+   * strike the sites in a random order. No site is struck again until all have been.
+   */
+  static void badDay(Draft draft) {
+    Script script = draft.script();
+    Knobs knobs = draft.knobs();
+    RandomGenerator random = draft.random();
+    int drained = knobs.jobs() / knobs.zones();
+    draft.create("z01", "drained-", drained);
+    draft
+        .populate(draft.zonesAfter(1), knobs.jobs() - drained)
+        .churn(0, draft.endMs(), knobs.perMinute());
+    draft.linkAll();
+    var sites = new ArrayList<>(knobs.siteNames());
+    sites.forEach(site -> script.harm(WARMUP_MS, "kill", site, LEADER, 5000));
+    double drainMs = Math.max(1000, knobs.seconds() * 750.0);
+    double fromMs = draft.endMs() - drainMs;
+    Loads.drainFirstZone(draft, fromMs, (int) (drained * 60_000.0 / drainMs));
+    Collections.shuffle(sites, random);
+    for (int index = 0; index < BAD_DAY_HARMS; index++) {
+      script.harm(
+          fromMs + (index + random.nextDouble()) * drainMs / BAD_DAY_HARMS,
+          List.of("kill", "pause", "wipe", "rollback").get(random.nextInt(4)),
+          sites.get(index % sites.size()),
+          random.nextBoolean() ? LEADER : FOLLOWER,
+          random.nextInt(500, 5000));
     }
   }
 
