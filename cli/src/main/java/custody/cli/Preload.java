@@ -32,8 +32,8 @@ final class Preload {
     callsSites = CALL_SITES.contains(command);
     needed.add(start(Logging::forPeople));
     boolean isReplica = REPLICAS.contains(command);
-    if (isReplica) {
-      // It checks its own certificate at once.
+    if (isReplica || command.equals("worker")) {
+      // It checks a certificate at once, and hashes states with the same library.
       needed.add(start(HeadStart::signatures));
     } else if (CHECK_SIGNATURES.contains(command)) {
       others.add(start(HeadStart::signatures));

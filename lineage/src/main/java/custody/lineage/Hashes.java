@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.Provider;
+import org.jspecify.annotations.Nullable;
 
 /** SHA-256, plain and with RFC 6962's prefixes. */
 public final class Hashes {
@@ -62,16 +64,29 @@ public final class Hashes {
    * nothing but its result.
    */
   private static final class Hasher {
-    private final byte[] gathered = new byte[1024];
-    private final MessageDigest digest;
+    private final byte[] gathered = new byte[512];
+    private final MessageDigest ofRecords = sha256Of(null);
+    private @Nullable MessageDigest ofStates;
+    private MessageDigest digest = ofRecords;
     private int size;
 
-    Hasher() {
+    /** Falls back on the JDK's. */
+    private static MessageDigest sha256Of(@Nullable Provider provider) {
       try {
-        digest = MessageDigest.getInstance("SHA-256");
+        return provider == null || provider.getService("MessageDigest", "SHA-256") == null
+            ? MessageDigest.getInstance("SHA-256")
+            : MessageDigest.getInstance("SHA-256", provider);
       } catch (NoSuchAlgorithmException e) {
         throw new AssertionError("every JDK has SHA-256", e);
       }
+    }
+
+    /** The JDK's uses the processor's SHA instructions only once it has been optimised. */
+    private MessageDigest ofStates() {
+      if (ofStates == null) {
+        ofStates = sha256Of(Ed25519.provider());
+      }
+      return ofStates;
     }
 
     Hasher add(byte prefix) {
@@ -90,6 +105,7 @@ public final class Hashes {
         data.copyTo(gathered, size);
         size += data.size();
       } else {
+        digest = ofStates();
         update();
         data.asReadOnlyByteBufferList().forEach(digest::update);
       }
@@ -106,6 +122,7 @@ public final class Hashes {
       update();
       try {
         digest.digest(into, at, BYTES);
+        digest = ofRecords;
       } catch (DigestException e) {
         throw new AssertionError("there is room for the hash", e);
       }

@@ -3,12 +3,14 @@ package custody.drill.job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import custody.api.Effect;
 import custody.api.Limits;
 import custody.client.worker.Job;
 import custody.client.worker.Step;
+import custody.lineage.Hashes;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -60,9 +62,8 @@ public final class SettlementJob implements Job {
           "not a settlement job's state: make it with SettlementJob.initialState");
     }
     byte[] next = state.toByteArray();
-    var hash =
-        ByteBuffer.wrap(
-            Hashing.sha256().newHasher().putLong(number).putBytes(next).hash().asBytes());
+    var counter = ByteString.copyFrom(Longs.toByteArray(Long.reverseBytes(number)));
+    ByteBuffer hash = Hashes.state(counter, state).asReadOnlyByteBuffer();
     long stamp = hash.getLong();
     long stepMs = ByteBuffer.wrap(next).putLong(HASH_OFFSET, stamp).getLong() & MAX_STEP_MS;
     Effect payment =
