@@ -45,7 +45,7 @@ final class Processes implements AutoCloseable {
         && !node.isOfSink()
         && plan.zones() > Runtime.getRuntime().availableProcessors()) {
       // So many busy processes would starve the proxies and the sink, which all of them wait for.
-      command.addAll(List.of("nice", "-n", "8"));
+      command.addAll(List.of("nice", "-n", "19"));
     }
     command.addAll(List.of(launcher.java().toString(), marker(node)));
     command.addAll(launcher.jvmFlags());
