@@ -7,6 +7,7 @@ import custody.api.Caller.Role;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.WatchDrainReply;
+import custody.cli.practice.Practice;
 import custody.client.CustodyClient;
 import custody.client.ZoneClient;
 import custody.client.worker.Worker;
@@ -60,6 +61,8 @@ final class WarmUp {
         start(node, cluster.layout());
       }
       cluster.awaitReady();
+      // Otherwise a replica's own practice would undo code that was compiled by this profile.
+      var _ = Practice.run();
       moveJobs(cluster.layout());
       var rehearsal = new ProcessBuilder(List.of(args).subList(1, args.length)).inheritIO();
       var _ = rehearsal.start().waitFor();

@@ -1,6 +1,7 @@
 package custody.cli.process;
 
 import custody.cli.Exit;
+import custody.cli.practice.Practice;
 import custody.server.Server;
 import custody.server.ServerConfig;
 import java.util.concurrent.Callable;
@@ -34,6 +35,7 @@ public abstract class ReplicaProcess implements Callable<Integer> {
                 options.directory, options.federation, options.settings, options.route()));
     started.complete(server);
     ProcessOptions.closeOnSignal(server);
+    Practice.start();
     ProcessOptions.halt(server.awaitFailure());
     return Exit.FAILED;
   }

@@ -7,6 +7,8 @@ import java.util.Objects;
 
 /** The launcher's JVM flags, and those that the manual gives for processes that share a machine. */
 final class JvmFlags {
+  static final String NO_PRACTICE = "-Dcustody.practice=off";
+
   private static final long BASE_HEAP_MIB = 192;
   private static final long LEAST_HEAP_LIMIT_MIB = 640;
   private static final long HEAP_BYTES_PER_JOB = 4096;
@@ -73,6 +75,9 @@ final class JvmFlags {
       }
     } else if (cores >= CORES_FOR_TRAINED_COMPILING) {
       flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:+AOTReplayTraining"));
+    }
+    if (cores < CORES_FOR_TRAINED_COMPILING) {
+      flags.add(NO_PRACTICE);
     }
     if (node.isReplica()) {
       // A worker fails only the job that asked for too much.

@@ -38,7 +38,7 @@ public record Launcher(Path java, List<String> jvmFlags, String mainClass) {
   /** For processes that end before the JVM's optimizing compiler would repay its cost. */
   public Launcher shortLived() {
     var flags = new ArrayList<>(jvmFlags);
-    flags.add("-XX:TieredStopAtLevel=1");
+    flags.addAll(List.of("-XX:TieredStopAtLevel=1", JvmFlags.NO_PRACTICE));
     return new Launcher(java, List.copyOf(flags), mainClass);
   }
 }
