@@ -31,6 +31,7 @@ final class RecordHashes {
     this.store = store;
     storedCount = new HeldRow<>(store, COUNT, () -> UInt64Value.of(count));
     count = storedCount.read(UInt64Value.getDefaultInstance()).getValue();
+    store.onlyGrows(PAGES);
     pages = new Pages(store, PAGES, IN_PAGE, count);
     milestones = new Milestones(store, MILESTONES);
   }
