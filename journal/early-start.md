@@ -55,3 +55,35 @@ The same 8 cores then ran three zones with 100 ms round trips, and 10,000 jobs t
 **The floor of 100 ms is missed there,** mostly by what delays the handoff itself. That was not traced, and a lower rate did not cure it. Five zones saturated the machine.
 
 By reading, a job that arrived a few milliseconds before it was due slept until the worker's next 50 ms slot, and then queued with periodic payments. It now wakes on time. These runs are too noisy to show that gain.
+
+## Where the 130 ms went
+
+The three rows above had two faults, and neither was in the first payment's path.
+
+**They sampled only slow moves.** The drill took a job as due one period after its last *payment*. But a step is paid a round trip and half a slot after it falls due, since its wait
+travels to the worker and its write back. So a job counted only if it was 150 ms overdue as it started, and the longer its move, the likelier that was. The p99 of 200 such jobs was
+the worst moment of the run. The drill now takes the due time from the ledger, which gives several times the samples, and reports `first_payment_overhead_ms`, which leaves out the trips.
+
+**That moment was the compilers'.** Sixteen JVMs on 8 cores spend their first 10 to 20 s compiling, and their first two collections took 100 to 350 ms each, in memory that the virtual machine had never touched.
+
+The same scenario at f188fa38, from its twelfth second, with each stage taken from the records, replies, logs and ledger. Cells are p50 / p99 in ms above any trip.
+
+| Stage | 20 cores of a shared 32 | 8 cores | 8 cores, again |
+| --- | --- | --- | --- |
+| Stop | 1 / 5 | 2 / 13 | 1 / 8 |
+| Seal committed | 3 / 7 | 4 / 17 | 3 / 11 |
+| Signed | 0 / 1 | 0 / 2 | 0 / 1 |
+| Sent, until the Admit is proposed | 1 / 4 | 4 / 14 | 2 / 10 |
+| Until the job may step | 4 / 9 | 7 / 23 | 4 / 16 |
+| Until it is paid | 3 / 8 | 8 / 28 | 4 / 20 |
+| **First payment** | **13 / 22** | **28 / 63** | **16 / 49** |
+| Jobs that were due | 774 | 728 | 1,041 |
+| The drill's old p99, over the whole run from cold | 112 | 1,066 | 490 |
+
+No stage waits for a timer. Two commits and six hops between processes are all that is left, and each grows with the wait for a core.
+
+| Option | Verdict |
+| --- | --- |
+| **Read the clocks while the write is held** | Built. A step that has only just fallen due needs a round of readings, which began after the hold. It saves a round trip inside the sink: too little to see on one machine, and not measured on several |
+| Release the write once its Admit is proposed, not applied | Not built. It is at most 2 of the last stage's 3 ms, and the write could overtake a backlog's Admit in the log |
+| Send the next step with a replayed one | Not built: R13 steps only from a confirmed state. So a job whose payment was in flight at its stop, and whose next is due already, loses a round trip to the sink. Only a period under two such round trips does that |

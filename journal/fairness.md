@@ -91,3 +91,8 @@ in turn keeps deleted states in the files, so a purge waits for the one that is 
 So the change makes reads fast, and by itself did not lower p99 on 8 cores. There moves already take five cores, and an audit now takes the rest: the readers one and the auditor
 1.6. **With cores to spare both goals are met. On 8 an audit adds 63 ms, which misses the bound, and is worse than in slices.** A lower priority for the reader was not tried,
 nor an audit over long links, where it waits a round trip for each 5,000 heads.
+
+## Reads shared a thread with moves
+
+A drain's hashing was later put on the readers' thread. So each run's states and verdicts waited behind a page of an audit, and behind the batch of rows that the page waited for.
+A review found it by reading. They now have a thread each.

@@ -238,3 +238,34 @@ With 2 million jobs at 33,000 payments a second, each replica stayed between 1,0
 counted a full young generation as in use. The soak with moves was not run again.
 
 A leader that is flooded still holds what its callers have sent, 1.9 GiB in that run, and gives it back only when it next marks.
+
+## A drain, again
+
+**Problem.** A whole drain of 150,000 should take 1.5 s, so the sink's 1.45 s alone had to halve.
+
+Profiles of `SinkBenchmark ./custody DIR 1 4 600000 drain drain due` on 20 cores showed the leader's loop three quarters busy, and 58% of it in applying advances. A third of that
+was finding jobs, a quarter was making their rows, and a fifth was four `Head` messages a move, made only to be compared and dropped.
+
+Each change is judged by its own methods in the leader's profile, in µs a move. The second profile was taken on a busier machine, where the unchanged decoder took 1.36 times as long, and is scaled by that.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The row is encoded from the job's fields | 0.68 | 0.23 |
+| `Succession` judges the job itself, as a `ChainEnd` | 0.71 | 0.57 |
+| A request's jobs are touched in a tight loop first, so that their cache misses overlap. The table above had rejected this | 0.83 | 0.66 |
+| All of applying | 2.63 | 2.12 |
+
+Then side by side, once each, at a load of 60. Cells are seconds, and µs of CPU a move for each replica.
+
+| | Cold | Warm | All due |
+| --- | --- | --- | --- |
+| f188fa38 | 1.37, 21.9 | 1.17, 21.8 | 2.45, 35.4 |
+| These, and QUIC's messages parsed from their array | 1.10, 19.1 | 0.99, 20.2 | 2.02, 32.1 |
+
+**That is a fifth, and not a half.** We expected the heads to be the cost. Without them the same time showed in the first read of each record's fields: a parsed record is a dozen cache lines, which another core wrote.
+
+| Weighed and not built | Why |
+| --- | --- |
+| The decoder lays records out in columns | It would save about a fifth of the loop, and make the decoder, at 2.4 µs a move, the next bound. The sender's loop takes three times as long as either |
+| Fewer markings | The heap is kept at twice what is live, so G1 marks after every fourth young collection, for 2.8 µs a move on other cores. A higher threshold would let a small sink grow to 600 MiB |
+| Columns in the worker protocol; lazy removal of alarms | In a cold drain the sender's worker's one busy thread took 3.2 µs a job, or 0.5 s, and a receiver's 7, with 7 s of periodic payments included. No method was over 0.7 µs, and half of a receiver's CPU is its compilers |

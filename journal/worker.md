@@ -166,3 +166,11 @@ on other threads. `WorkerBenchmark 150000 60`, with G1 and no start-up cache, se
 | A periodic payment | 47 µs | 24 µs |
 
 **A run is answered in under 2 ms only once the code is compiled.**
+
+## A false "no room"
+
+A review suspected that `status` could report jobs without room where there was some. It could. The leader looked again at 1,024 such jobs every 500 ms, so 50,000 stayed stopped, and reported,
+for 25 s after room was made. It now looks at each tick for as long as it finds some.
+
+The test of that never passed, which showed a second fault. That timer, and the one which forgets promised room, began at 0, and a monotonic clock may be negative. Then neither ever rang. Linux's never is, but half of the simulator's are, so those
+seeds had not exercised either. No other timer in `core` has the fault.
