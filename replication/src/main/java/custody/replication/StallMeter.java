@@ -1,10 +1,15 @@
 package custody.replication;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * collector nor a wait for a core explains: a pause, or a slow disk.
  */
 final class StallMeter implements Closeable {
+  private static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
+
   /** Timers and syncs on a sound machine take this share of a tick. */
   private static final double TOLERANCE = 0.1;
 
@@ -35,8 +42,9 @@ final class StallMeter implements Closeable {
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getGarbageCollectorMXBeans();
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-  private final CoreWaits waits = new CoreWaits();
+  private final ByteBuffer line = ByteBuffer.allocateDirect(64);
   private final long tickNanos;
+  private volatile @Nullable FileChannel scheduler;
   private @Nullable Times last;
 
   StallMeter(Duration tick) {
@@ -54,7 +62,7 @@ final class StallMeter implements Closeable {
             System.nanoTime(),
             threads.getCurrentThreadCpuTime(),
             TimeUnit.MILLISECONDS.toNanos(collectingMs),
-            waits.nanos());
+            queueingNanos());
     Times before = last == null ? now : last;
     last = now;
     return between(before, now);
@@ -77,6 +85,26 @@ final class StallMeter implements Closeable {
 
   @Override
   public void close() throws IOException {
-    waits.close();
+    FileChannel open = scheduler;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  /** The file's second number. Where the kernel does not say, every wait for a core is a stall. */
+  private long queueingNanos() {
+    try {
+      FileChannel open = last == null ? FileChannel.open(SCHEDULER) : scheduler;
+      scheduler = open;
+      if (open == null || open.read(line.clear(), 0) <= 0) {
+        return 0;
+      }
+    } catch (IOException _) {
+      return last == null ? 0 : last.queueing;
+    }
+    byte[] bytes = new byte[line.flip().remaining()];
+    line.get(bytes);
+    String text = new String(bytes, US_ASCII);
+    return Long.parseLong(text, text.indexOf(' ') + 1, text.lastIndexOf(' '), 10);
   }
 }

@@ -6,7 +6,6 @@ import custody.api.Request;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.log.Entry;
-import custody.replication.CoreWaits;
 import custody.replication.Replica;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,16 +14,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One term in which this replica leads, with the calls that it is serving. Used on the loop. */
 final class Reign implements Host, Loop.Chores {
   private static final Executor HELPER = newThread("helper");
-  private static final Executor READER =
-      new Yielding(
-          newThread("reader"), System::nanoTime, new CoreWaits()::nanos, LockSupport::parkNanos);
+  private static final Executor READER = newThread("reader");
 
   private final long term;
   private final Replica replica;
