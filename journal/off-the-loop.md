@@ -63,6 +63,7 @@ collection, and G1 cleared that in eight steps, during which as much again arriv
 
 | Collector | Leader: median, peak | Followers' peaks | Leader's pauses, s | CPU a move, µs |
 | --- | --- | --- | --- | --- |
+| At f188fa38, before this and that round's other work | 449, 489 | 414, 423 | 3.6 | 447 |
 | As it was, with history in its batch | 461, 537 | 425, 437 | 3.3 | 332 |
 | As it was | 465, 507; 465, 514 | 428 to 433 | 3.0; 3.5 | 318; 345 |
 | **Old garbage in two steps** | 413, 468; 424, 465 | 400 to 412 | 3.9; 3.6 | 376; 353 |
@@ -70,4 +71,5 @@ collection, and G1 cleared that in eight steps, during which as much again arriv
 | One step, marking from 45%, and less kept free | 400, 450 | 396, 406 | 4.8 | 329 |
 
 Two steps double the markings, which costs a leader about 4 µs a move, mostly off its loop. A fixed threshold would have a big zone marking all the time, so it was not taken. The target of 256 is still [out of reach](cpu.md#the-launchers-inlining-and-memory).
-In these runs a replica had 370 to 530 bytes of disk for each move, its log included, and lone moves afterwards had a median of 6 to 12 ms, where it had been 12 to 14.
+In these runs a replica had 370 to 530 bytes of disk for each move, its log included, and lone moves afterwards had a median of 6 to 12 ms. At f188fa38 it was 19.
+Their p99 was 64 ms then, 34 to 38 before the two steps, and 43 and 49 with them, so the margin in memory may cost some 10 ms just after a drain. Over the whole run a follower took 63 µs a move at f188fa38, and now takes 54.
