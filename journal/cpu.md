@@ -65,7 +65,7 @@ A cold drain of 150,000 among three zones. The trained cache had seen a drain of
 | The quick compiler alone | 15.4; 99; 0 | | |
 | `AlwaysPreTouch`, against 13.0; 90 on that commit | 11.4; 80; 19 | | |
 
-- **Training on a drain gained nothing,** and doubled the 22 s that making the cache takes. JDK 25 stores profiles and no code, so the compiling is still to do.
+- **Training on a drain gained nothing** ([it later did](drain.md#cold-code)), and doubled the 22 s that making the cache takes. JDK 25 stores profiles and no code, so the compiling is still to do.
 - We had believed that `AOTReplayTraining` compiles as a server starts. It only lowers thresholds. The eager flags do, but only for classes that are already initialised, so most of a
   drain's code still waits for the drain. They gain a tenth, and double the time to start and fill a cluster. Not kept.
 - Touching the heap first halves the collector's time, since first touches are dear in a virtual machine. But every replica then holds its whole heap, 950 MiB. Not kept.
