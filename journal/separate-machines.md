@@ -317,3 +317,34 @@ messages from its onset waited for up to 50 s while newer ones passed, since the
 
 **That run failed its check, and the drill was wrong.** It said that 3,745 jobs never paid in their last epoch. The three that we looked up in the sink had paid on time. The drill copies the ledger up to the count that it finds at the start,
 and looks again for 90 s. This copy of 28 million payments took longer than that, so it never looked again. It now makes one more pass.
+
+#### 300,000 a minute
+
+These runs had the sizes of `full-size`, and the same machines. Each had 50 s at 30,000 a minute, 20 or 30 s at each middle rate, 60 s at 300,000, and no violation. Cells are p99 in ms.
+
+| Build | 30,000 | 120,000 | 200,000 | 300,000 | 400,000 | At 300,000: the verdict; the sink |
+| --- | --- | --- | --- | --- | --- | --- |
+| 92aa9845 | 372 | 381 | 402 | **660** | | 383; 626 |
+| 0e54a005, with certificates checked on several threads | 369 | 375 | 424 | **526** | 585 | 429; 281 |
+| The same with zones' leaders spread, as in 99886213 | 367 | 380 | 407 | 464 | 488 | 390; 273 |
+
+Other work landed between the rows, so the gains are not ours alone. But a reply says where its move's time went, and each change moved the part that it aimed at.
+
+- **The sink's decoder** took 0.76 of a core on average, 87% of it for signatures, so every burst saturated it. An entry with eight certificates or more now has each zone's checked on a thread of its own.
+  A drain has one or two zones' certificates, often repeated, which is why they are divided by zone. Checking them as they are proposed would spare only the leader, and was not built.
+- **Leaders piled up.** The machine that started first led six of its eight zones. Its threads waited for a core longer than they ran, while its two neighbours were a third to a half busy. The rule that
+  spreads shards' leaders now covers every site. It costs a handover some 20 s after a favoured replica starts, and does nothing where sites share no machine. Three of those new leaders were slow to hear
+  a zone in the general start, and handed the lead back.
+
+### Narrow links
+
+One drain of the mix crossed a link of 90 ms, alone and then beside one CUBIC flow between the same two sites' machines. The drain's share counts only the states' bytes, over its whole time.
+
+| Mbit/s | Build | Drain alone | Drain beside TCP | TCP |
+| --- | --- | --- | --- | --- |
+| 2 | f188fa38 | 74% | 33% | 51% |
+| 10 | f188fa38 | 72% | 33% | 58% |
+| 100 | f188fa38 | **54%** | 57% | 22%, and 7% by the end |
+| 100 | 0e54a005 | 80% | 51% | 40%, and 21% in its worst second |
+
+In the first three rows the sender, its worker, the sink and the drill shared 4 cores, which were 85% busy at 100 Mbit/s. In the last each replica had 8. The carrier had changed too, so which of the two mended it is not known.
