@@ -348,3 +348,22 @@ One drain of the mix crossed a link of 90 ms, alone and then beside one CUBIC fl
 | 100 | 0e54a005 | 80% | 51% | 40%, and 21% in its worst second |
 
 In the first three rows the sender, its worker, the sink and the drill shared 4 cores, which were 85% busy at 100 Mbit/s. In the last each replica had 8. The carrier had changed too, so which of the two mended it is not known.
+
+### The soak again
+
+514d3425 ran for 30 minutes with the mix: 50,001 jobs, 500 moves and 5,000 payments a second. There were 33 faults, from the fifth minute to the 24th: leaders killed, paused and slowed, four rolling restarts of a site, two
+emptied disks, harm to each worker, power lost by two replicas and by the whole sink, a cut of 30 s and a one-way cut. Links lost 1% from the 14th minute to the 19th. No process of z02 was restarted.
+Of 899,719 moves, 895,235 were done, and the rest were refused because the job was still in a move that a fault held up, or was already there. The 9,407,000 payments had no violation.
+
+| Minute | 4 | 12 | 22 | 26 | 30 |
+| --- | --- | --- | --- | --- | --- |
+| Zones' replicas, resident MiB | 287 to 311 | 283 to 327 | 283 to 331 | 291 to 328 | 292 to 322 |
+| The sink's replicas | 334 to 358 | 392 to 411 | 379 to 389 | 385 to 398 | 386 to 403 |
+| The worker that was never restarted | 510 | 534 | 563 | 564 | 567 |
+| Any replica's file descriptors | 158 to 169 | 164 to 171 | 163 to 181 | 167 to 180 | 165 to 189 |
+
+p99 was 394 to 419 ms in each half minute before the faults, and 391 to 404 in the last six minutes. No replica passed 477 MiB in a zone, or 579 at the sink, whose memory no longer creeps.
+The descriptors that were added are RocksDB's tables, of which at most 512 stay open: four replicas that we listed had 26 or 27 sockets each, whatever their age.
+
+Leaders that were stopped for 300 ms in 330 were replaced three times, and moves were under 500 ms again after 3.0, 2.0 and 2.0 s. **After the cut, new moves took over 500 ms for 9 s,** where 2 are wanted. The median recovered in 4 s,
+and the rest were big states, which waited their turn behind those that had gathered in the cut.
