@@ -37,7 +37,6 @@ final class Pace {
   private static final long LEAST_TRUST_US = 2_000_000;
   private static final long MOST_TRUST_US = 600_000_000;
   private static final long MOST_HOLD_US = 20_000_000;
-  private static final long STRAIN_US = 8_000_000;
 
   private final LossModel losses;
   private double rate = FIRST_RATE;
@@ -52,7 +51,6 @@ final class Pace {
   private long holdUntil;
   private long forgetAt;
   private long changedAt;
-  private long strainedUntil;
   private Progress sampleStart = Progress.NONE;
   private long sampleQueueUs = Long.MAX_VALUE;
 
@@ -87,15 +85,6 @@ final class Pace {
     measuredRate = peakIntake;
     step = LEAST_STEP;
     forgetAt = now + trustUs;
-  }
-
-  void onStrain(long now) {
-    strainedUntil = now + STRAIN_US;
-  }
-
-  /** Whether the link has lately overflowed, or been given much at once. */
-  boolean isStrained(long now) {
-    return now < strainedUntil;
   }
 
   /** How much may be unreported. */
@@ -199,9 +188,6 @@ final class Pace {
         Math.max(warnings++ == 0 ? rate / 2 : 0, Math.min(rate, LEAST_SHARE * widestRate));
     setRate(Math.max(SHARE * carried, least), now);
     measuredRate = carried;
-    if (overflowed) {
-      onStrain(now);
-    }
     holdUntil = repeats ? now + Math.min(trustUs / 2, MOST_HOLD_US) : now;
     forgetAt = now + (repeats ? 2 : 1) * trustUs;
     step = repeats ? LEAST_STEP : 0.3;

@@ -137,14 +137,6 @@ final class Path {
     return pacedFlightBytes() > BLIND_BYTES && now - pacedReportedAt > BLIND_US;
   }
 
-  void onStrain(long now) {
-    pace.onStrain(now);
-  }
-
-  boolean isStrained(long now) {
-    return pace.isStrained(now);
-  }
-
   private long pacedFlightBytes() {
     return newest.pacedBytes() - reported.sent().pacedBytes();
   }

@@ -25,12 +25,6 @@ final class Sender {
   /** Sending without a break for this long is a backlog, and so is having this much to send. */
   private static final long BACKLOG_US = 60_000;
 
-  /**
-   * Less takes that long only on a link that overflows, or at a crowd's share of the pace. There it
-   * would keep the crowd alive for ever.
-   */
-  private static final long BIG_SPELL_BYTES = 96 << 10;
-
   private static final int BACKLOG_BYTES = 3 << 19;
 
   /** Late and huge messages have one turn in so many, so that nothing starves them. */
@@ -55,7 +49,6 @@ final class Sender {
   private long takenWeight;
   private long turn;
   private long heldBackSince = Long.MAX_VALUE;
-  private long spellBytes;
   private long probeAt = Long.MAX_VALUE;
   private long askingSince = Long.MAX_VALUE;
   private boolean isProbeUnanswered;
@@ -71,7 +64,6 @@ final class Sender {
   void add(byte[] bytes, long now) {
     waiting.add(new Piece(new Piece.Message(bytes, messages++, now), 0), now);
     unsentBytes += bytes.length;
-    spellBytes += bytes.length;
     probeIfSilent(now + FIRST_PROBE_US, now);
   }
 
@@ -99,15 +91,11 @@ final class Sender {
 
   private long sendShards(long now) {
     path.setBacklogsHere(crowd.leaving());
-    if (spellBytes > BIG_SPELL_BYTES) {
-      path.onStrain(now);
-    }
     while (true) {
       boolean isUrgent = path.hasRoomForUrgent() && waiting.hasUrgent(room(), now);
       Piece piece = isUrgent ? waiting.chosen() : waiting.choose(turn % TURNS == 0, room(), now);
       if (piece == null) {
         heldBackSince = Long.MAX_VALUE;
-        spellBytes = 0;
         return Long.MAX_VALUE;
       }
       long dueAt = isUrgent ? now : isSilent(now) ? Long.MAX_VALUE : path.nextSendAt();
@@ -254,8 +242,6 @@ final class Sender {
 
   /** Drains that begin together must learn of each other from their first flights. */
   private boolean hasBacklog(long now) {
-    return (now - heldBackSince > BACKLOG_US && path.isStrained(now))
-        || unsentBytes > BACKLOG_BYTES
-        || path.isBlind(now);
+    return now - heldBackSince > BACKLOG_US || unsentBytes > BACKLOG_BYTES || path.isBlind(now);
   }
 }
