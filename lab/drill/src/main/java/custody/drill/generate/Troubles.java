@@ -19,6 +19,10 @@ final class Troubles {
       List.of(
           Harm.Kind.KILL, Harm.Kind.PAUSE, Harm.Kind.ISOLATE, Harm.Kind.WIPE, Harm.Kind.ROLLBACK);
   private static final int BAD_DAY_HARMS = 100;
+
+  /** Between two harms of one site, so that it never lacks two disks. Few sites get fewer harms. */
+  private static final int RECOVERY_MS = 24_000;
+
   private static final List<String> Z01 = List.of("z01");
   private static final List<String> Z02 = List.of("z02");
   private static final List<String> Z03 = List.of("z03");
@@ -130,9 +134,10 @@ final class Troubles {
     double fromMs = draft.endMs() - drainMs;
     Loads.drainFirstZone(draft, fromMs, (int) (drained * 60_000.0 / drainMs));
     Collections.shuffle(sites, random);
-    for (int index = 0; index < BAD_DAY_HARMS; index++) {
+    long harms = Math.min(BAD_DAY_HARMS, Math.round(sites.size() * drainMs / RECOVERY_MS));
+    for (int index = 0; index < harms; index++) {
       script.harm(
-          fromMs + (index + random.nextDouble()) * drainMs / BAD_DAY_HARMS,
+          fromMs + (index + random.nextDouble()) * drainMs / harms,
           List.of("kill", "pause", "wipe", "rollback").get(random.nextInt(4)),
           sites.get(index % sites.size()),
           random.nextBoolean() ? LEADER : FOLLOWER,
