@@ -31,7 +31,7 @@ The 9 s had guarded against handshakes that slow the UDP thread. But gRPC's hand
 | A move every 15 to 25 ms, on a virtual machine of 8 cores | Slowest move |
 | --- | --- |
 | Before: UDP blocked mid-run | 9.9 s |
-| Now: the same, and the receiver's leader killed half a second later | 3.8 s |
+| Now: the same, and the receiver's leader killed half a second later | 3.8 s, and 4.3 s on a later commit |
 | Later kills of either leader while it stays blocked | 0.23 and 0.51 s |
 
 With UDP blocked from the start, nine zones spent 0.74 of a core on dials that could not succeed. A stream on gRPC now dials only its leader. That was not measured again.
@@ -57,6 +57,9 @@ four runs and waits, which never counted as a backlog, so twelve links each sent
 Taking turns also shortened the drain to 39 from 20.5 s to 17 or 18. For drains into one zone we first called 600 KiB of waiting bytes a backlog. That passed in simulation and gave 805 ms in the drill, since a cold leader's runs come too far apart to queue.
 With runs 25 ms apart the simulation agreed: 0.9% and 2.1% late from 12 and 39. Flagging top-ups after an overflow gave 0.5% and 0.9%. **Flagging a first flight of over 300 KiB** gave 0.1% for both.
 
+The drill still gave 712 ms, and now its median was 250 ms late for over a second, in both directions, which no loss explains. After an overflow each piece was topped up with about a hundred parity shards, and we reckoned that repairing those kept the
+receiver's UDP thread busy. The simulation charges nothing for arithmetic. A piece that lacks more than 64 shards is now sent again as data, and the next run gave 503 ms.
+
 Two ways to be faster from cold failed the existing cases: a first pace of 400 Mbit/s, which would save a lone mebibyte 22 ms, broke four, and no limit on the first flight broke five beside it.
 
 ## A message that waited for ever
@@ -67,6 +70,8 @@ On separate machines in overload, a few messages took 20 to 50 s while newer one
 
 New moves took up to 1.2 s until the backlog had gone. We had blamed the carrier and the outbox. But what piles up in a cut was packed every 50 ms into calls of under 96 KiB, which the receiver's log takes for urgent. A stalled channel now gathers up to a second's worth,
 and calls from before the end of a cut no longer make a route look behind.
+
+A dial in a cut of half a minute was also repeated only every 750 ms, which a new leader added to its recovery. It now goes every 250. No gain from that showed in the runs below.
 
 ## A replayed packet
 
@@ -91,3 +96,30 @@ had 0.46 more in its loops and network threads, so the carrier adds about 5 ms t
 | The socket on the replica's loop | A third less | A drain's packets would cost the loop half as much again |
 | Calling quiche without Netty's pipeline | Half | Its bindings are private |
 | Fewer messages | Workers' payments are a third of them, and pings an eighth | Each delays something that has a floor of its own |
+
+## Measured
+
+Each figure is one run, while other work used the machine's remaining cores. To save a minute, these drills did not wait for every moved job's next payment, so they did not check it. Whole drills of blocked UDP, of a shared link and of the cut
+with new moves passed on a virtual machine. The mix is 30,000 moves a minute between two zones, 340 ms apart, for 8 to 12 s after 8 s of warm-up. No gate lost a packet.
+
+| | Before or midway | At 5a3ab33f or a commit short of it | Floor; target |
+| --- | --- | --- | --- |
+| The mix, p99: no loss; 1% | | 374; 379 ms | 500; 365 and 390 |
+| The mix at 3% in bursts of 10 | 412 | 411 | 500; 390 |
+| Twenty lone mebibytes at 1% and 500 Mbit/s: median, p90 | 446, 476 | 452, 488 | p90 600; 450 |
+| `timeout-race`, all running after the heal | 2.95 s | **3.14 s** | 3; 1.5 |
+| The same at 1% loss | | 2.40 s | 10; 3 |
+| 50,000 through a cut of 15 s, at 340 ms and 1%: all running | 2.87, 2.95; 2.74, 2.92 | 3.22 s | 10; 3 |
+| New moves there, back under 500 ms after | 2.5, 2.5; 2.0, 2.5 | **2.75 s** | 2 |
+| Small moves' p99 beside 120 MB through 100 Mbit/s, out to 12 zones | 858; 485 | Not run again | 500 |
+| The same, in from 12 | 854; 805, 712 | **503** | 500 |
+| Those drains' seconds: out; in | 13.5, 12.8; 25.5, 17.9, 18.5 | In, 14.9 | |
+| A drain of 100,000 over 2 ms, on 8 cores: QUIC; gRPC | 11.0; 8.6 s | 7.7, 13.0; 10.2, 10.3 s | No slower |
+
+## Missed
+
+- **The change after a cut gained little that these runs can show.** New moves still take 600 to 1,250 ms while the backlog is worked off, and those of the first second join it. Where they wait was not traced. We suspect the two leaders' loops.
+- `timeout-race` without loss is on either side of its floor. On 8 cores the cut with new moves takes 6.1 s.
+- Drains to and from 39 zones were only simulated: 160 processes on one machine measure its cores, not the link.
+- Whether a short, clean drain is slower than over gRPC is lost in that machine's noise.
+- At full size 40 workers' batches of payments can count as 40 backlogs at the sink. Each then gets a fortieth of the pace, which keeps it a backlog, and a batch takes 76 ms. No cure that was tried passed all the simulated cases.

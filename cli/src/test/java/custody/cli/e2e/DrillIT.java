@@ -72,6 +72,7 @@ class DrillIT {
   @CsvSource({
     "frozen-leaders, 500",
     "ill-leaders, 300",
+    "one-narrow-link, 150",
     "silent-destination, 2000",
     "cut-from-the-sink, 300",
     "everything-killed, 500",
