@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class Outgoing implements AutoCloseable {
   private static final int CHANGES_BYTES = 192 << 10;
 
+  /**
+   * Comparing is slow and has few answers, which must still carry all that is written meanwhile.
+   */
+  private static final int ANSWER_BYTES = 8 << 20;
+
   /** Beyond this, ranges are joined across what lies between them. */
   private static final int MAX_RANGES = 100_000;
 
@@ -55,13 +60,13 @@ public final class Outgoing implements AutoCloseable {
       }
       comparedUpTo = span.getLimit();
     }
-    addWritten();
+    addWritten(ANSWER_BYTES);
     return take();
   }
 
   /** What to send next, once every span is compared. The last says that it is. */
   public Changes next() {
-    addWritten();
+    addWritten(CHANGES_BYTES);
     while (hasRoom() && !wanted.isEmpty()) {
       addFirstRange();
     }
@@ -99,8 +104,8 @@ public final class Outgoing implements AutoCloseable {
         Range.newBuilder().setFrom(last != null && joins ? last.getValue() : from).setLimit(limit));
   }
 
-  private void addWritten() {
-    while (hasRoom() && (!due.isEmpty() || takeWritten())) {
+  private void addWritten(int mostBytes) {
+    while (bytes < mostBytes && (!due.isEmpty() || takeWritten())) {
       ByteString key = due.removeFirst();
       if (!isWanted(key)) {
         add(key, rocks.surveyOne(key));

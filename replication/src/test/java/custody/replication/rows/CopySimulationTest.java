@@ -1,5 +1,6 @@
 package custody.replication.rows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import custody.replication.disk.DataDirectory;
 import custody.replication.disk.Durable;
 import custody.replication.proto.Changes;
 import custody.replication.proto.LogRecord;
+import custody.replication.proto.Row;
 import custody.replication.proto.Spans;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,6 +79,53 @@ class CopySimulationTest {
         assertThat(contents(reopened)).isEqualTo(copied);
       }
     }
+  }
+
+  /** Each answer takes one span here, and 16 MiB in use, so this is a site that writes 25 MB/s. */
+  @Test
+  void aLongComparisonKeepsUpWithABusySource() throws IOException {
+    try (var source = new RowStore(root.resolve("source"), CACHE_BYTES);
+        var directory = new DataDirectory(root.resolve("data"));
+        var own = new RowStore(directory.replica(), CACHE_BYTES);
+        var incoming = new Incoming(directory, own)) {
+      for (int row = 0; row < 20; row++) {
+        var key = ByteString.copyFromUtf8("b%02d".formatted(row));
+        var value = ByteString.copyFrom(new byte[60 << 10]);
+        source.rocks().write(0, sink -> sink.accept(key.toByteArray(), value.toByteArray()));
+        incoming.apply(
+            Changes.newBuilder().addRows(Row.newBuilder().setKey(key).setValue(value)).build());
+      }
+      try (Outgoing outgoing = source.copy()) {
+        ByteString from = ByteString.EMPTY;
+        do {
+          Spans spans = incoming.spansFrom(from, 1);
+          incoming.apply(outgoing.compare(spans.getSpansList()));
+          from = spans.getSpans(0).getLimit();
+          writeLongKeys(source, "a" + from.toStringUtf8(), 3000);
+        } while (!from.isEmpty());
+        Changes last;
+        do {
+          last = outgoing.next();
+          incoming.apply(last);
+        } while (!last.getComplete());
+      }
+      incoming.flush();
+      incoming.close();
+      own.adopt(incoming.database(), Instant.now());
+      assertThat(contents(own).equals(contents(source))).as("the copy equals its source").isTrue();
+    }
+  }
+
+  private static void writeLongKeys(RowStore store, String prefix, int count) {
+    store
+        .rocks()
+        .write(
+            0,
+            sink -> {
+              for (int i = 0; i < count; i++) {
+                sink.accept("%s%01000d".formatted(prefix, i).getBytes(UTF_8), new byte[1]);
+              }
+            });
   }
 
   private static final class Crash extends RuntimeException {
