@@ -61,7 +61,8 @@ final class SiteStreams implements AutoCloseable {
   /** Only over gRPC, where nothing overtakes a backlog, does one need a stream of its own. */
   private final Map<String, LeaderStream<PeerCall, PeerAnswer>> bulk = new HashMap<>();
 
-  private @Nullable Owner owner;
+  /** The streams read it on the sockets' thread, which may not be the loop's. */
+  private volatile @Nullable Owner owner;
 
   SiteStreams(Dialer dialer, Siblings siblings) {
     this.dialer = dialer;
