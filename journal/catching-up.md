@@ -144,3 +144,12 @@ The promise is that an erased state leaves every file in five minutes. Reading t
 
 Damaged files were kept for two reasons: they may be the last copy, and they show what failed. The first ends when the site has rebuilt the replica.
 For the second, the report has the error, which names the file and offset, and every file's size and time. Encrypting them would only move the problem to the key.
+
+## What a review found
+
+Both were found by reading, and each has a test that failed first.
+
+- **A long comparison could not keep up.** An answer carried 192 KiB of newly written rows, and there is one answer for each 16 MiB compared. A site that wrote more than 1.2% of the speed of comparing built a backlog of keys, and at 32 MiB the copy began again from the first row. So a big, busy site could never finish, on any link. The tests had small databases, whose comparison is one answer. An answer may now carry 8 MiB. Leaving out keys that are still to be compared would also help, but not with writes behind the comparison.
+- **A copy that failed kept erased states.** It begins as links to the old data, so dropping that data after 75 s erased nothing until a comparison got through. Now, once attempts have failed for 75 s without finishing one, the copy empties the tables that hold states, and must fetch them again.
+
+One delay is left. States sort after history, so a replica that was away keeps erased ones for as long as one comparison takes, which grows with its rows. Emptying them on a timer would have cost a zone with big states all its progress at each attempt. Comparing those tables first would end it.

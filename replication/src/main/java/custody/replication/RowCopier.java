@@ -61,6 +61,9 @@ final class RowCopier {
   /** Those whose rows were damaged. */
   private final Set<Member> suspects = new HashSet<>();
 
+  /** Runs while attempts fail before they have compared all the rows. */
+  private final Stopwatch uncompared = Stopwatch.createUnstarted();
+
   private int failures;
   private long fetchedBytes;
 
@@ -163,7 +166,15 @@ final class RowCopier {
       Incoming rows = openCopy();
       rows.salvage();
       LOG.info("copying the rows of replica {}", source.getNumber());
+      if (!uncompared.isRunning()) {
+        uncompared.start();
+      }
       boolean isComplete = receive(source, rows);
+      if (uncompared.elapsed().compareTo(retention.copyAge()) > 0) {
+        // The copy began as the old data, and would keep its erased states for as long as it fails.
+        rows.emptyPurgedTables();
+        uncompared.reset();
+      }
       rows.flush();
       if (isComplete) {
         adopt(rows);
@@ -182,6 +193,7 @@ final class RowCopier {
     try {
       var call = ReplicationGrpc.newBlockingV2Stub(dial(source)).copy();
       compare(call, rows);
+      uncompared.reset();
       Changes changes;
       do {
         changes = read(call);
@@ -264,6 +276,7 @@ final class RowCopier {
     closeCopy();
     Durable.delete(directory.incoming());
     fetchedBytes = 0;
+    uncompared.reset();
     busy.set(false);
   }
 

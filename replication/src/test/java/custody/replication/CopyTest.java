@@ -80,6 +80,49 @@ class CopyTest {
   }
 
   @Test
+  void erasedValuesLeaveACopyThatNoSourceWillAnswer() throws IOException {
+    try (Group group = new Group(root, 3, ERASING).startAll()) {
+      group.write(SECRET, NOTE_BYTES);
+      group.awaitAgreement();
+      awaitCompacted(group);
+      int number = stopAFollower(group);
+      group.strike(0);
+      addMebibytes(group, 1);
+      assertThat(contains(group.directory(number), SECRET)).isTrue();
+
+      group.network.lastCallByte = 0;
+      group.start(number);
+      await("what was erased while it was away is in no file", () -> !contains(root, SECRET));
+
+      group.network.lastCallByte = Long.MAX_VALUE;
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aValueThatIsErasedAsACopyEndsLeavesItOnceItIsAdopted() throws IOException {
+    try (Group group = new Group(root, 3, Group.BRIEF).startAll()) {
+      group.write(SECRET, NOTE_BYTES);
+      group.awaitAgreement();
+      awaitCompacted(group);
+      int number = stopAFollower(group);
+      group.backUp(number);
+      group.start(number);
+      group.strike(0);
+      addMebibytes(group, 1);
+      group.stop(number);
+      group.rollBack(number);
+
+      // The copy is adopted long before it would be purged itself.
+      group.retention = new Retention(1 << 10, ofMillis(200), ofSeconds(5));
+      Node node = group.start(number);
+      group.awaitAgreement();
+      assertThat(node.book().loads).as("it needed a copy").isGreaterThan(1);
+      await("its files lack it", () -> !contains(group.directory(number), SECRET));
+    }
+  }
+
+  @Test
   void aCopyThatCrashesAgainAndAgainKeepsWhatItHasFetched() throws IOException {
     try (Group group = filled()) {
       int number = stopAFollower(group);

@@ -160,6 +160,18 @@ public final class Incoming implements AutoCloseable {
     store.purge();
   }
 
+  /** Empties those tables, for a copy that cannot learn which of their rows are erased. */
+  public void emptyPurgedTables() {
+    var changes = Changes.newBuilder();
+    for (byte table : own.rocks().purgedTables()) {
+      changes
+          .addEmptiedBuilder()
+          .setFrom(unsafeWrap(new byte[] {table}))
+          .setLimit(unsafeWrap(new byte[] {(byte) (table + 1)}));
+    }
+    apply(changes.build());
+  }
+
   @Override
   public void close() {
     store.close();
