@@ -87,3 +87,18 @@ No stage waits for a timer. Two commits and six hops between processes are all t
 | **Read the clocks while the write is held** | Built. A step that has only just fallen due needs a round of readings, which began after the hold. It saves a round trip inside the sink: too little to see on one machine, and not measured on several |
 | Release the write once its Admit is proposed, not applied | Not built. It is at most 2 of the last stage's 3 ms, and the write could overtake a backlog's Admit in the log |
 | Send the next step with a replayed one | Not built: R13 steps only from a confirmed state. So a job whose payment was in flight at its stop, and whose next is due already, loses a round trip to the sink. Only a period under two such round trips does that |
+
+### On long links
+
+`custody scenario peak --jobs 20000 --seconds 30`, with `step_ms` changed to 4,000 so that some 700 jobs are due: five zones, round trips of up to 340 ms and 30,000 moves a minute, after the scenario's
+warm-up. It had 20 cores of a 32-core machine, whose disk and other cores ran builds and tests. Times are in ms above the trips.
+
+| Commit, seed | First payment p50 / p99 | Handoff's overhead p50 / p99 | Beside it |
+| --- | --- | --- | --- |
+| 01dad6d8, 1 | 17.5 / 40.5 | 16 / 37 | Not noted |
+| 01dad6d8, 2 | 49.5 / 134.5 | 37 / 124 | Not noted |
+| The same again | 19.5 / 40.5 | 18 / 45 | The machine was half idle |
+| 6e19ce98, 3 | 38.5 / 146.5 | 33 / 124 | A load average of 55 to 75 |
+
+**So the floor holds, and the target nearly, while the handoff itself has cores. Twice it did not, and the floor was missed.** We blame the other work, but only the last run shows it.
+A first payment takes between 4 ms less and 23 ms more than the handoff at p99, so there is little of its own left to remove.

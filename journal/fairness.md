@@ -96,3 +96,32 @@ nor an audit over long links, where it waits a round trip for each 5,000 heads.
 
 A drain's hashing was later put on the readers' thread. So each run's states and verdicts waited behind a page of an audit, and behind the batch of rows that the page waited for.
 A review found it by reading. They now have a thread each.
+
+## With the launcher's flags
+
+The figures above had a local cluster's flags. With the launcher's, a zone's heap shrank to 79 MiB around 53 of live data, which left 20 for the young generation. Beside an audit its leader then collected ten times a second and marked
+twice a second, each time with a pause of 17 to 27 ms. With a least heap of 160 MiB it collects four times a second and seldom marks. Replicas then held 291 to 368 MiB. The peak in drains was not measured again.
+
+`QueriesBenchmark 3 150000 3 200 nothing lineages audit`, with the auditor on the same machine. Cells are the ms added to p99, run by run.
+
+| Machine | Version | Ten lineages a second | An audit |
+| --- | --- | --- | --- |
+| 8 cores | As it was, two runs | 34, 17 | 128, 79 |
+| | The auditor under `nice`. **Dropped** | 35, 33, 40 | 157, 110, 111 |
+| | The reader rests after it has waited for a core (58bb85d0). **Dropped:** the audit took half as long again | | 95, 39 |
+| | **A least heap of 160 MiB** | **28, 2, 15** | **101, 88, 97** |
+| 20 cores of a busy 32 | As it was | | 37, 44, 53 |
+| | **A least heap of 160 MiB,** at a quieter time | -8, -6; the third was cut short | **26, 21, 37** |
+
+**Lineages meet the bound. An audit misses it: by 1 ms with cores to spare, and fourfold on 8,** where the loops wait twice as long for a core as they run. Listings took only 3% of a leader's loop.
+What remains is to make an audit cheaper: streaming each tree in order, in the table above, is still the way.
+
+We also tried `-XX:-ClassUnloadingWithConcurrentMark`, with which most of those pauses took 2 to 8 ms. It was not kept, since we had not shown that dead compiled code is still freed with it.
+
+## Long lineages
+
+`custody scenario chain-growth` at 6e19ce98, once, on 8 cores, with 500 moves of each age.
+
+| Hops | 0 | 1,000 | 5,000 |
+| --- | --- | --- | --- |
+| Handoff p50 / p99, ms | 246 / 421 | 246 / 417 | 245 / 429 |

@@ -269,3 +269,5 @@ Then side by side, once each, at a load of 60. Cells are seconds, and µs of CPU
 | The decoder lays records out in columns | It would save about a fifth of the loop, and make the decoder, at 2.4 µs a move, the next bound. The sender's loop takes three times as long as either |
 | Fewer markings | The heap is kept at twice what is live, so G1 marks after every fourth young collection, for 2.8 µs a move on other cores. A higher threshold would let a small sink grow to 600 MiB |
 | Columns in the worker protocol; lazy removal of alarms | In a cold drain the sender's worker's one busy thread took 3.2 µs a job, or 0.5 s, and a receiver's 7, with 7 s of periodic payments included. No method was over 0.7 µs, and half of a receiver's CPU is its compilers |
+
+At 6e19ce98, with the state's second thread and a load of 50, the same run gave 1.21 s and 16.2 µs cold, 1.00 and 14.0 warm, and 1.91 and 27.8 with every job due.
