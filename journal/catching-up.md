@@ -147,9 +147,10 @@ For the second, the report has the error, which names the file and offset, and e
 
 ## What a review found
 
-Both were found by reading, and each has a test that failed first.
+Each has a test that failed first. The first two were found by reading, and the third by `lost-disks` on a build whose replicas dropped their data at once.
 
 - **A long comparison could not keep up.** An answer carried 192 KiB of newly written rows, and there is one answer for each 16 MiB compared. A site that wrote more than 1.2% of the speed of comparing built a backlog of keys, and at 32 MiB the copy began again from the first row. So a big, busy site could never finish, on any link. The tests had small databases, whose comparison is one answer. An answer may now carry 8 MiB. Leaving out keys that are still to be compared would also help, but not with writes behind the comparison.
 - **A copy that failed kept erased states.** It begins as links to the old data, so dropping that data after 75 s erased nothing until a comparison got through. Now, once attempts have failed for 75 s without finishing one, the copy empties the tables that hold states, and must fetch them again.
+- **Dropping data could stop a site.** With one replica far behind and another on an old disk, both dropped theirs. Most were then blank, so neither got a floor, and the site waited for an operator though its leader had everything. A replica now remembers where its dropped log ended, and counts as blank only if no voter's log goes as far. Never counting it would let a site start from nothing, had it lost that leader's disk too.
 
 One delay is left. States sort after history, so a replica that was away keeps erased ones for as long as one comparison takes, which grows with its rows. Emptying them on a timer would have cost a zone with big states all its progress at each attempt. Comparing those tables first would end it.

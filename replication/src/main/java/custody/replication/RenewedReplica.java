@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import custody.replication.disk.DataDirectory;
+import custody.replication.disk.Disk;
+import custody.replication.proto.Position;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A replica that starts again, empty, when it gives up its {@link Outdated} data. To the others
- * that is a restart with a lost disk (R11), and to its host only a wait.
+ * that is a restart with an old disk (R11), and to its host only a wait.
  */
 final class RenewedReplica implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(RenewedReplica.class);
@@ -31,8 +33,11 @@ final class RenewedReplica implements Replica {
   static final class Outdated extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    Outdated(String reason) {
+    private final Position last;
+
+    Outdated(String reason, Position last) {
       super(reason);
+      this.last = last;
     }
   }
 
@@ -48,15 +53,18 @@ final class RenewedReplica implements Replica {
   }
 
   private void onFailure(Throwable cause) {
-    if (cause instanceof Outdated) {
+    if (cause instanceof Outdated outdated) {
       LOG.warn("dropping this replica's outdated data, since {}", cause.getMessage());
-      Thread.ofPlatform().name("renewal-" + config.number()).daemon().start(this::renew);
+      Thread.ofPlatform()
+          .name("renewal-" + config.number())
+          .daemon()
+          .start(() -> renew(outdated.last));
     } else {
       config.onFailure().accept(cause);
     }
   }
 
-  private synchronized void renew() {
+  private synchronized void renew(Position last) {
     if (closed) {
       return;
     }
@@ -64,7 +72,7 @@ final class RenewedReplica implements Replica {
     try {
       current.close();
       try (var directory = new DataDirectory(config.directory())) {
-        directory.dropOutdated();
+        Disk.dropOutdated(directory, last);
       }
       current = open.apply(this::onFailure);
       closed = false;

@@ -113,7 +113,7 @@ final class RowCopier {
     String reason = reasonToDropOldData();
     if (reason != null && storage.disk().log().last().getIndex() > 0) {
       // Nothing is lost: a majority without this replica stored that entry, and all before it.
-      threads.fail(new RenewedReplica.Outdated(reason));
+      threads.fail(new RenewedReplica.Outdated(reason, storage.disk().log().last()));
     } else if (busy.compareAndSet(false, true)) {
       stuckAt = applier.appliedIndex();
       // Sources take turns, since one may be down or damaged.

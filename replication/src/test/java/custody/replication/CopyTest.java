@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -167,6 +168,62 @@ class CopyTest {
       group.awaitAgreement();
       assertThat(group.network.callBytes).hasValueBetween(MIB, MIB * 5 / 4);
     }
+  }
+
+  @Test
+  void aSiteComesBackByItselfThoughMostOfItsReplicasDroppedOutdatedData() throws IOException {
+    try (Group group = filled()) {
+      start(group, dropBothFollowers(group));
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aSiteWaitsIfTheOnlyDataThatWasNotDroppedIsLost() throws IOException {
+    try (Group group = filled()) {
+      int leader = group.leader().number();
+      List<Integer> outdated = dropBothFollowers(group);
+      group.stop(leader);
+      group.wipe(leader);
+      group.start(leader);
+      start(group, outdated);
+      await(
+          "all say that the data is lost",
+          () -> group.nodes().stream().allMatch(it -> it.waitingFor().contains("most replicas")));
+    }
+  }
+
+  private static void start(Group group, List<Integer> numbers) throws IOException {
+    for (int number : numbers) {
+      group.start(number);
+    }
+  }
+
+  /** Returns them stopped, before they have copied anything. */
+  private static List<Integer> dropBothFollowers(Group group) throws IOException {
+    List<Integer> numbers = group.followers().stream().map(Node::number).toList();
+    for (int number : numbers) {
+      group.stop(number);
+      group.backUp(number);
+      group.start(number);
+      group.awaitAgreement();
+    }
+    addMebibytes(group, 1);
+    for (int number : numbers) {
+      group.stop(number);
+      group.rollBack(number);
+      Files.createFile(group.directory(number).resolve("replica/own"));
+    }
+    group.retention = new Retention(1 << 10, ofMillis(200), ofDays(1), Long.MAX_VALUE);
+    group.network.lastCallByte = 0;
+    start(group, numbers);
+    for (int number : numbers) {
+      await(
+          "it drops its data", () -> !Files.exists(group.directory(number).resolve("replica/own")));
+    }
+    numbers.forEach(group::stop);
+    group.network.lastCallByte = Long.MAX_VALUE;
+    return numbers;
   }
 
   @Test

@@ -90,7 +90,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /** Leaves the replica blank, and keeps nothing. */
-  public void dropOutdated() throws IOException {
+  void dropOutdated() throws IOException {
     Durable.delete(founding());
     Durable.rename(replica(), outdated());
     Durable.delete(outdated());

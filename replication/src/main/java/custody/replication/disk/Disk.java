@@ -46,6 +46,12 @@ public final class Disk implements Store, AutoCloseable {
     return write(file, HardState.newBuilder().setVersion(VERSION).build());
   }
 
+  /** Leaves the replica blank, but for where its log ended. */
+  public static void dropOutdated(DataDirectory directory, Position last) throws IOException {
+    directory.dropOutdated();
+    var _ = write(directory.state(), load(directory).toBuilder().setDropped(last).build());
+  }
+
   /** Binds the data to its owner, and to this release's format, which earlier releases refuse. */
   public void claim(String owner) {
     HardState claimed = state.toBuilder().setVersion(VERSION).setOwner(owner).build();

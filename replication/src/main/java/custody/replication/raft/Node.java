@@ -153,7 +153,11 @@ final class Node {
   }
 
   Standing standing() {
-    return Standing.newBuilder()
+    var standing = Standing.newBuilder();
+    if (store.state().hasDropped()) {
+      standing.setDropped(store.state().getDropped());
+    }
+    return standing
         .setTerm(term())
         .setLast(log.last())
         .setBlank(isBlank())

@@ -96,8 +96,8 @@ final class Survey {
   /** Whether more than a minority have no data, so that no floor could protect what they held. */
   boolean mostAreBlank() {
     List<Member> voters = longest.getVotersList();
-    long blank = ofVoters(answers).filter(Standing::getBlank).count();
-    return 2 * (blank + (own.getBlank() && voters.contains(self) ? 1 : 0)) > voters.size();
+    long blank = ofVoters(answers).filter(this::hasLostData).count();
+    return 2 * (blank + (hasLostData(own) && voters.contains(self) ? 1 : 0)) > voters.size();
   }
 
   /** The highest that the voters have answered so far. A learner's log could elect nobody. */
@@ -111,6 +111,13 @@ final class Survey {
         .setPosition(highest)
         .setFounders(longest.getFounders())
         .build();
+  }
+
+  /** Data that was given up is no loss while a voter's log goes further, as the floor then will. */
+  private boolean hasLostData(Standing standing) {
+    return standing.getBlank()
+        && !(standing.hasDropped()
+            && Node.POSITIONS.compare(floor().getPosition(), standing.getDropped()) >= 0);
   }
 
   private boolean isSilent(Member member) {
