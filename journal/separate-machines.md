@@ -297,7 +297,7 @@ largest items were the sync (8%), checks of signatures (8%) and look-ups of rows
 
 We suspected the collector. After each marking G1 shrinks the heap to little more than the young generation, and so starts to mark again at once: a pause of 12 to 24 ms every
 two seconds. Raising the heap's free share in running replicas ended the marking, and cut a leader's time in pauses from 2.6% to 0.6%. But p99 went only from 381 to 379 ms, and each leader
-took 50 to 160 MiB more. **Dropped.**
+took 50 to 160 MiB more. We dropped it, though the launcher later got a floor of 160 MiB for the heap, for the same pauses.
 
 ### Forty zones
 
@@ -320,13 +320,14 @@ and looks again for 90 s. This copy of 28 million payments took longer than that
 
 #### 300,000 a minute
 
-These runs had the sizes of `full-size`, and the same machines. Each had 50 s at 30,000 a minute, 20 or 30 s at each middle rate, 60 s at 300,000, and no violation. Cells are p99 in ms.
+These runs had the sizes of `full-size`, and the first three had the same machines. Each had 50 s at 30,000 a minute, 20 or 30 s at each middle rate, 60 s at 300,000, and no violation. Cells are p99 in ms.
 
 | Build | 30,000 | 120,000 | 200,000 | 300,000 | 400,000 | At 300,000: the verdict; the sink |
 | --- | --- | --- | --- | --- | --- | --- |
 | 92aa9845 | 372 | 381 | 402 | **660** | | 383; 626 |
 | 0e54a005, with certificates checked on several threads | 369 | 375 | 424 | **526** | 585 | 429; 281 |
 | The same with zones' leaders spread, as in 99886213 | 367 | 380 | 407 | 464 | 488 | 390; 273 |
+| 02210bc4, on 19 other machines | 364 | 374 | 382 | 399 | 428 | 364; 263 |
 
 Other work landed between the rows, so the gains are not ours alone. But a reply says where its move's time went, and each change moved the part that it aimed at.
 
@@ -367,3 +368,39 @@ The descriptors that were added are RocksDB's tables, of which at most 512 stay 
 
 Leaders that were stopped for 300 ms in 330 were replaced three times, and moves were under 500 ms again after 3.0, 2.0 and 2.0 s. **After the cut, new moves took over 500 ms for 9 s,** where 2 are wanted. The median recovered in 4 s,
 and the rest were big states, which waited their turn behind those that had gathered in the cut.
+
+### The last build
+
+02210bc4, on the same 16 machines, with a new federation for each run: three minutes from cold, of about 90,000 moves. Every move was done, with no violation. Loss is each way, on all six links.
+The bytes are all the UDP that the zones' leaders sent, with IP headers. The states average about 14.5 KB.
+
+| Loss, kernel | Handoff p50 / p99 / p99.9, ms | Overhead p50 / p99 | KB on the wire a move | Payments' mean lateness, ms |
+| --- | --- | --- | --- | --- |
+| None, CUBIC | 259 / 386 / 414 | 22 / 55 | 21.9 | 128 |
+| 1%, CUBIC | 258 / 386 / 408 | 23 / 53 | 23.1 | 174 |
+| 1%, BBR | 263 / 393 / 470 | 25 / 68 | 22.7 | 132 |
+| 3%, CUBIC | 265 / 393 / 434 | | 25.7 | 133 |
+| 0.2.0 (4e60af7), none, CUBIC, on the first row's traffic | 269 / 414 / 904 | | | |
+
+Jobs made 3,000 payments a second, and none was a second late at any loss. The targets for overhead, 25 ms without loss and 50 with it, are missed: the median is already 22. Losses came singly, since these links cannot make bursts.
+
+0.2.0's run went on with faults. A zone's leader and the sink's were killed, and moves paused for 0.9 s each time. A leader that was stopped for 200 ms in 250 kept leading, and moves were late for all of its 20 s.
+
+**Thirty lone states of 1 MiB** crossed 340 ms at 1% loss, from cold. The first took 585 ms, the median 489 and the p90 about 520. That meets the floor of 600, and misses the target of 450.
+
+**After a cut of 30 s** at 1% loss, with the mix at peak, the median new move was under 500 ms again after about 4 s, and **the last after 12 s**. Two are wanted. About 8,000 moves had gathered, with over 100 MB of states.
+Signing took up to 3.6 s meanwhile, and big states waited unsealed for up to 14 s. Followers sign what they have stored, so we suspect the copying of that backlog to them, through the leader's tunnel. That is not shown.
+
+**The outside check** passed twice on these machines, at 02210bc4 and shortly before, with `--rate 100 --jobs 1500 --seconds 130`. Links lost 1%. A zone's leader and the sink's were slowed, a zone lost power, another was cut off
+for 15 s, and at the end all 12 replicas lost power. In the last run a worker did too. Each had about 15,000 moves and 60 drains, and the slowest transfer took 16 s.
+
+### 200 zones did not start
+
+02210bc4 ran 800 processes on the 15 machines of 8 cores, 53 on each, with the manual's flags for a crowded machine. Six of the 15 links between groups of machines lost 1%. Three minutes after the start, with no job yet, z01 heard 63 of
+199 zones and the drill gave up. Every zone's machine was saturated, and sent 30,000 to 75,000 small packets a second. One held 3,300 TCP connections, since links were falling back to gRPC. [Earlier](#200-zones), over TCP, 38 on a machine were ready in 61 s.
+
+A silent peer is probed ten times a second, so we guessed that slow peers drew the probes that made them slower. We tried spacing them by the silence, up to 5 s, in one run. After three minutes z01 heard 198 zones, but z77 only 39, and the machines were
+still saturated, at 30,000 to 43,000 packets a second. **It was not kept:** it was no cure, and it would delay noticing a heal.
+
+The profile of the first run pointed elsewhere: the UDP threads were mostly sending shards, not probes. In the second, sockets dropped up to 62,000 packets on a machine, and many links had learned a loss of 2 to 9%. So the next suspects are parity for losses that the start
+itself caused, and the standby streams, which need a connection between almost every pair of replicas. Starting the zones a few at a time, and giving each more of a machine, were not tried.
