@@ -12,20 +12,18 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.promises.Promise;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Checks each answer to a client against what has been committed, as it leaves a leader. */
 final class Answers {
   private final Lineages lineages;
   private final Books books;
 
-  /** The first outcome that each move heard, and the ids of those that were refused. */
+  /** The first outcome that each move heard, and which zone refused each request id. */
   private final Map<MoveRequest, MoveReply.Outcome> outcomes = new HashMap<>();
 
-  private final Set<String> refused = new HashSet<>();
+  private final Map<String, String> refusedBy = new HashMap<>();
 
   /** The first create that had each request id. */
   private final Map<String, CreateJobRequest> creates = new HashMap<>();
@@ -42,9 +40,14 @@ final class Answers {
     creates.putIfAbsent(request.getCreateJob().getRequestId(), request.getCreateJob());
   }
 
+  /** A backup may be older than the site's refusals, and nothing else has them. */
+  void onRestored(String site) {
+    refusedBy.values().removeIf(site::equals);
+  }
+
   void onSealed(CustodyRecord seal) {
     Promise.TRUTHFUL_ANSWERS.require(
-        !refused.contains(seal.getRequestId()),
+        !refusedBy.containsKey(seal.getRequestId()),
         "%s sealed %s after its client heard that it would not",
         seal.getRequestId(),
         seal.getJob());
@@ -57,7 +60,7 @@ final class Answers {
     if (reply.getMove().getOutcome() == MoveReply.Outcome.STRANDED) {
       checkStranded(request.getMove().getJob());
     } else if (reply.hasMove()) {
-      onMove(request.getMove(), reply.getMove());
+      onMove(zone, request.getMove(), reply.getMove());
     } else if (reply.hasCreateJob()) {
       onCreate(zone, request.getCreateJob(), reply.getCreateJob());
     } else if (reply.getRetireJob().getJob().getStatus() == JobInfo.Status.STRANDED) {
@@ -70,7 +73,7 @@ final class Answers {
     }
   }
 
-  private void onMove(MoveRequest move, MoveReply reply) {
+  private void onMove(String zone, MoveRequest move, MoveReply reply) {
     String job = move.getJob();
     List<CustodyRecord> hop = lineages.fromSeal(job, move.getEpoch());
     boolean sealed =
@@ -100,7 +103,7 @@ final class Answers {
           move.getEpoch());
       checkFenced(job, move.getEpoch());
     } else {
-      refused.add(move.getRequestId());
+      refusedBy.put(move.getRequestId(), zone);
       if (outcome == MoveReply.Outcome.RETIRED) {
         checkRetired(job);
       }

@@ -194,6 +194,7 @@ abstract class SimulatedSite<T extends Term> {
     }
     world.trace.note("%s is restored from a backup", name);
     world.lineages.expectForks();
+    world.answers.onRestored(name);
     log.clear();
     log.addAll(backup.log());
     var _ = restart(backup.rows());

@@ -52,6 +52,24 @@ class ContainmentTest extends Script {
   }
 
   @Test
+  void aRestoredZoneThatForgotARefusalMovesTheJobOnlyOnce() {
+    SimulatedSite.Backup backup = z1.backUp();
+    network.cut("z1", "z2");
+    seconds(5);
+    Call refused = z1.operator.move(JOB, 1, "z2", 500);
+    assertThat(refused.outcome()).isEqualTo(MoveReply.Outcome.GAVE_UP);
+    network.heal();
+
+    z1.restore(backup);
+    seconds(5);
+
+    assertThat(refused.again().outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    assertThat(refused.again().outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    assertPaysIn(z2);
+    assertThat(z2.view().head(JOB).getEpoch()).isEqualTo(2);
+  }
+
+  @Test
   void aSecondBranchFromARestoredZoneNeverRuns() {
     seconds(1);
     SimulatedSite.Backup backup = z1.backUp();
