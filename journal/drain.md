@@ -107,6 +107,14 @@ The roofline is 25 µs a move over all processes, and with used memory we take 4
 The target of 1.5 s needs 6 µs a job there and warm code from the start. Hashing is under a tenth of those turns. Most of the rest waits for memory, since a job is visited nine times, tens of milliseconds apart.
 A cache that holds compiled code, which JDK 25 lacks, would give about half a second.
 
+## Beside 0.2.0 and etcd
+
+Three alternating rounds on a machine of its own, with every check, gave 2.31, 2.76 and 2.68 s at fe92c397, against 6.6 to 6.9 for 0.2.0 and 3.6 to 4.6 for batched etcd. Each came straight after an etcd run, and so had some used memory.
+So the cold drain is at its floor, and not above it.
+
+The storm did worse than in our one run above: 4.16, 3.14 and 4.14 s, with other moves' p99 at 537, 423 and 473 ms, where 0.2.0 kept 400. The slow storms were also the ones that hurt other moves, which points at a shortage of cores
+and not at the window. That is not shown. A due job's first payment came 0.8 to 1.9 s late at p99, which is the [wider window's](runs.md#the-window-was-starving-the-pipeline) price.
+
 ## A watcher from an old cursor
 
 `WatchDrain` built a page of 20,000 moves in one turn. A move that had left the leader's ring was read from history, parsed and hashed, so a new leader or a late watcher held the loop for that many reads.
