@@ -81,7 +81,7 @@ that comes back is dear: the collectors cost 52 µs a move with fresh pages and 
 
 ## What is left
 
-| 32 cores, in one session | f188fa38 | 55bc9348 |
+| 32 cores, back to back | f188fa38 | 55bc9348 |
 | --- | --- | --- |
 | Cold drain, seconds | 4.33 | 3.49, 3.17, 2.97 |
 | CPU a move, µs | 616 | 510, 496, 495 |
