@@ -89,3 +89,37 @@ A loop's wake-up costs 400 µs. The kernel is 12% of that, dispatching virtual c
 | Followers tick only when a message wakes them | 0.7 |
 | The second follower is fed at each heartbeat, or when the first is late | 1.5 |
 | The sink waits 2 ms between entries | 1 |
+
+## Ten minutes at peak
+
+`full-size --seconds 580` at a40a7a7a, once, on an otherwise idle machine. It was stopped before the evidence was fetched. In some seconds the host withheld up to 4 cores.
+
+| | Result | Wanted |
+| --- | --- | --- |
+| Memory left free, at the least | 48 GiB, and falling by under 1 GiB a minute at the end | 30 GiB |
+| Elections | **One,** in z14 after 580 s. Twice more a follower lost its leader and found it again | None |
+| Handoff of 299,204 moves, from the first: p50, p99, most | 195, **526,** 1,148 ms | 500 ms |
+| CPU for a move in the last five minutes, by the threads that still lived | **37 ms** | 22 ms |
+
+Of 3,803 late moves, 3,687 began in a burst or the half second after it. The rest of the time p99 was 365 ms. The election followed a burst. Its leader's last collection had taken 13 ms, two seconds earlier, and we did not find the cause.
+
+## A bad day
+
+`bad-day` at a40a7a7a, once, whole and checked. All 41 leaders are killed after 20 s, and from 40 s a hundred harms fall during a drain of 50,000. **It broke promise 4.**
+
+| | Result | Wanted |
+| --- | --- | --- |
+| Payments doubled, lost or early, of 9.6 million | 0 | 0 |
+| Transfers left unsettled; jobs left by the drain | 0; 0 | 0 |
+| Violations | **5,932.** The report lists 1,000, all of them stalls | 0 |
+| Longest stall after a fault | **72 s** | 30 s |
+| Pause when all leaders died: median, most | 2.5, 3.8 s | 10 s |
+| Pause for each of 53 later leaders, paused ones included: median, most | **1.7, 5.1 s** | 1 s |
+
+The machine was full from the first kill to the last move. Restarts gave the compilers 4 to 8 cores, and practice half a core more. Threads at `nice` 19 took up to 2.4 s over a collection.
+
+The long stalls were not spread evenly, though. Of 3,565 moves that took over 25 s, 3,132 left z02, the busiest sender, and 2,113 of those waited over 20 s **for the sink.** The other long ones mostly waited unsealed. That began about 15 s after the kill,
+and most were answered only after the traffic had ended. Other zones' moves got the sink's answer in about a second.
+
+We did not trace it. Our guess is [the crowd](#a-crowd-that-never-breaks-up): once z02 is behind, its advances are over 8 KiB and so are paced, at a fortieth of a rate that the machine's own delays keep cutting. The next step is to record that link's pace through this scenario.
+We have no run without practice or at `nice` 8, so either may have made it worse.
