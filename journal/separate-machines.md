@@ -282,6 +282,12 @@ A power cut at a random time seldom lands in any of these. So a watcher froze th
 
 At f188fa38, the first two had 68,208 moves and 1,971,000 payments, and the third 13,653 and 729,935, read back through the archive. There was no violation, and no draft was left.
 
+The copy was then rewritten, so we cut its power again at c1ca28fa, with 200 to 430 MiB of rows a site, 100 moves a second and two drills. There were seven cuts. The copier alone lost power three times while storing
+(an emptied zone replica, an emptied sink replica, and a zone replica that had been away for 168 s), once with the copy renamed to `rows.next`, and once just after adopting it. All three machines lost power once
+mid-copy and once at `rows.next`. After each restart the copier was level at the first look, 9 to 14 s later, and `custody status` was clean. A copy that was cut short went on from what it had flushed, and one that
+had been renamed was not fetched again. The 49,500 moves and 6,077,414 payments had no violation. The slowest move took 13 s, across a cut of all three. The second drill's last check read both zones from
+replicas that had been cut while copying. The sink's copier led for 19 s under load, but neither last check read the ledger from it.
+
 ### A dead machine, and a disk from the past
 
 [The journal on suspension](suspension.md#on-separate-machines) has the first trial. At f188fa38, z03's leader was destroyed at peak and suspended 128 s later. The power was then cut at the leader, at the follower,
