@@ -153,6 +153,22 @@ client's own clock. An upgrade now stops half way while the scenes and faults ar
 
 `--peak 30 --jobs 3000` at 17b985eb **missed promise 5** with a p99 of 582 ms, on 8 cores that also ran the client, the proxies and all 16 processes. Every other check held.
 
+## A sink leader whose clock is behind
+
+`--patient --skew LIB --shards 2` at 172f00eb failed `ENDED_EPOCH_PAYS_NOTHING` for ten payments, and held the other 74 checks. All ten were dated under a leader whose clock was 200 ms behind.
+The check takes a payment's time for the leader's, and so adds 200 ms. But the sink [holds that time above the calendar](calendar.md), which follows the majority's clocks.
+
+| Evidence | Says |
+| --- | --- |
+| 209 times, the client read a payment before the time that the check gives it, by up to 191 ms | The check's dating is wrong |
+| The check puts the ten 7 to 139 ms after "done". Their own times are 60 to 192 ms before it | That error is enough to explain each |
+| For three, the client had seen the ledger reach their sequence before it heard "done" | Those were not late |
+| No such read exists for the other seven | The record cannot decide them |
+| `STALE_WRITE_REJECTED`, `EPOCH_HAS_ONE_PAYER` and `STEPS_RUN_1_2_3` held | No stale write was seen to pay, and no step was doubled |
+
+The check is unchanged, and the run was not repeated. Allowing for either clock would pass this record, but also a payment that really came 200 ms late.
+A replacement as strict would need a judge that uses no clock, such as reading the job's head at the sink on each "done". **Still open.**
+
 ## Not covered
 
 Full disks, zones without room, PostgreSQL, lying quorums, more than three zones, imports and the console. Unsynced writes are lost only on separate machines.
