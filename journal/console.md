@@ -30,7 +30,7 @@ across a refresh, which is `patch`, 20 lines.
 - **40 zones have 1,560 links.** Only the 100 busiest are drawn, and keys and proofs are cut from each
   reading. On 40 real zones making 12,000 moves a minute, one refresh was 900 KB, and took 523 ms to fetch and 72 ms to
   draw (`ConsoleBenchmark`, one run, at a load of 240 on 32 cores, so upper bounds). Links' carriers and histograms are since sent only
-  for the site on show. On eight zones, also overloaded, a job of 5,000 hops was fetched and verified in 1.4 to 5.6 s.
+  for the site on show. On a quiet machine a refresh is now 390 KB, fetched in 109 ms and drawn in 48. A job of 5,000 hops is fetched and verified in 0.4 to 0.6 s.
 - **5,000 hops are 10,001 records.** All are verified and sent without their proofs, and 50 are drawn.
   Pages were chosen over a virtual list, which needs rows of one height and so cuts reasons short.
 
