@@ -115,6 +115,11 @@ So the cold drain is at its floor, and not above it.
 The storm did worse than in our one run above: 4.16, 3.14 and 4.14 s, with other moves' p99 at 537, 423 and 473 ms, where 0.2.0 kept 400. The slow storms were also the ones that hurt other moves, which points at a shortage of cores
 and not at the window. That is not shown. A due job's first payment came 0.8 to 1.9 s late at p99, which is the [wider window's](runs.md#the-window-was-starving-the-pipeline) price.
 
+## Single moves
+
+Searching for the highest rate on its own, batched etcd held 25,000, 28,600 and 25,100 moves a second. Alternating with us on another machine, it held 28,788 twice in three. We held 38,000 twice in three, at 0.45 ms of CPU a move.
+At 43,700 only 29,000 to 31,000 were done, so overload costs a fifth of the throughput. That path was not profiled.
+
 ## A watcher from an old cursor
 
 `WatchDrain` built a page of 20,000 moves in one turn. A move that had left the leader's ring was read from history, parsed and hashed, so a new leader or a late watcher held the loop for that many reads.

@@ -121,5 +121,20 @@ The machine was full from the first kill to the last move. Restarts gave the com
 The long stalls were not spread evenly, though. Of 3,565 moves that took over 25 s, 3,132 left z02, the busiest sender, and 2,113 of those waited over 20 s **for the sink.** The other long ones mostly waited unsealed. That began about 15 s after the kill,
 and most were answered only after the traffic had ended. Other zones' moves got the sink's answer in about a second.
 
-We did not trace it. Our guess is [the crowd](#a-crowd-that-never-breaks-up): once z02 is behind, its advances are over 8 KiB and so are paced, at a fortieth of a rate that the machine's own delays keep cutting. The next step is to record that link's pace through this scenario.
+We did not trace that run. Our guess was [the crowd](#a-crowd-that-never-breaks-up): once z02 is behind, its advances are over 8 KiB and so are paced, at a fortieth of a rate that the machine's own delays keep cutting.
 We have no run without practice or at `nice` 8, so either may have made it worse.
+
+### The same day, with the pace logged
+
+The same scenario was played once more, by the same code with a line in `Path.onReport` that logged every share under 20 Mbit/s. It broke promise 4 again, by less: 18 violations, a longest stall of 33.5 s, and no payment doubled, lost or early.
+
+All 18 were moves into z20, and a move counts as stalled until its due job has paid. z20's worker had cut its pace towards the sink from 38 Mbit/s to 7 in ten seconds, on a link with no cap, during spells in which its reports came 10 to 70 ms late.
+The sink reported 27 to 62 backlogs, which left it **110 to 260 kbit/s**. Its pace was still 6.4 Mbit/s 28 s later, with no queue and, for the last 6 s, no crowd. In the worst 15 s after the kill, 56 links had under 500 kbit/s.
+
+That supports the guess, though no cure has tested it, and z02's own link did not stall this time. There seem to be three faults:
+
+- A process that waits for a core is taken for a queue on the link, and a crowd cuts its pace on the first such finding.
+- Each sender divides its own cut belief by the whole crowd.
+- A crowd's finding is held for up to 20 s, and then raised by a twentieth or less at a time, also after the crowd has gone.
+
+We left the rule as it is, since each change to it has broken some narrow-link case, and needs runs on separate machines. A test should come first: 40 senders in `Wan` on a wide link, which stall for 10 to 100 ms at random.
