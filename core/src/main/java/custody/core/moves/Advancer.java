@@ -89,7 +89,7 @@ public final class Advancer {
   }
 
   private static long newestCopy(Job job) {
-    return job.unconfirmed().stream().mapToLong(it -> it.copy()).max().orElse(0);
+    return job.unconfirmed().stream().mapToLong(Unconfirmed::copy).max().orElse(0);
   }
 
   /** The first leaf of an entry's backlog, whose commands come last in it. */
@@ -302,8 +302,7 @@ public final class Advancer {
 
   private static Unconfirmed recordAt(long leaf, Job job) {
     int index = job.unconfirmed().size() - 1;
-    while (job.unconfirmed().get(index).copy() != 0
-        || job.unconfirmed().get(index).index() != leaf) {
+    while (!job.unconfirmed().get(index).isOwn() || job.unconfirmed().get(index).index() != leaf) {
       index--;
     }
     return job.unconfirmed().get(index);
@@ -321,7 +320,7 @@ public final class Advancer {
   }
 
   private static boolean areSealAndVerdict(List<Unconfirmed> records) {
-    return records.size() == 2 && records.getFirst().copy() != 0 && records.getLast().copy() == 0;
+    return records.size() == 2 && !records.getFirst().isOwn() && records.getLast().isOwn();
   }
 
   private static boolean isFinal(Advanced answer) {

@@ -40,7 +40,7 @@ public final class Confirmations {
   static void takeIn(Job job, long leaf, long endedEpoch, long lastStep) {
     learn(job, endedEpoch, lastStep);
     int about = job.unconfirmed.size() - 1;
-    while (job.unconfirmed.get(about).copy() != 0 || job.unconfirmed.get(about).index() != leaf) {
+    while (!job.unconfirmed.get(about).isOwn() || job.unconfirmed.get(about).index() != leaf) {
       about--;
     }
     job.unconfirmed = Few.without(job.unconfirmed, 0, about + 1);

@@ -88,12 +88,7 @@ final class Troubles {
   static void minority(Draft draft) {
     Script script = draft.script();
     Knobs knobs = draft.knobs();
-    int drained = knobs.jobs() / knobs.zones();
-    draft.create("z01", "drained-", drained);
-    draft
-        .populate(draft.zonesAfter(1), knobs.jobs() - drained)
-        .churn(0, draft.endMs(), knobs.perMinute());
-    draft.linkAll();
+    int drained = fillForDrain(draft);
     Loads.drainFirstZone(
         draft, WARMUP_MS - 5000, (int) (drained * 60L / Math.max(1, knobs.seconds())));
     long turnMs = knobs.seconds() * 1000L / (HARMS.size() + 1);
@@ -122,12 +117,7 @@ final class Troubles {
     Script script = draft.script();
     Knobs knobs = draft.knobs();
     RandomGenerator random = draft.random();
-    int drained = knobs.jobs() / knobs.zones();
-    draft.create("z01", "drained-", drained);
-    draft
-        .populate(draft.zonesAfter(1), knobs.jobs() - drained)
-        .churn(0, draft.endMs(), knobs.perMinute());
-    draft.linkAll();
+    int drained = fillForDrain(draft);
     var sites = new ArrayList<>(knobs.siteNames());
     sites.forEach(site -> script.harm(WARMUP_MS, "kill", site, LEADER, 5000));
     double drainMs = Math.max(1000, knobs.seconds() * 750.0);
@@ -143,6 +133,18 @@ final class Troubles {
           random.nextBoolean() ? LEADER : FOLLOWER,
           random.nextInt(500, 5000));
     }
+  }
+
+  /** Returns how many jobs z01 has to drain. The other zones' jobs move at the peak rate. */
+  private static int fillForDrain(Draft draft) {
+    Knobs knobs = draft.knobs();
+    int drained = knobs.jobs() / knobs.zones();
+    draft.create("z01", "drained-", drained);
+    draft
+        .populate(draft.zonesAfter(1), knobs.jobs() - drained)
+        .churn(0, draft.endMs(), knobs.perMinute());
+    draft.linkAll();
+    return drained;
   }
 
   /** Peak traffic over links that lose and repeat, with faults of every kind at random. */
