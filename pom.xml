@@ -3,11 +3,12 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>custody</groupId>
   <artifactId>custody-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.3.1</version>
   <packaging>pom</packaging>
   <name>Custody</name>
 
   <modules>
+    <module>lab/known-bug</module>
     <module>api</module>
     <module>job</module>
     <module>lineage</module>

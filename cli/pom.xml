@@ -4,7 +4,7 @@
   <parent>
     <groupId>custody</groupId>
     <artifactId>custody-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>custody-cli</artifactId>
 
@@ -67,6 +67,12 @@
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
       <version>4.53.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>custody</groupId>
+      <artifactId>custody-known-bug</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>custody</groupId>
     <artifactId>custody-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>custody-client</artifactId>
 
@@ -27,6 +27,12 @@
     <dependency>
       <groupId>custody</groupId>
       <artifactId>custody-keys</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>custody</groupId>
+      <artifactId>custody-known-bug</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

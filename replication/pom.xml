@@ -4,7 +4,7 @@
   <parent>
     <groupId>custody</groupId>
     <artifactId>custody-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>custody-replication</artifactId>
 
@@ -53,6 +53,12 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <version>2.0.20</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>custody</groupId>
+      <artifactId>custody-known-bug</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

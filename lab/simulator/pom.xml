@@ -4,7 +4,7 @@
   <parent>
     <groupId>custody</groupId>
     <artifactId>custody-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>custody-simulator</artifactId>
@@ -24,6 +24,12 @@
       <groupId>custody</groupId>
       <artifactId>custody-client</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>custody</groupId>
+      <artifactId>custody-known-bug</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

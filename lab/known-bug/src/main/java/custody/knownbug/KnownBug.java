@@ -1,0 +1,19 @@
+package custody.knownbug;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Marks a {@code @Test} that asserts the right behaviour, which the product does not have yet. It
+ * passes while an assertion fails. It fails once the bug is gone, and on any other exception.
+ */
+@Target(ElementType.METHOD)
+@Retention(RetentionPolicy.RUNTIME)
+@ExtendWith(ExpectedFailure.class)
+public @interface KnownBug {
+  /** The bug's name, as in the README's known issues and in {@code journal/bugs/}. */
+  String value();
+}
