@@ -10,6 +10,7 @@ import custody.transport.coded.CodedLink;
 import custody.transport.quic.QuicPeer;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Attempt<O extends MessageLite, I extends MessageLite> {
   interface Events<O extends MessageLite, I extends MessageLite> {
     void onHeard(Attempt<O, I> attempt, I message);
+
+    /** Part of a message has arrived over gRPC, where heartbeats wait behind it. */
+    default void onProgress(Attempt<O, I> attempt) {}
 
     /** The leader is null unless the replica said that it does not lead. */
     void onEnded(Attempt<O, I> attempt, Status status, @Nullable String leader);
@@ -109,7 +113,12 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     // From the root context, or the call would end with whichever call happened to cause it.
     var previous = Context.ROOT.attach();
     try {
-      call = connection.calls().newCall(method, CallOptions.DEFAULT.withExecutor(thread));
+      call =
+          connection
+              .calls()
+              .newCall(
+                  method,
+                  CallOptions.DEFAULT.withExecutor(thread).withStreamTracerFactory(new Progress()));
       askedNanos = System.nanoTime();
       var headers = new Metadata();
       if (standby) {
@@ -195,6 +204,22 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     if (call != null && call.isReady()) {
       bufferedBytes.addAndGet(-writtenBytes);
       writtenBytes = 0;
+    }
+  }
+
+  /** Only a tracer sees a message arrive. The socket's thread calls it, which is the stream's. */
+  private final class Progress extends ClientStreamTracer.Factory {
+    @Override
+    public ClientStreamTracer newClientStreamTracer(
+        ClientStreamTracer.StreamInfo info, Metadata headers) {
+      return new ClientStreamTracer() {
+        @Override
+        public void inboundWireSize(long bytes) {
+          if (bytes > 0 && !closed) {
+            events.onProgress(Attempt.this);
+          }
+        }
+      };
     }
   }
 

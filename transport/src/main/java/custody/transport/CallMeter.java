@@ -37,6 +37,7 @@ final class CallMeter extends ServerStreamTracer {
 
   private long chargedBytes;
   private boolean refused;
+  private volatile @Nullable Receipts<?, ?> receipts;
 
   CallMeter(Buffers buffers) {
     this.buffers = buffers;
@@ -58,6 +59,10 @@ final class CallMeter extends ServerStreamTracer {
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes it.
   public void inboundWireSize(long bytes) {
     unparsedBytes += bytes;
+    Receipts<?, ?> stream = receipts;
+    if (stream != null && bytes > 0) {
+      stream.onBytes(System.nanoTime());
+    }
     if (charged == null) {
       return;
     }
@@ -94,7 +99,9 @@ final class CallMeter extends ServerStreamTracer {
       ServerCall<I, O> raw, Metadata headers, ServerCallHandler<I, O> next) {
     call = raw;
     charged = isSingle(raw) ? Listener.caller() : null;
-    ServerCall.Listener<I> service = next.startCall(new Sending<>(raw), headers);
+    var sending = new Receipts<>(new Sending<>(raw));
+    receipts = sending;
+    ServerCall.Listener<I> service = next.startCall(sending, headers);
     buffers.add(this);
     return new Receiving<>(service);
   }

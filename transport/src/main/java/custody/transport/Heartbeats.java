@@ -6,9 +6,6 @@ import custody.transport.LeaderStream.Timing;
 
 /** Says when an accepted stream is due a heartbeat, and when its silence is suspect. */
 final class Heartbeats {
-  // A big message holds up the heartbeats behind it. Allow for a link of 1 MB/s.
-  private static final long NANOS_PER_BYTE = 1000;
-
   // Each search costs handshakes, which make a busy machine late with more answers. So a silence
   // that proved harmless is tolerated the next time, and forgotten at a tenth of real time.
   private static final long MAX_SLACK_NANOS = SECONDS.toNanos(4);
@@ -19,7 +16,6 @@ final class Heartbeats {
   private long quietSinceNanos;
   private long sentNanos;
   private long beatNanos;
-  private long allowanceNanos;
   private long slackNanos;
   private long heardNanos;
   private boolean expectingAnswer;
@@ -32,7 +28,6 @@ final class Heartbeats {
   void restart(long now) {
     sentNanos = now;
     beatNanos = now;
-    allowanceNanos = 0;
     slackNanos = 0;
     heardNanos = now;
     quietSinceNanos = now;
@@ -45,15 +40,13 @@ final class Heartbeats {
             ? Math.min(MAX_SLACK_NANOS, now - quietSinceNanos)
             : Math.max(0, slackNanos - (now - heardNanos) / FORGETTING_RATIO);
     heardNanos = now;
-    allowanceNanos = Math.max(0, allowanceNanos - (now - quietSinceNanos));
     quietSinceNanos = now;
     expectingAnswer = heartbeatNanos > 0 && heartbeatNanos < suspectNanos;
   }
 
   /** Returns true if this starts the clock on a stream that was idle. */
-  boolean sent(int bytes, long now) {
+  boolean sent(long now) {
     sentNanos = now;
-    allowanceNanos = Math.max(allowanceNanos, bytes * NANOS_PER_BYTE);
     if (expectingAnswer) {
       return false;
     }
@@ -67,7 +60,7 @@ final class Heartbeats {
   }
 
   void beat(long now) {
-    var _ = sent(0, now);
+    var _ = sent(now);
     beatNanos = now;
   }
 
@@ -86,6 +79,6 @@ final class Heartbeats {
   }
 
   long nanosUntilSuspect(long now) {
-    return expectingAnswer ? nanosUntilOverdue(now) + allowanceNanos + slackNanos : Long.MAX_VALUE;
+    return expectingAnswer ? nanosUntilOverdue(now) + slackNanos : Long.MAX_VALUE;
   }
 }

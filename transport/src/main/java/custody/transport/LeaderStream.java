@@ -3,6 +3,7 @@ package custody.transport;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import custody.api.Limits;
 import custody.api.Member;
@@ -30,13 +31,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     implements AutoCloseable {
-  /** Called in order on one network thread, so it must not block. Heartbeats are not passed on. */
+  /**
+   * Called in order on one network thread, so it must not block. Heartbeats are not passed on. If
+   * it fails over a message the stream is replaced, since the rest of that message is lost.
+   */
   public interface Handler<I> {
     void onConnected();
 
     void onMessage(I message);
 
-    /** Anything has arrived, be it only a heartbeat. */
+    /** Anything has arrived, be it only a heartbeat or part of a message. */
     default void onHeard() {}
 
     /** The stream has ended or is being replaced. Silence alone does not cause this. */
@@ -47,8 +51,8 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   }
 
   /**
-   * A stream that has heard nothing for {@code suspectAfter} looks for a replacement. With a zero
-   * {@code heartbeat} it sends none, and counts silence only from a message that it has sent.
+   * A stream on which nothing has moved for {@code suspectAfter} looks for a replacement. With a
+   * zero {@code heartbeat} it sends none, and counts silence only from a message that it has sent.
    */
   public record Timing(Duration heartbeat, Duration suspectAfter) {}
 
@@ -160,7 +164,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     loop.execute(() -> {
       attempt.write(message);
       dialer.carriers().countMessage(attempt);
-      if (attempt == current && heartbeats.sent(bytes, System.nanoTime())) {
+      if (attempt == current && heartbeats.sent(System.nanoTime())) {
         tick();
       }
     });
@@ -247,7 +251,11 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       List<String> called = isBlocked ? List.of(requireNonNull(attempt).address) : replicas();
       sleep = Math.min(sleep, udp.tick(called, attempt, isOverdue, now));
     }
-    if (attempt == null || heartbeats.nanosUntilSuspect(now) <= 0) {
+    if (!search.active() && (attempt == null || heartbeats.nanosUntilSuspect(now) <= 0)) {
+      if (attempt != null && attempt.isGrpc()) {
+        // A leader that only has nothing to say answers this before it can accept another stream.
+        attempt.prod();
+      }
       search.begin(now);
     }
     sleep = Math.min(sleep, search.tick(now));
@@ -316,13 +324,17 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     }
   }
 
-  private void tell(Runnable callback) {
+  /** Returns false if the handler failed. */
+  @CanIgnoreReturnValue
+  private boolean tell(Runnable callback) {
     try {
       if (!closed) {
         callback.run();
       }
+      return true;
     } catch (RuntimeException e) {
       LOG.error("The handler of the stream to {} failed", site, e);
+      return false;
     }
   }
 
@@ -353,6 +365,13 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   }
 
   private void switchTo(Attempt<O, I> leader, long now) {
+    var old = current;
+    if (old != null && old.address.equals(leader.address) && old.term() == leader.term()) {
+      // The leader was there all along, so the old stream may only have been slow.
+      heartbeats.heard(now);
+    } else {
+      heartbeats.restart(now);
+    }
     disconnect();
     search.found(leader);
     search.setFallback(!leader.isGrpc());
@@ -363,12 +382,27 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     if (!leader.isGrpc()) {
       standbys.clear();
     }
-    heartbeats.restart(now);
     hinted = leader.address;
     current = leader;
     dialer.carriers().add(leader, site);
     tick();
     tell(handler::onConnected);
+  }
+
+  private void keep(Attempt<O, I> present, long now) {
+    boolean wasIdle = heartbeats.isIdle();
+    heartbeats.heard(now);
+    if (udp != null) {
+      udp.onHeard();
+    }
+    if (search.active()) {
+      search.end();
+      search.setFallback(!present.isGrpc());
+    }
+    if (!wasIdle && heartbeats.isIdle()) {
+      // Or its timer would wake the thread for nothing.
+      tick();
+    }
   }
 
   private final class Events implements Attempt.Events<O, I> {
@@ -383,24 +417,23 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       if (attempt != current) {
         switchTo(attempt, now);
       } else {
-        boolean wasIdle = heartbeats.isIdle();
-        heartbeats.heard(now);
-        if (udp != null) {
-          udp.onHeard();
-        }
-        if (search.active()) {
-          search.end();
-          search.setFallback(!attempt.isGrpc());
-        }
-        if (!wasIdle && heartbeats.isIdle()) {
-          // Or its timer would wake the thread for nothing.
-          tick();
-        }
+        keep(attempt, now);
       }
       tell(handler::onHeard);
       if (!message.equals(message.getDefaultInstanceForType())) {
         dialer.carriers().countMessage(attempt);
-        tell(() -> handler.onMessage(message));
+        if (!tell(() -> handler.onMessage(message))) {
+          disconnect();
+          tick();
+        }
+      }
+    }
+
+    @Override
+    public void onProgress(Attempt<O, I> attempt) {
+      if (attempt == current) {
+        keep(attempt, System.nanoTime());
+        tell(handler::onHeard);
       }
     }
 

@@ -21,6 +21,7 @@ final class BlackHole implements AutoCloseable {
   private volatile int cuts;
   private volatile boolean cut;
   private volatile long delayMillis;
+  private volatile long millisPerRead;
 
   private interface Io {
     void run() throws IOException, InterruptedException;
@@ -57,6 +58,11 @@ final class BlackHole implements AutoCloseable {
     delayMillis = millis;
   }
 
+  /** Each connection carries at most 16 KiB in this time, each way. */
+  void narrow(long millis) {
+    millisPerRead = millis;
+  }
+
   private void tunnel(Socket client) throws IOException, InterruptedException {
     int born = cuts;
     var head = new StringBuilder();
@@ -76,10 +82,11 @@ final class BlackHole implements AutoCloseable {
     pump(client, server, born);
   }
 
-  private void pump(Socket from, Socket to, int born) throws IOException {
+  private void pump(Socket from, Socket to, int born) throws IOException, InterruptedException {
     byte[] buffer = new byte[16384];
     for (int n; (n = from.getInputStream().read(buffer)) > 0 && cuts == born; ) {
       to.getOutputStream().write(buffer, 0, n);
+      Thread.sleep(millisPerRead * n / buffer.length);
     }
   }
 

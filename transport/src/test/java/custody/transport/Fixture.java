@@ -10,6 +10,7 @@ import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.api.Site;
 import io.grpc.BindableService;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -56,6 +57,7 @@ final class Fixture implements AutoCloseable {
   final Semaphore standbysDropped = new Semaphore(0);
   volatile String leader;
   volatile boolean losesAcceptances;
+  volatile Reply reply = Reply.getDefaultInstance();
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
   Fixture(Path home) throws IOException, GeneralSecurityException {
@@ -187,7 +189,15 @@ final class Fixture implements AutoCloseable {
     public <I, O> ServerCall.Listener<I> interceptCall(
         ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
       if (!headers.containsKey(Listener.STANDBY) || address.equals(leader)) {
-        return next.startCall(call, headers);
+        return next.startCall(
+            new SimpleForwardingServerCall<>(call) {
+              @Override
+              public void sendHeaders(Metadata acceptance) {
+                acceptance.put(custody.transport.Listener.TERM, "1");
+                super.sendHeaders(acceptance);
+              }
+            },
+            headers);
       }
       standbys.put(
           address,
@@ -235,7 +245,7 @@ final class Fixture implements AutoCloseable {
           var replies = Replies.newBuilder();
           requests
               .getRequestsList()
-              .forEach(it -> replies.addReplies(Reply.newBuilder().setId(it.getId())));
+              .forEach(it -> replies.addReplies(reply.toBuilder().setId(it.getId())));
           out.onNext(replies.build());
         }
 

@@ -1,5 +1,6 @@
 package custody.transport;
 
+import static com.google.common.base.Preconditions.checkState;
 import static custody.transport.Fixture.next;
 import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
@@ -10,7 +11,9 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import custody.api.CreateJobRequest;
 import custody.api.Limits;
+import custody.api.Refusal;
 import custody.api.Replies;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
@@ -37,6 +40,7 @@ class LeaderStreamTest {
   private static final Timing WATCHFUL = new Timing(ofMillis(50), ofMillis(500));
   private static final Timing TRUSTING = new Timing(ofMillis(50), Duration.ofMinutes(5));
   private static final Timing IDLE = new Timing(Duration.ZERO, Duration.ofMinutes(5));
+  private static final long FATAL_ID = 666_666;
 
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
@@ -144,6 +148,34 @@ class LeaderStreamTest {
   }
 
   @Test
+  void aRequestThatCrossesSlowlyKeepsItsStream() throws Exception {
+    var link = zone.keep(new BlackHole());
+    var stream = connect(link.route(), new Timing(Duration.ZERO, ofMillis(700)));
+    link.narrow(60);
+    stream.send(request(1, 1 << 20));
+    assertThat(next(events)).isEqualTo("reply 1");
+  }
+
+  @Test
+  void aReplyThatCrossesSlowlyKeepsItsStream() throws Exception {
+    var link = zone.keep(new BlackHole());
+    var stream = connect(link.route(), WATCHFUL);
+    var page = Refusal.newBuilder().setMessage("x".repeat(1 << 20));
+    zone.reply = Reply.newBuilder().setRefusal(page).build();
+    link.narrow(40);
+    stream.send(request(1, 0));
+    assertThat(next(events)).isEqualTo("reply 1");
+  }
+
+  @Test
+  void aHandlerThatFailsGetsANewStreamAndSoAsksAgain() throws Exception {
+    var stream = connect(Route.DIRECT, TRUSTING);
+    stream.send(request(FATAL_ID, 0));
+    assertThat(next(events)).isEqualTo("disconnected");
+    assertThat(next(events)).isEqualTo("connected");
+  }
+
+  @Test
   void findsALeaderWhoseAcceptanceWasLost() throws Exception {
     zone.losesAcceptances = true;
     // Only a proxy that passes on whole messages can lose one.
@@ -243,6 +275,8 @@ class LeaderStreamTest {
 
           @Override
           public void onMessage(Replies message) {
+            checkState(
+                message.getReplies(0).getId() != FATAL_ID, "a failure that the test asks for");
             events.add("reply " + message.getReplies(0).getId());
           }
 
