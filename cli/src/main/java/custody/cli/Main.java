@@ -27,6 +27,7 @@ import custody.cli.zone.StatusCommand;
 import custody.cli.zone.TransfersCommand;
 import custody.cli.zone.ZoneCommand;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -92,6 +93,10 @@ public final class Main {
   public static void main(String[] args) {
     // Netty would take a stack trace for some of its buffers, which costs a twentieth of a packet.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    if (args.length == 0 || !args[0].equals("worker")) {
+      // Numbers are read back by programs. A worker's locale is left to its jobs.
+      Locale.setDefault(Locale.ROOT);
+    }
     var preload = new Preload(args);
     CommandLine line = parserOf(args);
     preload.await();

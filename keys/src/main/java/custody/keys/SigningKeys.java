@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.ProviderException;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -26,15 +25,9 @@ public final class SigningKeys {
 
   private SigningKeys() {}
 
-  /** In order of file name. The sink's replicas have none. */
+  /** Oldest first. The sink's replicas have none. */
   public static List<NoteSigner> load(Path replicaDirectory) {
-    var signers = new ArrayList<NoteSigner>();
-    for (Path file : KeyFiles.list(replicaDirectory.resolve(DIRECTORY))) {
-      if (file.toString().endsWith(".key")) {
-        signers.add(read(file));
-      }
-    }
-    return signers;
+    return files(replicaDirectory).list().stream().map(SigningKeys::read).toList();
   }
 
   /**
@@ -61,7 +54,7 @@ public final class SigningKeys {
     String name = keyName(replicaDirectory);
     try {
       String verifierKey = VerifierKey.of(name, tokenKey(uri).publicKey()).toString();
-      KeyFiles.writeSecret(nextFile(replicaDirectory), verifierKey + "\n" + uri + "\n");
+      KeyFiles.createSecret(nextFile(replicaDirectory), verifierKey + "\n" + uri + "\n");
       return verifierKey;
     } catch (ProviderException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
@@ -83,15 +76,12 @@ public final class SigningKeys {
   }
 
   private static Path nextFile(Path replicaDirectory) {
-    Path directory = KeyFiles.createDirectory(replicaDirectory.resolve(DIRECTORY));
-    int number = 1;
-    for (Path file : KeyFiles.list(directory)) {
-      String name = file.getFileName().toString();
-      if (name.matches("[0-9]{4}\\.key")) {
-        number = Integer.parseInt(name.substring(0, 4)) + 1;
-      }
-    }
-    return directory.resolve("%04d.key".formatted(number));
+    KeyFiles.createDirectory(replicaDirectory.resolve(DIRECTORY));
+    return files(replicaDirectory).next();
+  }
+
+  private static NumberedFiles files(Path replicaDirectory) {
+    return new NumberedFiles(replicaDirectory.resolve(DIRECTORY), "", 4, ".key");
   }
 
   /** For a root key, which an interrupted run may have made already. */
@@ -102,7 +92,7 @@ public final class SigningKeys {
   private static NoteSigner create(Path file, String name) {
     var keys = Ed25519.generate();
     var signer = new NoteSigner(name, keys.getPrivate(), keys.getPublic());
-    KeyFiles.writeSecret(file, signer.verifierKey() + "\n" + Pem.of(keys.getPrivate()));
+    KeyFiles.createSecret(file, signer.verifierKey() + "\n" + Pem.of(keys.getPrivate()));
     return signer;
   }
 

@@ -15,8 +15,6 @@ import java.util.List;
 
 /** Where things are in the directory that holds a site's keys. */
 public record SiteDirectory(Path path) {
-  private static final String AUTHORITY_PREFIX = "authority-";
-
   /** Names both its directory and the holder of its certificate. */
   public static String replicaName(int number) {
     return "replica-" + number;
@@ -96,7 +94,7 @@ public record SiteDirectory(Path path) {
 
   /** Named for a version of the site, so that the newest comes last. */
   Path authorityFile(long version) {
-    return root().resolve(AUTHORITY_PREFIX + "%06d.pem".formatted(version));
+    return authorities().file(version);
   }
 
   /** An authority that issues nothing yet, since some site may not trust it. */
@@ -105,9 +103,11 @@ public record SiteDirectory(Path path) {
   }
 
   List<Path> authorityFiles() {
-    return KeyFiles.list(root()).stream()
-        .filter(file -> file.getFileName().toString().startsWith(AUTHORITY_PREFIX))
-        .toList();
+    return authorities().list();
+  }
+
+  private NumberedFiles authorities() {
+    return new NumberedFiles(root(), "authority-", 6, ".pem");
   }
 
   /** The newest that the description lists. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -55,6 +56,23 @@ public final class KeyFiles {
     replace(file, text, "rw-------");
   }
 
+  /** Fails if the file exists, so that no key is ever lost to a newer one. */
+  public static void createSecret(Path file, String text) {
+    try {
+      Path draft = draft(file, text, "rw-------");
+      try {
+        Files.createLink(file, draft);
+      } finally {
+        Files.delete(draft);
+      }
+      sync(parentOf(file));
+    } catch (FileAlreadyExistsException e) {
+      throw new IllegalArgumentException(file + " exists, and a key is never overwritten", e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file + ": " + e, e);
+    }
+  }
+
   public static void rename(Path file, Path to) {
     try {
       Files.move(file, to, ATOMIC_MOVE);
@@ -96,12 +114,15 @@ public final class KeyFiles {
 
   private static void replace(Path file, String text, String permissions) {
     try {
-      Path draft = Files.createTempFile(parentOf(file), ".", ".new", mode(permissions));
-      Files.writeString(draft, text, WRITE, SYNC);
-      rename(draft, file);
+      rename(draft(file, text, permissions), file);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file + ": " + e, e);
     }
+  }
+
+  private static Path draft(Path file, String text, String permissions) throws IOException {
+    Path draft = Files.createTempFile(parentOf(file), ".", ".new", mode(permissions));
+    return Files.writeString(draft, text, WRITE, SYNC);
   }
 
   /** Otherwise a power cut could undo the making of a key that a roster already lists. */

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ final class Segment {
   }
 
   static Path file(Path directory, long first) {
-    return directory.resolve("%020d".formatted(first));
+    return directory.resolve(String.format(Locale.ROOT, "%020d", first));
   }
 
   /** Reads every record, and drops a tail that a crash tore. */

@@ -295,18 +295,26 @@ public final class SegmentLog implements Log, AutoCloseable {
     }
   }
 
+  /** Releases up to 0.3.0 wrote names in the digits of the machine's locale. */
   private List<Long> listSegments() throws IOException {
-    var firsts = new ArrayList<Long>();
+    var byFirst = new TreeMap<Long, Path>();
     try (var files = Files.list(directory)) {
-      for (Path file : files.sorted().toList()) {
+      for (Path file : files.toList()) {
         String name = file.getFileName().toString();
-        if (!name.matches("00[0-9]{18}")) {
+        if (!name.matches("\\p{Nd}{20}") || Integer.parseInt(name.substring(0, 2)) != 0) {
           throw new IOException(file + " is not a log segment; move it away");
+        } else if (byFirst.put(Long.parseLong(name), file) != null) {
+          throw new CorruptionException("another segment begins where " + file + " does");
         }
-        firsts.add(Long.parseLong(name));
       }
     }
-    return firsts;
+    for (var named : byFirst.entrySet()) {
+      Path file = Segment.file(directory, named.getKey());
+      if (!file.equals(named.getValue())) {
+        Durable.rename(named.getValue(), file);
+      }
+    }
+    return new ArrayList<>(byFirst.keySet());
   }
 
   private void addSegment(long first) throws IOException {

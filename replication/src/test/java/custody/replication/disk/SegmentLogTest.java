@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +66,29 @@ class SegmentLogTest {
       }
     }
     log.close();
+  }
+
+  @Test
+  void opensAgainInALocaleWithOtherDigits(@TempDir Path directory) throws IOException {
+    Locale usual = Locale.getDefault();
+    Locale.setDefault(Locale.forLanguageTag("ar-SA"));
+    try {
+      writeThree(directory);
+      assertThat(directory.resolve(FIRST)).exists();
+    } finally {
+      Locale.setDefault(usual);
+    }
+  }
+
+  @Test
+  void opensASegmentThatWasNamedWithOtherDigits(@TempDir Path directory) throws IOException {
+    writeThree(directory);
+    Files.move(directory.resolve(FIRST), directory.resolve("٠".repeat(19) + "١"));
+
+    try (var log = new SegmentLog(directory, START)) {
+      assertThat(log.last().getIndex()).isEqualTo(3);
+    }
+    assertThat(directory.toFile().list()).containsExactly(FIRST);
   }
 
   @Test
