@@ -35,8 +35,8 @@ fence and psql's `(2 rows)` each became a job and paid. A heading `Label:Region`
 | **Judge the cell where an id would be, against the first row's** | Prose among plain ids is a note. Anything that could be an id is a row, and out of place it is an error |
 | Fold label keys to lower case | It would silently change `costCenter`, which 0.2.0 kept. Capitalizing is what tools do to headings, so only that is refused |
 
-The rule errs towards refusing. A job that is really called `Total` must come as JSON Lines. A file that is cut off inside
-its very last cell still reads as whole, since clean files often lack the final newline.
+The rule errs towards refusing. A job that is really called `Total` must come as JSON Lines. Sampling only the first row
+later [proved wrong](bugs/import-pays-rules-and-footers.md), and so did [trusting a last line with no line break](bugs/K3.md).
 
 ## Listing jobs that move
 

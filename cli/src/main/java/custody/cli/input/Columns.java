@@ -34,6 +34,9 @@ record Columns(List<String> known, Collection<String> ignored) {
   boolean wants(String name) {
     if (ignored.stream().anyMatch(heading -> nameOf(heading).equals(name))) {
       return false;
+    } else if (name.equals(RowFile.LABEL)) {
+      throw new IllegalArgumentException(
+          "the heading \"%s\" names no label. Write label:KEY".formatted(name));
     } else if (isCapitalized(name) && known.contains(RowFile.LABEL)) {
       throw new IllegalArgumentException(
           "the heading \"%s\" starts its key with a capital, and rules tell cases apart. Write it in lower case, or give it under labels"

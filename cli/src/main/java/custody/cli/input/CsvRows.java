@@ -1,16 +1,20 @@
 package custody.cli.input;
 
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
+import static java.util.function.Predicate.not;
+
+import com.google.common.collect.Streams;
+import custody.cli.input.CsvLines.Line;
 import custody.cli.output.Formulas;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -20,82 +24,85 @@ import org.jspecify.annotations.Nullable;
 final class CsvRows {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int LINES_BEFORE_HEADER = 30;
+  private static final Pattern PSQL_FOOTER = Pattern.compile("\\(([0-9]+) rows?\\)");
+  private static final String STATE = "state";
 
   private record Header(long linesBefore, int offset, CSVFormat format) {}
-
-  private record Line(long number, List<String> cells) {}
 
   private final List<@Nullable String> names;
   private final int width;
   private final Notes notes;
   private final RowSink sink;
+  private long count;
 
-  private CsvRows(List<@Nullable String> names, String key, List<String> firstRow, RowSink sink) {
+  private CsvRows(
+      List<@Nullable String> names, String key, Stream<List<String>> rows, RowSink sink) {
     this.names = names;
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
-    this.notes = new Notes(names.indexOf(key), width, firstRow);
+    this.notes = new Notes(names.indexOf(key), width, rows);
     this.sink = sink;
   }
 
   static void read(String text, Columns columns, RowSink sink) throws IOException {
     Header header = findHeader(text, columns);
-    try (CSVParser parser = CSVParser.parse(text.substring(header.offset()), header.format())) {
-      PeekingIterator<Line> lines = lines(parser, header.linesBefore(), sink);
-      List<String> headings = lines.next().cells();
-      List<@Nullable String> names;
-      try {
-        names = names(headings, columns);
-      } catch (IllegalArgumentException e) {
-        sink.problem(header.linesBefore() + 1, String.valueOf(e.getMessage()));
-        return;
+    String table = text.substring(header.offset());
+    var lines = new CsvLines(table, header.format(), header.linesBefore(), badQuotes(sink));
+    List<String> headings = lines.next().cells();
+    List<@Nullable String> names;
+    try {
+      names = names(headings, columns);
+    } catch (IllegalArgumentException e) {
+      sink.problem(header.linesBefore() + 1, String.valueOf(e.getMessage()));
+      return;
+    }
+    Stream<List<String>> all =
+        Streams.stream(new CsvLines(table, header.format(), 0, _ -> {})).map(Line::cells);
+    var rows = new CsvRows(names, columns.key(), all.filter(not(headings::equals)), sink);
+    rows.requireTitles(text, header);
+    if (lines.hasNext() && Notes.isRule(lines.peek().cells())) {
+      lines.next();
+    }
+    while (lines.hasNext()) {
+      Line line = lines.next();
+      if (!line.cells().equals(headings)) {
+        rows.read(line, lines);
       }
-      var rows =
-          new CsvRows(
-              names, columns.key(), lines.hasNext() ? lines.peek().cells() : List.of(), sink);
-      rows.requireTitles(text, header);
-      Iterators.filter(lines, line -> !line.cells().equals(headings))
-          .forEachRemaining(line -> rows.read(line.number(), line.cells()));
     }
   }
 
-  /** Leaves out empty rows, and the fences of text that was pasted from Markdown. */
-  private static PeekingIterator<Line> lines(CSVParser parser, long linesBefore, RowSink sink) {
-    Iterator<CSVRecord> records = parser.iterator();
-    var all =
-        new AbstractIterator<Line>() {
-          @Override
-          protected @Nullable Line computeNext() {
-            long number = linesBefore + parser.getCurrentLineNumber() + 1;
-            try {
-              return records.hasNext() ? new Line(number, records.next().toList()) : endOfData();
-            } catch (UncheckedIOException e) {
-              sink.problem(number, "a quoted cell does not end properly. Double each \" inside it");
-              return endOfData();
-            }
-          }
-        };
-    return Iterators.peekingIterator(
-        Iterators.filter(
-            all,
-            line -> !line.cells().stream().allMatch(cell -> isBlank(cell) || cell.equals("```"))));
+  private static LongConsumer badQuotes(RowSink sink) {
+    return line ->
+        sink.problem(line, "a quoted cell does not end properly. Double each \" inside it");
   }
 
   private void requireTitles(String text, Header header) throws IOException {
     CSVFormat lenient = header.format().builder().setLenientEof(true).setTrailingData(true).get();
-    try (CSVParser parser = CSVParser.parse(text.substring(0, header.offset()), lenient)) {
-      for (PeekingIterator<Line> above = lines(parser, 0, sink); above.hasNext(); ) {
-        Line line = above.next();
-        long next = above.hasNext() ? above.peek().number() : header.linesBefore() + 1;
-        if (!notes.isTitle(line.cells(), next > line.number() + 1)) {
-          sink.problem(
-              line.number(),
-              "it is above the header, and may be a row. Move it below, or remove it");
-        }
+    var above = new CsvLines(text.substring(0, header.offset()), lenient, 0, badQuotes(sink));
+    while (above.hasNext()) {
+      Line line = above.next();
+      long next = above.hasNext() ? above.peek().number() : header.linesBefore() + 1;
+      if (!notes.isTitle(line.cells(), next > line.number() + 1)) {
+        sink.problem(
+            line.number(), "it is above the header, and may be a row. Move it below, or remove it");
       }
     }
   }
 
-  private void read(long line, List<String> cells) {
+  private void read(Line row, CsvLines lines) {
+    long line = row.number();
+    List<String> cells = row.cells();
+    Matcher footer = PSQL_FOOTER.matcher(cells.size() == 1 ? cells.getFirst() : "");
+    if (footer.matches()) {
+      if (!footer.group(1).equals(Long.toString(count))) {
+        sink.problem(
+            line,
+            "it counts %s rows, and the file has %d. Export it again, or remove this line"
+                .formatted(footer.group(1), count));
+      }
+      count = 0;
+      return;
+    }
+    count++;
     if (cells.size() == 1 && width > 1) {
       sink.problem(
           line, "it has no separator, so it may be a note. Remove it, or add its other cells");
@@ -104,9 +111,16 @@ final class CsvRows {
           line,
           "it has %d of %d cells, so it may be cut off. Add the rest, even if they are empty"
               .formatted(cells.size(), width));
-    } else if (notes.isDoubtful(cells)) {
+    } else if (notes.isDoubtful(cells, row.followsEmptyRow())) {
       sink.problem(
           line, "it may be a total or a note. Remove it or, if it is a row, use JSON Lines");
+    } else if (names.contains(STATE) && lines.lostSpaces(row, names.indexOf(STATE))) {
+      sink.problem(
+          line,
+          "its state has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines");
+    } else if (!lines.hasNext() && lines.isUnfinished(row)) {
+      sink.problem(
+          line, "no line break ends it, so the file may be cut off. If it is whole, add one");
     } else {
       readCells(line, cells);
     }
@@ -116,7 +130,7 @@ final class CsvRows {
     Map<String, String> row = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {
       String name = i < names.size() ? names.get(i) : "";
-      if (name == null || isBlank(cells.get(i))) {
+      if (name == null || (name.equals(STATE) ? cells.get(i).isEmpty() : isBlank(cells.get(i)))) {
         continue;
       } else if (name.isEmpty()) {
         sink.problem(
@@ -126,7 +140,7 @@ final class CsvRows {
         return;
       }
       // No listing has a state, whose bytes must stay as they were written.
-      row.put(name, name.equals("state") ? cells.get(i) : Formulas.unescape(cells.get(i)));
+      row.put(name, name.equals(STATE) ? cells.get(i) : Formulas.unescape(cells.get(i)));
     }
     sink.row(new Row(line, row));
   }

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 final class JsonRows {
   private static final Pattern ARRAY = Pattern.compile("\\s*\\[\\s*\\{");
   private static final Pattern NOTE = Pattern.compile("\\s*(#|//|```)");
+  private static final Pattern EXACT_NUMBER = Pattern.compile("-?[0-9]{1,15}");
 
   private JsonRows() {}
 
@@ -75,11 +76,23 @@ final class JsonRows {
     return cells;
   }
 
+  /** Most tools that write JSON keep numbers as doubles. */
+  private static String exact(JsonReader json, String name) throws IOException {
+    String number = json.nextString();
+    if (!EXACT_NUMBER.matcher(number).matches()) {
+      throw new IllegalArgumentException(
+          "\"%s\" is the number %s, which may have been rounded. Write it as a string"
+              .formatted(name, number));
+    }
+    return number;
+  }
+
   private static void readCell(JsonReader json, String name, Map<String, String> cells)
       throws IOException {
     String value =
         switch (json.peek()) {
-          case STRING, NUMBER -> json.nextString();
+          case STRING -> json.nextString();
+          case NUMBER -> name.startsWith(RowFile.LABEL) ? json.nextString() : exact(json, name);
           case BOOLEAN -> String.valueOf(json.nextBoolean());
           case NULL -> {
             json.nextNull();

@@ -2,25 +2,36 @@ package custody.cli.input;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Tells rows from the titles, totals and notes around them, by the cell where an id would be. A row
  * taken for a title would be lost, and a note taken for a row would pay.
  */
 final class Notes {
-  private static final Pattern PROSE =
-      Pattern.compile("(?s)(#|\\[|//|sep=|```).*|.*(\\h.*|:)|[-=_*]+");
-  private static final Pattern TOTAL = Pattern.compile("(?i)((grand|sub)[ -]?)?(totals?|sum):?");
+  private static final Pattern RULE = Pattern.compile("[-=_*+:\\h]+");
+
+  /** Never an id, whatever the others are like. */
+  private static final Pattern NOTE =
+      Pattern.compile(
+          "(?is)((grand|sub)[ -]?)?(totals?|sum)([\\h:(].*)?|(#|//|--)\\h.*|\\(.*\\)|" + RULE);
+
+  /** An id only in a file where every id is like it. */
+  private static final Pattern PROSE = Pattern.compile("(?s)(#|\\[|//|sep=|```).*|.*(\\h.*|:)");
 
   private final int keyColumn;
   private final int width;
-  private final boolean idsAreProse;
+  private final boolean hasPlainIds;
 
-  /** Takes the first row as a sample of the ids. With none, any text may be one. */
-  Notes(int keyColumn, int width, List<String> firstRow) {
+  Notes(int keyColumn, int width, Stream<List<String>> rows) {
     this.keyColumn = keyColumn;
     this.width = width;
-    this.idsAreProse = firstRow.isEmpty() || isProse(idOf(firstRow));
+    hasPlainIds = rows.map(this::idOf).anyMatch(id -> !id.isEmpty() && !isProse(id));
+  }
+
+  /** Whether it is the line that psql and Markdown draw under a header. */
+  static boolean isRule(List<String> cells) {
+    return RULE.matcher(String.join("", cells)).matches();
   }
 
   /** Whether a line above the header cannot be a row. */
@@ -29,17 +40,14 @@ final class Notes {
     return id.isEmpty()
         || (cells.size() == 1 && width > 1)
         || (isLone(cells) && emptyRowFollows)
-        || isOddlyProse(id);
+        || (hasPlainIds && isProse(id));
   }
 
   /** Whether a line below the header may be something other than a row. */
-  boolean isDoubtful(List<String> cells) {
+  boolean isDoubtful(List<String> cells, boolean followsEmptyRow) {
     String id = idOf(cells);
-    return TOTAL.matcher(id).matches() || (isOddlyProse(id) && isLone(cells));
-  }
-
-  private boolean isOddlyProse(String id) {
-    return !idsAreProse && isProse(id);
+    return NOTE.matcher(id).matches()
+        || (isProse(id) && (hasPlainIds || (followsEmptyRow && isLone(cells))));
   }
 
   private static boolean isLone(List<String> cells) {
@@ -47,7 +55,7 @@ final class Notes {
   }
 
   private static boolean isProse(String text) {
-    return PROSE.matcher(text).matches();
+    return PROSE.matcher(text).matches() || NOTE.matcher(text).matches();
   }
 
   private String idOf(List<String> cells) {

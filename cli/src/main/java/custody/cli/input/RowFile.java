@@ -25,7 +25,10 @@ public final class RowFile {
 
   private static final int MAX_BYTES = 512 << 20;
   private static final int PROBLEMS_SHOWN = 100;
-  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+
+  /** A whole number that has been through floating point. "12e45" may be hexadecimal. */
+  private static final Pattern ROUNDED_NUMBER =
+      Pattern.compile("(?i)\\d([.,]\\d+e\\+?|e\\+)\\d+|\\d+[.,]0+");
 
   @Option(
       names = "--encoding",
@@ -116,7 +119,7 @@ public final class RowFile {
       if (id.isEmpty()) {
         problem(row.line(), "the " + key + " is missing");
       } else if (ROUNDED_NUMBER.matcher(id).matches()) {
-        problem(row.line(), id + " is a number that a spreadsheet rounded. Format ids as text");
+        problem(row.line(), id + " is a number that a tool rounded. Format ids as text");
       } else if (earlier != null) {
         problem(row.line(), id + " is also on line " + earlier + ". Remove one");
       } else {

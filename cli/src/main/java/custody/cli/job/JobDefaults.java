@@ -2,7 +2,6 @@ package custody.cli.job;
 
 import static custody.client.CustodyClient.await;
 
-import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import custody.api.CreateJobRequest;
 import custody.api.Limits;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,7 +26,11 @@ import picocli.CommandLine.Option;
 /** What a new job is, unless its row in a file says otherwise. */
 final class JobDefaults {
   private static final int SETTLEMENT_STATE_BYTES = 256;
-  private static final CharMatcher INVISIBLE = CharMatcher.anyOf("\u00ad\u200b\u2060\ufeff");
+
+  /** Joiners are part of the spelling of some scripts, but never beside ASCII. */
+  private static final Pattern INVISIBLE =
+      Pattern.compile(
+          "[\\p{Cf}&&[^\\u200c\\u200d]]|(^|\\p{ASCII})\\p{Cf}|\\p{Cf}($|\\p{ASCII})|^\\h|\\h$");
 
   /** A zone has no worker for a moment after it, its leader or its only worker starts. */
   private static final Duration WAIT_FOR_A_WORKER = Duration.ofSeconds(10);
@@ -98,7 +102,7 @@ final class JobDefaults {
    * make a second job, or slip one past a rule. Mending it here could double a job that exists.
    */
   private static void requireOneSpelling(String text) {
-    if (!Normalizer.isNormalized(text, Normalizer.Form.NFC) || INVISIBLE.matchesAnyOf(text)) {
+    if (!Normalizer.isNormalized(text, Normalizer.Form.NFC) || INVISIBLE.matcher(text).find()) {
       throw new IllegalArgumentException(
           "\"%s\" has a detached accent or an invisible character, so it is not what it looks like. Type it again, or save the file as Unicode NFC"
               .formatted(text));

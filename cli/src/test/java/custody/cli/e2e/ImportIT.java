@@ -50,7 +50,8 @@ class ImportIT {
   @Test
   void aListShowsEachJobOnceWhileTheyMove() throws IOException {
     List<String> ids = IntStream.range(0, 5000).mapToObj(i -> "-" + i).toList();
-    Path file = Files.writeString(CLUSTER.file("signed.csv"), "job\n" + String.join("\n", ids));
+    Path file =
+        Files.writeString(CLUSTER.file("signed.csv"), "job\n" + String.join("\n", ids) + "\n");
     CLUSTER.ok("job", "import", file, "--zone", "z01", "-l", "test=list", "--every", "1d");
 
     try (Custody.Running drain =

@@ -35,7 +35,7 @@ class RowFileTest {
   @ValueSource(
       strings = {
         "job,zone\na,z01\né,z02\n",
-        "\ufeffjob,zone\r\na,z01\r\né,z02",
+        "\ufeffjob,zone\r\na,z01\r\né,z02\r\n",
         "job,zone\ra,z01\ré,z02\r",
         "job;zone\na;z01\né;z02\n",
         "sep=;\njob;zone\na;z01\né;z02\n",
@@ -49,6 +49,9 @@ class RowFileTest {
         "March;\n;\njob;zone\na;z01\né;z02\n",
         ",job,zone\n,a,z01\n,é,z02\n",
         "job,zone\na,z01\njob,zone\né,z02\n",
+        " job | zone \n-----+------\n a   | z01\n é   | z02\n(2 rows)\n\n",
+        "job|zone\na|z01\né|z02\n(2 rows)\n",
+        "| job | zone |\n| :-- | --: |\n| a | z01 |\n| é | z02 |\n",
         "{\"job\":\"a\",\"zone\":\"z01\"}\r\n\r\n{\"Zone\":\"z02\",\"job\":\"é\",\"state\":null}",
       })
   void readsAFileAsItWasSaved(String text) throws IOException {
@@ -65,7 +68,7 @@ class RowFileTest {
             "line 5: the job is missing",
             "line 6: a is also on line 3",
             "line 7: cell 4 has no heading",
-            "line 8: 1.23457E+17 is a number that a spreadsheet rounded");
+            "line 8: 1.23457E+17 is a number that a tool rounded");
   }
 
   @ParameterizedTest
@@ -85,7 +88,27 @@ class RowFileTest {
         "'Loan 1\njob' | line 1: it is above the header",
         "'job,zone,state\na,z01,x\nb,z0' | line 3: it has 2 of 3 cells",
         "'job,label:sum\na,1\nTotal,1' | line 3: it may be a total",
-        "'job\na\n\n(1 row)' | line 4: it may be a total or a note",
+        "'job\na\n\n(2 rows)' | line 4: it counts 2 rows, and the file has 1",
+        "'job\n# exported 7 January\na\nb' | line 2: it may be a total or a note",
+        "'job\n# exported' | line 2: it may be a total or a note",
+        "'job\n#a\n#b\nc' | line 2: it may be a total or a note",
+        "'job\n---\na\nChecked by Anna' | line 4: it may be a total or a note",
+        "'job\na\n---\nb' | line 3: it may be a total or a note",
+        "'job\nLoan 1\n\nChecked by Anna' | line 4: it may be a total or a note",
+        "'job,label:sum\nLoan 1,1\nGrand Total (2),3' | line 3: it may be a total",
+        "'job,zone\nUnique id,Where it starts\na,z01' | line 2: it may be a total or a note",
+        "'job\n1.2345678901234568e+17' | a number that a tool rounded",
+        "'job\n1e+05' | a number that a tool rounded",
+        "'job\n1.2345678901234568E17' | a number that a tool rounded",
+        "'job\n12345.0' | a number that a tool rounded",
+        "'{\"job\":1.2345678901234568e+17}' | may have been rounded",
+        "'{\"job\":123456789012345680}' | may have been rounded",
+        "'{\"job\":\"a\",\"state\":1250.0}' | may have been rounded",
+        "'job,state\na,    12500012ACME' | line 2: its state has spaces around it",
+        "'job,state,zone\na,12 ,z01' | line 2: its state has spaces around it",
+        "'job,state\na,  ' | line 2: its state has spaces around it",
+        "'job, state\na, 12' | line 2: its state has spaces around it",
+        "'job,label:\na,b' | names no label",
         "'Job,Label:Region\na,us' | starts its key with a capital",
         "'a,z01'                        | found no header",
         "'job,zoen\na,z01'             | unknown column \"zoen\"",
@@ -97,13 +120,43 @@ class RowFileTest {
         "'{\"job\":[1]}'               | must be a string",
       })
   void refusesWhatItCannotBeSureOf(String text, String cause) {
-    assertThatThrownBy(() -> read(text)).isInstanceOf(Failure.class).hasMessageContaining(cause);
+    assertThatThrownBy(() -> read(text + "\n"))
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void aFileThatIsCutInsideARowIsRefused() {
+    String row = "b,z01,\"{\"\"owed\"\":1250}\"";
+    for (String last : List.of(row, "b,z01,1250")) {
+      for (int length = 1; length <= last.length(); length++) {
+        String cut = "job,zone,state\na,z01,7\n" + last.substring(0, length);
+        assertThatThrownBy(() -> read(cut), cut).hasMessageContaining("line 3");
+      }
+    }
+  }
+
+  @Test
+  void aStateKeepsItsBytes() throws IOException {
+    String text = "job,state,zone\na,\"  12 \",z01\r\nb, \"x,\ny \" , z01\nc,\" \",\nd,1 2, z01\n";
+    Path file = Files.writeString(directory.resolve("jobs.csv"), text);
+    assertThat(reader.<String>read(file, COLUMNS, row -> row.cells().getOrDefault("state", "")))
+        .containsExactly("  12 ", "x,\ny ", " ", "1 2");
+  }
+
+  @Test
+  void idsThatOnlyResembleNotesOrNumbersAreRead() throws IOException {
+    assertThat(read("job\nLoan 1\nLoan 2\n")).hasSize(2);
+    assertThat(read("job\n#1001\n#1002\n")).hasSize(2);
+    assertThat(read("job\ntotal-eur\nsummit\n12e45\n1.5\n123456789012345678\n")).hasSize(5);
+    assertThat(read("{\"job\":1001}\n{\"job\":\"Total\"}")).hasSize(2);
   }
 
   @Test
   void anotherEncodingMustBeNamed() throws IOException {
     Charset windows = Charset.forName("windows-1252");
-    Path file = Files.writeString(directory.resolve("jobs.csv"), "job,zone\na,z01\né,z02", windows);
+    Path file =
+        Files.writeString(directory.resolve("jobs.csv"), "job,zone\na,z01\né,z02\n", windows);
     assertThatThrownBy(() -> read(file)).hasMessageContaining("--encoding");
 
     reader.encoding = windows;
@@ -112,8 +165,8 @@ class RowFileTest {
 
   @Test
   void idsComeBackAsTheyWereListed() throws IOException {
-    assertThat(read("job,zone\n'-1,a\n''=x,b\n'tis,c\nloan 1,d"))
-        .containsExactly("-1 in a", "'=x in b", "'tis in c", "loan 1 in d");
+    assertThat(read("job,zone\n'-1,a\n''=x,b\n'tis,c\nloan-1,d\n"))
+        .containsExactly("-1 in a", "'=x in b", "'tis in c", "loan-1 in d");
   }
 
   @Test
@@ -128,7 +181,7 @@ class RowFileTest {
   @Test
   void anIgnoredColumnIsPassedOver() throws IOException {
     reader.ignored = List.of("Owner name");
-    assertThat(read("job,owner name,zone\na,Ann,z01\né,Bo,z02")).isEqualTo(CLEAN);
+    assertThat(read("job,owner name,zone\na,Ann,z01\né,Bo,z02\n")).isEqualTo(CLEAN);
   }
 
   @Property

@@ -19,7 +19,10 @@ class JobDefaultsTest {
   void anIdOrLabelThatOnlyLooksLikeAnotherIsRefused() {
     assertThat(defaults.request("loan-é", "k", Map.of("city", "Zürich"), null).getJob())
         .isEqualTo("loan-é");
-    for (String twin : List.of("loan-e\u0301", "\ufeffloan-é")) {
+    String joined = "وام\u200cها";
+    assertThat(defaults.request(joined, "k", Map.of(), null).getJob()).isEqualTo(joined);
+    for (String twin :
+        List.of("loan-e\u0301", "\ufeffloan-é", "loan\u200d-é", "loan-é\u200e", "loan-é\u00a0")) {
       assertThatThrownBy(() -> defaults.request(twin, "k", Map.of(), null))
           .hasMessageContaining("not what it looks like");
       assertThatThrownBy(() -> defaults.request("loan", "k", Map.of("of", twin), null))

@@ -1,0 +1,95 @@
+package custody.cli.input;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.AbstractIterator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The records of CSV text, but for empty rows and the fences of text pasted from Markdown. */
+final class CsvLines extends AbstractIterator<CsvLines.Line> {
+  /**
+   * One record, without the spaces that were outside its cells' quotes.
+   *
+   * @param offset where in the text it starts
+   */
+  record Line(long number, List<String> cells, int offset, boolean followsEmptyRow) {}
+
+  private static final CharMatcher BREAK = CharMatcher.anyOf("\r\n");
+
+  private final String text;
+  private final char separator;
+  private final CSVParser parser;
+  private final Iterator<CSVRecord> records;
+  private final long linesBefore;
+  private final LongConsumer onBadQuotes;
+
+  CsvLines(String text, CSVFormat format, long linesBefore, LongConsumer onBadQuotes)
+      throws IOException {
+    this.text = text;
+    this.linesBefore = linesBefore;
+    this.onBadQuotes = onBadQuotes;
+    separator = format.getDelimiterString().charAt(0);
+    parser = CSVParser.parse(text, format);
+    records = parser.iterator();
+  }
+
+  /** Whether the cell had no quotes, and spaces around it, which may have been part of it. */
+  boolean lostSpaces(Line line, int column) {
+    int start = line.offset();
+    for (int i = 0; ; i++) {
+      String cell = line.cells().get(i);
+      int first = afterSpaces(start);
+      boolean isQuoted = text.startsWith("\"", first);
+      int quotes = isQuoted ? 2 + CharMatcher.is('"').countIn(cell) : 0;
+      int end = afterSpaces(first + cell.length() + quotes);
+      if (i == column) {
+        return !isQuoted && end - start > cell.length();
+      }
+      start = end + 1;
+    }
+  }
+
+  /** Whether no line break ends this line, which must be the last. */
+  boolean isUnfinished(Line last) {
+    String rest = text.substring(last.offset());
+    return !BREAK.matchesAnyOf(rest.substring(CharMatcher.whitespace().negate().lastIndexIn(rest)));
+  }
+
+  @Override
+  protected @Nullable Line computeNext() {
+    for (boolean followsEmptyRow = false; ; followsEmptyRow = true) {
+      long number = linesBefore + parser.getCurrentLineNumber() + 1;
+      try {
+        if (!records.hasNext()) {
+          return endOfData();
+        }
+      } catch (UncheckedIOException e) {
+        onBadQuotes.accept(number);
+        return endOfData();
+      }
+      CSVRecord record = records.next();
+      if (!record.stream().map(Columns::trim).allMatch(it -> it.isEmpty() || it.equals("```"))) {
+        int offset = (int) record.getCharacterPosition();
+        return new Line(number, record.toList(), offset, followsEmptyRow);
+      }
+    }
+  }
+
+  private int afterSpaces(int from) {
+    int at = from;
+    while (at < text.length()
+        && Character.isWhitespace(text.charAt(at))
+        && text.charAt(at) != separator
+        && !BREAK.matches(text.charAt(at))) {
+      at++;
+    }
+    return at;
+  }
+}
