@@ -9,6 +9,21 @@ public final class Effects {
 
   /** Why the sink refuses a step with these effects, worded to follow "the step", or null. */
   public static @Nullable String objection(List<Effect> effects) {
+    String excess = excess(effects);
+    if (excess != null) {
+      return excess;
+    }
+    for (Effect effect : effects) {
+      String objection = objection(effect);
+      if (objection != null) {
+        return "made an effect " + objection;
+      }
+    }
+    return null;
+  }
+
+  /** The objection to their size alone, by limits that every release has had. */
+  public static @Nullable String excess(List<Effect> effects) {
     if (effects.size() > Limits.EFFECTS_PER_STEP) {
       return "made " + effects.size() + " effects: the limit is " + Limits.EFFECTS_PER_STEP;
     }
@@ -18,12 +33,6 @@ public final class Effects {
     }
     if (bytes > Limits.EFFECT_BYTES_PER_STEP) {
       return "made " + bytes + " bytes of effects: the limit is " + Limits.EFFECT_BYTES_PER_STEP;
-    }
-    for (Effect effect : effects) {
-      String objection = objection(effect);
-      if (objection != null) {
-        return "made an effect " + objection;
-      }
     }
     return null;
   }

@@ -34,6 +34,7 @@ public final class Task {
   private final Room room;
   final ByteString fromState;
   private final long fromStep;
+  private final long paidStep;
   private final long toStep;
   private final boolean writesEachStep;
   private final boolean computesTwice;
@@ -51,6 +52,7 @@ public final class Task {
     this.newcomer = !run.hasPaid;
     this.fromState = fromState;
     this.fromStep = fromStep;
+    this.paidStep = run.lastStep;
     this.toStep = Math.max(run.lastStep, run.step + 1);
     this.writesEachStep = run.comparesEachStep;
     this.computesTwice = !run.hasPaid && toStep > run.lastStep;
@@ -76,8 +78,8 @@ public final class Task {
     var writes = new ArrayList<Write>(1);
     try {
       for (int bytes = 0; ; number++) {
-        Step step = checked(job.step(state, number));
-        if (computesTwice && !agree(step, checked(job.step(state, number)))) {
+        Step step = checked(job.step(state, number), number);
+        if (computesTwice && !agree(step, checked(job.step(state, number), number))) {
           throw new BadStep(
               "is not deterministic: two calls with one state gave different results");
         }
@@ -143,11 +145,15 @@ public final class Task {
     return step instanceof Step.Continue next ? next.state() : ByteString.EMPTY;
   }
 
-  private static Step checked(Step step) throws BadStep {
+  /**
+   * A step that is replayed need only match the ledger, which an earlier release may have written.
+   */
+  private Step checked(Step step, long number) throws BadStep {
     if (step == null) {
       throw new BadStep("returned null: return a Step.Continue or a Step.Finish");
     }
-    String objection = Effects.objection(step.effects());
+    String objection =
+        number > paidStep ? Effects.objection(step.effects()) : Effects.excess(step.effects());
     if (objection != null) {
       throw new BadStep(objection);
     }

@@ -7,8 +7,12 @@ import static custody.api.JobReport.Event.STOPPED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.api.Effect;
 import custody.api.JobReport;
+import custody.api.Request;
+import custody.api.Requests;
 import custody.api.Write;
+import custody.api.WriteRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -69,6 +73,28 @@ class ReplayTest {
     bench.sink.forgetHashes("j");
     bench.job = new Counter(Duration.ofSeconds(1), 300);
     assertFailsWith("step 300 ends the job, but later steps were paid");
+  }
+
+  @Test
+  void anEffectThatTheLedgerHasIsReplayedThoughItWouldBeRefusedToday() {
+    List<Effect> refund = Counter.pay(-5);
+    var paid = Write.newBuilder().setJob("j").setEpoch(1).setStep(601).addAllEffects(refund);
+    var request = Request.newBuilder().setWrite(WriteRequest.newBuilder().addWrites(paid));
+    bench.sink.makeDue("j");
+    bench.sink.answer(Requests.newBuilder().addRequests(request).build());
+    bench.sink.forgetHashes("j");
+    changeStep(601, step -> new Step.Continue(refund, step.state(), step.delay()));
+    changeStep(603, step -> new Step.Continue(refund, step.state(), step.delay()));
+
+    bench.restart("j", 0);
+    bench.runFor(5000);
+
+    assertThat(bench.sink.amounts("j")).endsWith(-5L, Counter.sumAfter(602));
+    assertThat(bench.reports(FAILED))
+        .extracting(JobReport::getPublicProblem)
+        .singleElement()
+        .asString()
+        .startsWith("step 603 made an effect with a negative amount");
   }
 
   /** Nothing is paid or handed over meanwhile, so the old code resumes it. */
