@@ -22,14 +22,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves one file of the oldest payments to the archive for each call: logs where it ends, writes
  * it, logs it, and then frees its rows. After a crash the next call writes the very same file, so
- * none is left that the log never names.
+ * none is left that the log never names. What an earlier call began is no licence: each payment is
+ * held to this call's limit, and to the database, before it is written and again as it is freed.
  */
 final class Archiver {
   /** A file is gathered in memory. */
   private static final int FILE_BYTES = 32 << 20;
-
-  /** In one entry, so that applying it is quick even if each has a row of its own. */
-  static final int FREED_AT_ONCE = 4096;
 
   private static final class Call {
     final long beforeMs;
@@ -86,12 +84,12 @@ final class Archiver {
   }
 
   private void gatherBlock(Call current) {
-    var listing = ListPaymentsRequest.newBuilder().setAfter(current.file.getLast()).build();
-    ListPaymentsReply.Builder page = Listings.payments(ledger, listing);
+    ListPaymentsReply.Builder page = pageAfter(current.file.getLast());
     var block = ListPaymentsReply.newBuilder();
-    long lastDelivered = delivered.getAsLong();
+    long planned = ledger.payments().planned();
     for (Payment payment : page.getPaymentsList()) {
-      current.next = endBefore(payment, current.beforeMs, lastDelivered);
+      current.next =
+          planned > 0 && payment.getSequence() > planned ? Next.MORE : obstacle(current, payment);
       if (current.next != null) {
         break;
       }
@@ -109,20 +107,16 @@ final class Archiver {
     }
   }
 
-  /** What is left if the file must end before this payment, or null if it belongs in it. */
-  private @Nullable Next endBefore(Payment payment, long beforeMs, long lastDelivered) {
-    long planned = ledger.payments().planned();
-    if (planned > 0) {
-      return payment.getSequence() > planned ? Next.MORE : null;
-    }
-    if (payment.getTimeMs() >= beforeMs) {
+  /** Why the payment must stay, or null if it may go. */
+  private @Nullable Next obstacle(Call current, Payment payment) {
+    if (payment.getTimeMs() >= current.beforeMs) {
       return Next.NOTHING;
     }
-    return payment.getSequence() > lastDelivered ? Next.UNDELIVERED : null;
+    return payment.getSequence() > delivered.getAsLong() ? Next.UNDELIVERED : null;
   }
 
   private void plan(Call current) {
-    if (current.blocks.isEmpty()) {
+    if (current.blocks.isEmpty() || current.file.getLast() < ledger.payments().planned()) {
       free(current);
     } else {
       proposals.submit(
@@ -139,13 +133,18 @@ final class Archiver {
         refused -> end(current, refused.reply()));
   }
 
-  /** Always logs once, so that a deposed leader cannot say that nothing is left. */
+  /**
+   * A page in each entry, so that applying it is quick. Always logs once, so that a deposed leader
+   * cannot say that nothing is left.
+   */
   private void free(Call current) {
     Payments payments = ledger.payments();
+    long from = payments.freed();
+    long through = lastToFree(current);
     proposals.submit(
-        Command.newBuilder().setFreePayments(payments.freed() + FREED_AT_ONCE),
+        Command.newBuilder().setFreePayments(through),
         _ -> {
-          if (payments.freed() < payments.archived()) {
+          if (through > from && payments.freed() < payments.archived()) {
             free(current);
           } else {
             var reply =
@@ -155,6 +154,26 @@ final class Archiver {
             end(current, Reply.newBuilder().setArchivePayments(reply));
           }
         });
+  }
+
+  private long lastToFree(Call current) {
+    long last = ledger.payments().freed();
+    for (Payment payment : pageAfter(last).getPaymentsList()) {
+      if (last == ledger.payments().archived()) {
+        break;
+      }
+      Next obstacle = obstacle(current, payment);
+      if (obstacle != null) {
+        current.next = obstacle;
+        break;
+      }
+      last++;
+    }
+    return last;
+  }
+
+  private ListPaymentsReply.Builder pageAfter(long sequence) {
+    return Listings.payments(ledger, ListPaymentsRequest.newBuilder().setAfter(sequence).build());
   }
 
   private void end(Call current, Reply.Builder reply) {

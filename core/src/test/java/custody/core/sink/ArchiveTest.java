@@ -96,7 +96,8 @@ final class ArchiveTest {
       }
       sink = sink.restarted();
 
-      assertThat(archive(beforeMs).getNext()).isEqualTo(Next.MORE);
+      assertThat(archive(beforeMs).getArchived()).isLessThanOrEqualTo((beforeMs - START_MS) * JOBS);
+      archive(START_MS + 30);
       long archived = archive(beforeMs).getArchived();
 
       assertThat(archived).isEqualTo(Math.max(30, beforeMs - START_MS) * JOBS);
@@ -106,6 +107,35 @@ final class ArchiveTest {
                   .sum())
           .isEqualTo(archived);
     }
+  }
+
+  @Test
+  void whatAnInterruptedCallBeganIsFreedOnlyIfItIsOldEnoughAndDeliveredNow() {
+    pay(1, 200);
+    PayingSink before = sink;
+    for (int steps = 0; steps < 18; steps++) {
+      before.archived.clear();
+      PayingSink interrupted = before.restarted();
+      var _ = interrupted.ask(archiving(Long.MAX_VALUE));
+      for (int step = 0; step < steps; step++) {
+        interrupted.step();
+      }
+      long freed = interrupted.ledger.payments().freed();
+
+      sink = interrupted.restarted();
+      assertThat(archive(START_MS).getArchived()).isEqualTo(freed);
+      var _ = sink.leader.feed(() -> 0);
+      assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(freed);
+    }
+  }
+
+  @Test
+  void nothingIsFreedThatTheDatabaseLostWhileItsFileWasWritten() {
+    pay(1, 2);
+    var _ = sink.leader.feed(() -> sink.archived.isEmpty() ? 100 : 10);
+    ArchivePaymentsReply reply = archive(Long.MAX_VALUE);
+    assertThat(reply.getArchived()).isEqualTo(10);
+    assertThat(reply.getNext()).isEqualTo(Next.UNDELIVERED);
   }
 
   @Test
