@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Copier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
+  private static final int FIRST_PAGE_ROWS = 16;
   private static final int PAGE_ROWS = 1000;
   private static final int PAGE_BYTES = 1 << 20;
 
@@ -60,6 +61,7 @@ final class Copier implements AutoCloseable {
   private void run(Sql sql) throws InterruptedException {
     var tables = new Tables(sql);
     LedgerMark floor = errand.onLoop(done -> done.accept(copy.floor()));
+    sql.begin(OldTables.connectionName(floor));
     if (!tables.has("ledger")) {
       if (floor.getCommits() > 0) {
         throw new DatabaseFailure(
@@ -71,33 +73,42 @@ final class Copier implements AutoCloseable {
     var old = new OldTables(sql);
     var frozen = Command.newBuilder().setLedgerMark(old.freeze(floor));
     errand.<Command>onLoop(done -> proposals.submit(frozen, done));
+    sql.begin(OldTables.connectionName(floor));
 
     long last = errand.onLoop(done -> done.accept(copy.ledger().totals().getPayments()));
     lastPayment = Payment.newBuilder().setSequence(last).build();
     copyAll(
-        () -> tables.paymentsAfter(lastPayment.getSequence(), PAGE_ROWS),
+        limit -> tables.paymentsAfter(lastPayment.getSequence(), limit),
         CopiedRows.Builder::addAllPayments,
         payment -> lastPayment = payment);
     copyAll(
-        () -> old.jobsAfter(lastJob, PAGE_ROWS),
+        limit -> old.jobsAfter(lastJob, limit),
         CopiedRows.Builder::addAllJobs,
         job -> lastJob = job.getJob());
     copyAll(
-        () -> old.hashesAfter(lastHash, PAGE_ROWS),
+        limit -> old.hashesAfter(lastHash, limit),
         CopiedRows.Builder::addAllHashes,
         hash -> lastHash = hash);
     log(CopiedRows.newBuilder().setTotals(old.totals()).addAllSites(old.sites()));
     LOG.info("Copied and checked the database's ledger of {} payments", lastPayment.getSequence());
   }
 
+  /** Asks for as many rows as would fill an entry, going by the last ones, and logs all it gets. */
   private <T extends MessageLite> void copyAll(
-      Supplier<List<T>> next,
+      IntFunction<List<T>> next,
       BiFunction<CopiedRows.Builder, List<T>, CopiedRows.Builder> add,
       Consumer<T> onCopiedUpTo)
       throws InterruptedException {
-    for (List<T> page = fit(next.get()); !page.isEmpty(); page = fit(next.get())) {
-      log(add.apply(CopiedRows.newBuilder(), page));
-      onCopiedUpTo.accept(page.getLast());
+    List<T> rows = next.apply(FIRST_PAGE_ROWS);
+    while (!rows.isEmpty()) {
+      for (int logged = 0; logged < rows.size(); ) {
+        List<T> page = fit(rows.subList(logged, rows.size()));
+        log(add.apply(CopiedRows.newBuilder(), page));
+        onCopiedUpTo.accept(page.getLast());
+        logged += page.size();
+      }
+      long bytes = 1L + rows.stream().mapToInt(MessageLite::getSerializedSize).sum();
+      rows = next.apply(Math.clamp((long) rows.size() * PAGE_BYTES / bytes, 1, PAGE_ROWS));
     }
   }
 

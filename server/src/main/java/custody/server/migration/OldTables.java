@@ -21,6 +21,7 @@ record OldTables(Sql sql) {
    * commit waits for a synchronous standby, so a failover cannot change what is being copied.
    */
   LedgerMark freeze(LedgerMark floor) {
+    sql.evict(connectionName(floor));
     LedgerMark found =
         sql.query(
                 "SELECT coalesce(sink, ?), term, commits FROM custody.ledger FOR UPDATE",
@@ -43,6 +44,11 @@ record OldTables(Sql sql) {
     sql.execute("UPDATE custody.ledger SET format = 2, term = ?", FROZEN_TERM);
     sql.commit();
     return found.toBuilder().setTerm(FROZEN_TERM).build();
+  }
+
+  /** As 0.2.0's began. It has the sink's id, so it is never that of another sink's connection. */
+  static String connectionName(LedgerMark floor) {
+    return "custody " + floor.getSink() + " ";
   }
 
   List<SinkJob> jobsAfter(String id, int limit) {

@@ -1,11 +1,15 @@
 package custody.server.postgres;
 
+import com.google.common.base.Splitter;
 import java.sql.SQLException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PGPropertyUtil;
@@ -22,7 +26,11 @@ public final class Connector {
           Logger.getLogger(Driver.class.getName()),
           Logger.getLogger(PGPropertyUtil.class.getName()));
 
-  private final String url;
+  private static final Pattern HOSTS = Pattern.compile("(jdbc:postgresql://)([^/?]*)(.*)");
+
+  /** One for each host, since the driver looks a list of them up in .pgpass as a single name. */
+  private final List<String> urls;
+
   private final Properties defaults = new Properties();
 
   /** Throws {@link IllegalArgumentException} if it is no such URL. */
@@ -34,7 +42,14 @@ public final class Connector {
       throw new IllegalArgumentException(
           "the setting ledger must look like jdbc:postgresql://HOST:PORT/DATABASE?user=ROLE");
     }
-    this.url = url;
+    Matcher parts = HOSTS.matcher(url);
+    urls =
+        parts.matches()
+            ? Splitter.on(',')
+                .splitToStream(parts.group(2))
+                .map(host -> parts.group(1) + host + parts.group(3))
+                .toList()
+            : List.of(url);
     boolean local = hosts(parsed).matches(LOOPBACK_HOSTS);
     // The driver's own default takes any certificate, or none.
     PGProperty.SSL_MODE.set(defaults, local ? "prefer" : "verify-full");
@@ -51,10 +66,14 @@ public final class Connector {
   }
 
   public Sql connect() {
-    try {
-      return new Sql(Objects.requireNonNull(new Driver().connect(url, defaults)));
-    } catch (SQLException e) {
-      throw new DatabaseFailure(e);
+    var failures = new LinkedHashSet<String>();
+    for (String url : urls) {
+      try {
+        return new Sql(Objects.requireNonNull(new Driver().connect(url, defaults)));
+      } catch (SQLException e) {
+        failures.add(String.valueOf(e.getMessage()));
+      }
     }
+    throw new DatabaseFailure(String.join(" ", failures));
   }
 }

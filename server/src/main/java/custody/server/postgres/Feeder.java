@@ -1,5 +1,6 @@
 package custody.server.postgres;
 
+import com.google.common.base.Stopwatch;
 import custody.api.DatabaseInfo;
 import custody.api.Payment;
 import custody.core.Refused;
@@ -7,14 +8,17 @@ import custody.core.sink.Feed;
 import custody.core.sink.Feed.Cursor;
 import custody.core.sink.Feed.Page;
 import custody.core.sink.SinkLeader;
+import custody.server.postgres.Tables.Ends;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /**
- * Copies committed payments to the database for one term. It remembers nothing: each transaction
- * starts from the cursor that is stored with the rows, so lost commits are simply made again.
+ * Copies committed payments to the database for one term. Each transaction checks that the tables
+ * end where the last one left them. If not it starts again from the rows that are there, so
+ * whatever a failover or a restore lost is simply fed again.
  */
 final class Feeder implements AutoCloseable {
   private static final String CONNECTION_NAME = "custody feed";
@@ -24,16 +28,22 @@ final class Feeder implements AutoCloseable {
 
   private static final int IDLE_MS = 50;
 
-  /** A second or so of a slow database's work, well within its timeout. */
-  private static final int TRANSACTION_BYTES = 1 << 20;
+  private static final int MOST_TRANSACTION_BYTES = 4 << 20;
+
+  /** Roughly what a row takes on the wire beside its text. */
+  private static final int ROW_BYTES = 64;
+
+  /** A transaction of twice the size would still be well within the timeout. */
+  private static final Duration QUICK = Duration.ofSeconds(2);
 
   private final Feed feed;
   private final Errand errand;
   private volatile long sequence;
+  private int transactionBytes = MOST_TRANSACTION_BYTES / 4;
 
   Feeder(Connector connector, SinkLeader leader, Executor loop) {
-    feed = leader.feed(() -> sequence);
     errand = new Errand(connector, loop, this::run);
+    feed = leader.feed(() -> errand.problem().isEmpty() ? sequence : 0);
     errand.start();
   }
 
@@ -50,29 +60,56 @@ final class Feeder implements AutoCloseable {
     configure(sql);
     var tables = new Tables(sql);
     tables.createIfAbsent();
-    Cursor found = tables.cursor();
-    if (found.mark().getPosition() == 0 && found.sequence() > 0) {
-      checkLast(tables.paymentsAfter(found.sequence() - 1, 1));
-    }
-    // Refuses another sink's database before any of its connections is ended.
-    pageAfter(found);
-    evictEarlierLeaders(sql);
+    Ends left = null;
+    long whole = 0;
     while (true) {
-      Cursor from = tables.cursor();
-      sequence = from.sequence();
-      var payments = new ArrayList<Payment>();
-      Cursor to = gather(from, payments);
-      if (!to.equals(from)) {
-        tables.append(from, payments, to);
+      tables.hold();
+      Ends found = tables.ends();
+      if (!found.equals(left)) {
+        whole = found.whole();
+        sequence = whole;
+        requireOwn(tables, found);
+        sql.evict(CONNECTION_NAME);
       }
+      var payments = new ArrayList<Payment>();
+      var from = new Cursor(whole, found.cursor().mark());
+      Cursor to = gather(from, payments);
+      left = to.equals(from) ? found : append(tables, found.cursor(), payments, to);
       sql.commit();
-      sequence = to.sequence();
+      whole = to.sequence();
+      sequence = whole;
       errand.onProgress();
       if (payments.size() < FEW_PAYMENTS) {
         Thread.sleep(IDLE_MS);
       }
       configure(sql);
     }
+  }
+
+  /** Refuses another sink's database, before any of its connections is ended. */
+  private void requireOwn(Tables tables, Ends found) throws InterruptedException {
+    Cursor cursor = found.cursor();
+    pageAfter(cursor);
+    if (found.steps() > (cursor.mark().getPosition() == 0 ? 0 : cursor.sequence())) {
+      checkLast(tables.paymentsAfter(found.steps() - 1, 1));
+    }
+  }
+
+  /** Whatever made it fail, the next is half as big: only a single payment cannot be too much. */
+  private Ends append(Tables tables, Cursor stored, List<Payment> payments, Cursor to) {
+    int bytes = payments.stream().mapToInt(Feeder::bytesOf).sum();
+    int allowed = transactionBytes;
+    transactionBytes = Math.clamp(bytes / 2, 1, allowed);
+    Stopwatch took = Stopwatch.createStarted();
+    tables.append(stored, payments, to);
+    long next = took.elapsed().compareTo(QUICK) < 0 ? 2L * bytes : allowed + bytes / 8;
+    transactionBytes = Math.clamp(next, allowed, MOST_TRANSACTION_BYTES);
+    return tables.ends();
+  }
+
+  private static int bytesOf(Payment payment) {
+    return payment.getSerializedSize()
+        + (1 + payment.getEffectsCount()) * (ROW_BYTES + payment.getJob().length());
   }
 
   private void checkLast(List<Payment> last) throws InterruptedException {
@@ -85,45 +122,31 @@ final class Feeder implements AutoCloseable {
     });
   }
 
-  /**
-   * What a standby misses is fed again, so waiting for one would only hold readers up. The settings
-   * end with the transaction, since a pooler may give the session to another program.
-   */
+  /** What a standby misses is fed again, so waiting for one would only hold readers up. */
   private static void configure(Sql sql) {
+    sql.begin(CONNECTION_NAME);
     sql.execute(
-        """
-        SELECT set_config('synchronous_commit', 'local', true),
-          set_config('application_name', ?, true),
-          set_config('idle_in_transaction_session_timeout', '10s', true),
-          set_config('client_min_messages', 'warning', true)
-        """,
-        CONNECTION_NAME);
-  }
-
-  /** One that was paused or cut off in the middle of a statement would hold its locks for ever. */
-  private static void evictEarlierLeaders(Sql sql) {
-    sql.execute(
-        """
-        SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-        WHERE application_name = ? AND datname = current_database() AND usename = session_user
-          AND pid <> pg_backend_pid()
-        """,
-        CONNECTION_NAME);
+        "SET LOCAL synchronous_commit = local; SET LOCAL idle_in_transaction_session_timeout = '10s'");
   }
 
   /** A page at a time, so that the loop takes turns with other work. */
   private Cursor gather(Cursor from, List<Payment> payments) throws InterruptedException {
     Cursor to = from;
-    for (int bytes = 0; bytes < TRANSACTION_BYTES; ) {
+    int bytes = 0;
+    while (true) {
       Page page = pageAfter(to);
+      for (Payment payment : page.payments()) {
+        bytes += bytesOf(payment);
+        if (bytes > transactionBytes && !payments.isEmpty()) {
+          return new Cursor(payments.getLast().getSequence(), page.next().mark());
+        }
+        payments.add(payment);
+      }
       to = page.next();
-      payments.addAll(page.payments());
-      bytes += page.payments().stream().mapToInt(Payment::getSerializedSize).sum();
       if (page.payments().isEmpty()) {
-        break;
+        return to;
       }
     }
-    return to;
   }
 
   private Page pageAfter(Cursor cursor) throws InterruptedException {

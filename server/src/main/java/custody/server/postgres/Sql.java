@@ -40,6 +40,36 @@ public final class Sql implements AutoCloseable {
     connection.setAutoCommit(false);
   }
 
+  /**
+   * Names the transaction, and has the server give it up when this end would, so that no backend
+   * outlives its connection. The settings end with it, since a pooler may give the session to
+   * another program.
+   */
+  public void begin(String name) {
+    execute(
+        """
+        SELECT set_config('application_name', ?, true),
+          set_config('statement_timeout', ?, true),
+          set_config('client_min_messages', 'warning', true)
+        """,
+        name,
+        String.valueOf(limitMs));
+  }
+
+  /**
+   * Ends this role's other connections whose names begin so. One that was paused, cut off or
+   * powered off in a transaction would hold its locks for hours.
+   */
+  public void evict(String name) {
+    execute(
+        """
+        SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE starts_with(application_name, ?) AND datname = current_database()
+          AND usename = session_user AND pid <> pg_backend_pid()
+        """,
+        name);
+  }
+
   public void execute(String statement, Object... parameters) {
     inTime(() -> {
       try (PreparedStatement prepared = prepare(statement, parameters)) {

@@ -21,6 +21,17 @@ public final class Tables {
 
   private record Line(Payment payment, int number, Effect effect) {}
 
+  /** The stored cursor, and the last sequence in each table. A restore can leave them apart. */
+  record Ends(Cursor cursor, long steps, long payments) {
+    /**
+     * Every row through this one is there. The last payment may have been loaded in part, and the
+     * steps after it may have had effects or none.
+     */
+    long whole() {
+      return Math.min(Math.min(cursor.sequence(), steps), Math.max(0, payments - 1));
+    }
+  }
+
   private final Sql sql;
 
   public Tables(Sql sql) {
@@ -47,20 +58,54 @@ public final class Tables {
     }
   }
 
-  Cursor cursor() {
+  /**
+   * Keeps the tables' keys in place for this transaction. A restore adds each key after the rows,
+   * so until then a new row could appear before older ones. It waits for no lock, since a deadlock
+   * could end the restore.
+   */
+  void hold() {
+    sql.execute("LOCK custody.feed, custody.steps, custody.payments IN ROW EXCLUSIVE MODE NOWAIT");
+    List<String> keyless =
+        sql.query(
+            """
+            SELECT name FROM unnest(ARRAY['custody.feed', 'custody.steps', 'custody.payments']) AS name
+            WHERE NOT EXISTS (SELECT FROM pg_index WHERE indrelid = name::regclass AND indisprimary)
+            """,
+            row -> row.getString(1));
+    if (!keyless.isEmpty()) {
+      throw new DatabaseFailure(
+          keyless.getFirst()
+              + " has no primary key, as during a restore; finish that, or drop the schema custody");
+    }
+  }
+
+  Ends ends() {
     return sql
         .query(
-            "SELECT sequence, mark FROM custody.feed WHERE format = ?",
-            row -> new Cursor(row.getLong(1), Mark.parseFrom(row.getBytes(2))),
+            """
+            SELECT sequence, mark, (SELECT max(sequence) FROM custody.steps),
+              (SELECT max(sequence) FROM custody.payments)
+            FROM custody.feed WHERE format = ?
+            """,
+            row ->
+                new Ends(
+                    new Cursor(row.getLong(1), Mark.parseFrom(row.getBytes(2))),
+                    row.getLong(3),
+                    row.getLong(4)),
             FORMAT)
         .stream()
         .findFirst()
         .orElseThrow(() ->
             new DatabaseFailure(
-                "custody.feed has no row of format " + FORMAT + "; run a newer release"));
+                "custody.feed has no row of format "
+                    + FORMAT
+                    + "; run a newer release or, if a restore failed, drop that table"));
   }
 
-  /** Of two leaders that read the same cursor, only one gets past this. */
+  /**
+   * Of two leaders that read the same cursor, only one gets past this. Rows that are there already
+   * stay.
+   */
   void append(Cursor from, List<Payment> payments, Cursor to) {
     if (sql.query(
             "UPDATE custody.feed SET sequence = ?, mark = ? WHERE sequence = ? AND mark = ? RETURNING 1",
@@ -135,6 +180,7 @@ public final class Tables {
           to_timestamp(0) + ms * interval '1 millisecond'
         FROM unnest(?::bigint[], ?::bigint[], ?::text[], ?::bigint[], ?::bigint[],
           ?::text[], ?::text[], ?::bigint[]) AS paid (sequence, previous, job, step, epoch, zone, worker, ms)
+        ON CONFLICT (sequence) DO NOTHING
         """,
         steps.numbers(Payment::getSequence),
         steps.numbers(Payment::getPreviousSequence),
@@ -150,6 +196,7 @@ public final class Tables {
         INSERT INTO custody.payments (sequence, line, job, step, payer, payee, amount, currency, reference)
         SELECT * FROM unnest(?::bigint[], ?::bigint[], ?::text[], ?::bigint[],
           ?::text[], ?::text[], ?::bigint[], ?::text[], ?::text[])
+        ON CONFLICT (sequence, line) DO NOTHING
         """,
         lines.numbers(line -> line.payment().getSequence()),
         lines.numbers(Line::number),

@@ -23,6 +23,9 @@ import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -137,6 +140,42 @@ final class OldDatabaseTest {
     // As a recovery to the end of the write-ahead log would find it.
     Databases.run(sound, "UPDATE custody.ledger SET term = " + Long.MAX_VALUE);
     Databases.assertCatchesUp(sound, new Calls(sink.elect(sound)));
+  }
+
+  @Test
+  void theLockOfALeaderThatWasPoweredOffIsTakenFromIt() throws SQLException {
+    String id = Databases.run(url, "SELECT sink FROM custody.ledger").getFirst();
+    String name = "&ApplicationName=custody+" + id + "+0000000000000003";
+    try (Connection dead = DriverManager.getConnection(url + name);
+        var statement = dead.createStatement()) {
+      statement.execute("BEGIN; UPDATE custody.ledger SET commits = commits + 1");
+
+      Databases.assertCatchesUp(url, new Calls(sink.elect(url)));
+    }
+  }
+
+  @Test
+  void bigPaymentsAreReadOnce() {
+    Databases.run(
+        url,
+        """
+        INSERT INTO custody.payments (sequence, line, job, step, payer, payee, amount, currency, reference)
+        SELECT sequence, line, job, step, 'a', 'b', 1, 'EUR', repeat('x', 600)
+        FROM custody.steps, generate_series(11, 110) AS line
+        """);
+    long rows = number("SELECT max(sequence) * 100 FROM custody.steps");
+    String reads =
+        "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relname = 'payments'";
+    Databases.run(url, "ANALYZE");
+
+    new Calls(sink.elect(url)).info();
+
+    await().atMost(Duration.ofMinutes(2)).until(() -> number(reads) >= rows);
+    assertThat(number(reads)).isLessThan(2 * rows);
+  }
+
+  private long number(String query) {
+    return Long.parseLong(Databases.run(url, query).getFirst());
   }
 
   @Test

@@ -10,13 +10,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import custody.api.Effect;
 import custody.drill.Signals;
 import custody.lineage.HashedRecord;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +32,9 @@ import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the sink does when its database fails, forgets or is shared. */
 @Tag("postgresql")
@@ -88,7 +96,7 @@ final class PostgresFaultTest {
     payAndCatchUp(1);
     try (Sql sql = new Connector(url).connect()) {
       var deposed = new Tables(sql);
-      var cursor = deposed.cursor();
+      var cursor = deposed.ends().cursor();
       payAndCatchUp(1);
 
       assertThatThrownBy(() -> deposed.append(cursor, calls.payments().subList(1, 2), cursor))
@@ -108,6 +116,100 @@ final class PostgresFaultTest {
       elect(other);
       pay(1);
       Databases.assertCatchesUp(other, calls);
+    }
+  }
+
+  /**
+   * In the order of pg_restore: the keys go, the cursor is loaded, then the rows, then the keys.
+   */
+  @Test
+  void nothingIsAppendedWhileARestoreLoadsOlderRows() {
+    payAndCatchUp(3);
+    calls.term().depose();
+    sql(
+        """
+        ALTER TABLE custody.payments DROP CONSTRAINT payments_pkey;
+        CREATE TABLE dump AS TABLE custody.payments;
+        TRUNCATE custody.payments
+        """);
+    elect(url);
+    pay(2);
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> calls.info().getDatabase().getSequence() == 5 || !problem().isEmpty());
+    assertThat(sql("SELECT sequence FROM custody.payments")).isEmpty();
+    assertThat(problem()).contains("restore");
+
+    sql("INSERT INTO custody.payments TABLE dump");
+    sql("ALTER TABLE custody.payments ADD PRIMARY KEY (sequence, line)");
+    payAndCatchUp(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payments", "steps", "payments, custody.steps"})
+  void aTableThatARestoreLeftEmptyIsFedFromItsFirstRow(String tables) {
+    payAndCatchUp(3);
+    sql("TRUNCATE custody." + tables);
+    pay(1);
+    await().atMost(PATIENCE).until(() -> calls.info().getDatabase().getSequence() == 4);
+
+    for (String table : List.of("steps", "payments")) {
+      assertThat(sql("SELECT sequence FROM custody." + table))
+          .containsExactlyInAnyOrder("1", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void aBacklogThatIsTooMuchForOneStatementIsFedInSmallerOnes() {
+    payAndCatchUp(1);
+    sql(
+        """
+        CREATE FUNCTION give_up() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF (SELECT count(*) FROM added) > 1500 THEN RAISE query_canceled; END IF;
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER slow AFTER INSERT ON custody.payments REFERENCING NEW TABLE AS added
+          EXECUTE FUNCTION give_up()
+        """);
+    elect(DATABASES.server.url("absent"));
+    var payroll = Collections.nCopies(1000, effect(1)).toArray(Effect[]::new);
+    for (int i = 0; i < 5; i++) {
+      assertThat(calls.write(z1, step(job, ++steps, payroll))).containsExactly(PAID);
+    }
+    elect(url);
+    payAndCatchUp(0);
+  }
+
+  @Test
+  void aLockedTableLeavesNoConnectionWaiting() throws SQLException {
+    payAndCatchUp(1);
+    calls.term().depose();
+    try (Connection restore = DriverManager.getConnection(url);
+        var statement = restore.createStatement()) {
+      statement.execute("BEGIN; LOCK custody.feed");
+      elect(url + "&socketTimeout=2");
+      await().atMost(PATIENCE).until(() -> !problem().isEmpty());
+
+      assertThat(sql("SELECT pid FROM pg_locks WHERE NOT granted")).isEmpty();
+    }
+    elect(url);
+    payAndCatchUp(1);
+  }
+
+  @Test
+  void eachHostsPasswordIsLookedUpByItself(@TempDir Path home) throws IOException {
+    String address = DATABASES.server.address();
+    String password = url.replaceAll(".*password=([^&]*).*", "$1");
+    Path file = Files.writeString(home.resolve("pgpass"), address + ":*:custody:" + password);
+    var connector =
+        new Connector("jdbc:postgresql://%1$s,%1$s/postgres?user=custody".formatted(address));
+    System.setProperty("org.postgresql.pgpassfile", file.toString());
+    try (Sql sql = connector.connect()) {
+      assertThat(sql.query("SELECT current_user", row -> row.getString(1)))
+          .containsExactly("custody");
+    } finally {
+      System.clearProperty("org.postgresql.pgpassfile");
     }
   }
 
@@ -243,6 +345,10 @@ final class PostgresFaultTest {
     await()
         .atMost(PATIENCE)
         .untilAsserted(() -> assertThat(leader.info().getDatabase().getProblem()).contains(reason));
+  }
+
+  private String problem() {
+    return calls.info().getDatabase().getProblem();
   }
 
   private List<String> sql(String statement) {

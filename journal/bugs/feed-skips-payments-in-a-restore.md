@@ -1,0 +1,19 @@
+# The feed skips payments in a restore
+
+**Found by** the tester of clients (a model). Across `pg_restore --clean`, the documented query missed 20 payments for good, and `status` was well.
+
+**Cause.** The feed trusted its cursor. A dump loads `feed` first, so the sink appended new rows while the older ones were still being copied.
+
+**Fix.** Checking the tables' last rows is not enough. An empty table may be one whose copy has failed, which must be filled, or one whose copy has yet to begin, which must not be: it has no key yet, so every row would be there twice. The key tells them apart, since a restore drops it first and adds it last. Each transaction now:
+
+1. locks the three tables, without waiting, so that no deadlock can end the restore;
+2. refuses to go on unless each has its primary key;
+3. reads where each table ends. If that is not where it left them, it starts again from the lowest, and skips rows that are there.
+
+**Tests.** `PostgresFaultTest.nothingIsAppendedWhileARestoreLoadsOlderRows` and `aTableThatARestoreLeftEmptyIsFedFromItsFirstRow`.
+
+**Cost.** Three small statements more in each transaction. Each new connection feeds the last payment with effects again, and any after it. Rows that someone deletes from the middle of a table are still not noticed.
+
+## The feed's other leads
+
+Behind a lock on `custody.feed`, the feed left a blocked backend every 10 s. It now waits for no table's lock, and the server times each statement out when the sink does (`aLockedTableLeavesNoConnectionWaiting`).
