@@ -218,6 +218,7 @@ public final class ZoneState {
           PLAN_ARCHIVE_FILE,
           ADD_ARCHIVE_FILE,
           FREE_PAYMENTS,
+          NOTE_SHARD,
           UNDECIDED_SEAL,
           UNDECIDED_RECEIVE,
           UNDECIDED_SETTLE,
