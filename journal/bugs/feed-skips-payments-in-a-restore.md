@@ -12,7 +12,7 @@
 
 **Tests.** `PostgresFaultTest.nothingIsAppendedWhileARestoreLoadsOlderRows` and `aTableThatARestoreLeftEmptyIsFedFromItsFirstRow`.
 
-**Cost.** Three small statements more in each transaction. Each new connection feeds the last payment with effects again, and any after it. Rows that someone deletes from the middle of a table are still not noticed.
+**Cost.** Three small statements more in each transaction. Each new leader feeds the last payment with effects again, and any after it. Rows that someone deletes from the middle of a table are still not noticed.
 
 ## The feed's other leads
 

@@ -1,5 +1,6 @@
 package custody.server.postgres;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Stopwatch;
 import custody.api.DatabaseInfo;
 import custody.api.Payment;
@@ -39,6 +40,7 @@ final class Feeder implements AutoCloseable {
   private final Feed feed;
   private final Errand errand;
   private volatile long sequence;
+  private @Nullable Ends left;
   private int transactionBytes = MOST_TRANSACTION_BYTES / 4;
 
   Feeder(Connector connector, SinkLeader leader, Executor loop) {
@@ -60,24 +62,25 @@ final class Feeder implements AutoCloseable {
     configure(sql);
     var tables = new Tables(sql);
     tables.createIfAbsent();
-    Ends left = null;
-    long whole = 0;
-    while (true) {
+    for (boolean first = true; ; first = false) {
       tables.hold();
       Ends found = tables.ends();
-      if (!found.equals(left)) {
-        whole = found.whole();
-        sequence = whole;
+      boolean changed = !found.equals(left);
+      if (changed) {
+        left = null;
+        sequence = found.whole();
+      }
+      if (first || changed) {
         requireOwn(tables, found);
         sql.evict(CONNECTION_NAME);
       }
       var payments = new ArrayList<Payment>();
-      var from = new Cursor(whole, found.cursor().mark());
+      var from = new Cursor(sequence, found.cursor().mark());
       Cursor to = gather(from, payments);
-      left = to.equals(from) ? found : append(tables, found.cursor(), payments, to);
+      Ends leaving = to.equals(from) ? found : append(tables, found.cursor(), payments, to);
       sql.commit();
-      whole = to.sequence();
-      sequence = whole;
+      left = leaving;
+      sequence = to.sequence();
       errand.onProgress();
       if (payments.size() < FEW_PAYMENTS) {
         Thread.sleep(IDLE_MS);
