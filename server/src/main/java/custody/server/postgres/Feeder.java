@@ -1,6 +1,5 @@
 package custody.server.postgres;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Stopwatch;
 import custody.api.DatabaseInfo;
 import custody.api.Payment;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies committed payments to the database for one term. Each transaction checks that the tables
