@@ -1,10 +1,7 @@
 package custody.client.worker;
 
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -21,20 +18,20 @@ public final class Jobs {
 
   /**
    * Loads every {@link Job} that the class path or one of the jars declares as a service. The jars
-   * share a class loader, so some may be the others' libraries.
+   * share a class loader, so some may be the others' libraries, which win over the class path's.
    *
    * @throws IllegalArgumentException if a jar is unreadable, two disagree on a class, or the jars
    *     add no working job
    */
   public static List<Job> load(List<Path> jars) {
-    var urls = new ArrayList<URL>();
+
     var classes = new JarClasses();
     boolean declared = jars.isEmpty();
     for (Path jar : jars) {
       try (var file = new JarFile(jar.toFile())) {
         declared |= file.getEntry(SERVICE_FILE) != null;
         classes.add(file);
-        urls.add(jar.toUri().toURL());
+
       } catch (IOException e) {
         throw new IllegalArgumentException(
             "cannot read %s as a jar (%s): give the path of a built jar".formatted(jar, e), e);
@@ -45,7 +42,9 @@ public final class Jobs {
           "no job is declared in %s: list your Job classes in its %s"
               .formatted(jars, SERVICE_FILE));
     }
-    var loader = new URLClassLoader(urls.toArray(URL[]::new), Job.class.getClassLoader());
+    ClassLoader loader = jars.isEmpty() ? Job.class.getClassLoader() : new JobLoader(jars);
+    ClassLoader callers = Thread.currentThread().getContextClassLoader();
+    Thread.currentThread().setContextClassLoader(loader);
     try {
       return ServiceLoader.load(Job.class, loader).stream()
           .map(ServiceLoader.Provider::get)
@@ -55,6 +54,8 @@ public final class Jobs {
           "cannot load a job (%s): each class in %s must be public, with a public constructor that takes nothing"
               .formatted(e.getMessage(), SERVICE_FILE),
           e);
+    } finally {
+      Thread.currentThread().setContextClassLoader(callers);
     }
   }
 
