@@ -125,12 +125,19 @@ final class StepRunner implements AutoCloseable {
     thread.stuckMs = call != null && call == thread.lastSeen ? thread.stuckMs + CHECK_EVERY_MS : 0;
     thread.lastSeen = call;
     if (call == null || thread.stuckMs == 0) {
+      thread.clock = null;
       return;
     }
+    if (thread.clock == null) {
+      thread.clock = new StepClock(call.thread());
+    }
+    StepClock clock = thread.clock;
+    clock.tick(CHECK_EVERY_MS, this::isInAStep);
     vacancies++;
     Task task = call.task();
-    if (thread.stuckMs >= timeout.toMillis()) {
+    if (clock.hasOutlasted(timeout.toMillis())) {
       if (thread.abandon(task)) {
+        thread.stuckMs = timeout.toMillis();
         String problem =
             "step %d hung for %d ms: fix it, or raise the worker's step_timeout_ms"
                 .formatted(call.number(), timeout.toMillis());
@@ -143,9 +150,17 @@ final class StepRunner implements AutoCloseable {
         line.running++;
         thread.waitedFor = task;
       } else {
-        thread.putOff(task);
+        thread.putOff(task, clock.takenMs() > 2 * CHECK_EVERY_MS);
       }
     }
+  }
+
+  private boolean isInAStep(long threadId) {
+    return threadId > 0
+        && threads.stream()
+            .filter(thread -> thread.abandoned == null)
+            .map(StepThread::call)
+            .anyMatch(call -> call != null && call.thread() == threadId);
   }
 
   private void freePlaceIfDone(StepThread thread) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class StepThread implements Job {
   private static final int RESULTS_PER_WAKE = 512;
 
-  record Call(Task task, long number) {}
+  record Call(Task task, long number, long thread) {}
 
   private final Job job;
   private final Backlog tasks;
@@ -26,10 +26,14 @@ final class StepThread implements Job {
   // Guarded by this.
   private @Nullable Task unanswered;
   private boolean interrupted;
+  private boolean wasSlow;
 
   // Only the supervisor uses these.
   @Nullable Call lastSeen;
   long stuckMs;
+
+  /** Of the call that was last seen, once it has been seen twice. */
+  @Nullable StepClock clock;
 
   /** The task that may keep this thread until its time is up. */
   @Nullable Task waitedFor;
@@ -63,11 +67,12 @@ final class StepThread implements Job {
     return call;
   }
 
-  /** Interrupts the task, so that it is computed again later. */
-  synchronized void putOff(Task task) {
+  /** Interrupts the task, so that it is computed again later: as a slow one, if it surely is. */
+  synchronized void putOff(Task task, boolean isSlow) {
     Thread running = thread;
     if (has(task) && running != null) {
       interrupted = true;
+      wasSlow = isSlow;
       running.interrupt();
     }
   }
@@ -77,7 +82,7 @@ final class StepThread implements Job {
     if (!has(task)) {
       return false;
     }
-    putOff(task);
+    putOff(task, true);
     unanswered = null;
     abandoned = task;
     return true;
@@ -95,6 +100,7 @@ final class StepThread implements Job {
 
   private void drain(@Nullable Task first) {
     thread = Thread.currentThread();
+    Thread.currentThread().setContextClassLoader(job.getClass().getClassLoader());
     try {
       Task task = first == null ? tasks.poll() : first;
       for (int done = 1; task != null && compute(task); done++) {
@@ -139,7 +145,7 @@ final class StepThread implements Job {
     unanswered = null;
     if (!interrupted) {
       results.accept(result);
-    } else if (result instanceof Computed.Failed) {
+    } else if (wasSlow || result instanceof Computed.Failed) {
       onPutOff.accept(task);
     } else {
       tasks.add(task);
@@ -156,7 +162,8 @@ final class StepThread implements Job {
 
   @Override
   public Step step(ByteString state, long number) throws Exception {
-    call = computing == null ? null : new Call(computing, number);
+    call =
+        computing == null ? null : new Call(computing, number, Thread.currentThread().threadId());
     return job.step(state, number);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -108,6 +109,52 @@ class StepRunnerTest {
       collect();
     }
     assertThat(results.getLast()).isInstanceOf(Computed.Stepped.class);
+  }
+
+  @Test
+  void timeThatAStepSpendsWaitingForACoreOrForABusyNeighbourIsNotHeldAgainstIt() throws Exception {
+    var rounds = new AtomicLong();
+    Job busy =
+        new ScriptedJob(
+            Counter.KIND,
+            (_, _) -> {
+              synchronized (rounds) {
+                while (!release.isDone()) {
+                  rounds.incrementAndGet();
+                }
+              }
+              return release.get();
+            });
+    runner = new StepRunner(busy, Duration.ofSeconds(30), wakes::release);
+    add("computing", HANG);
+    add("behind-it", HANG);
+    // A minute passes for the supervisor, of which the step gets a few milliseconds.
+    for (; nowMs < 60_000; nowMs += StepRunner.CHECK_EVERY_MS) {
+      runner.supervise(nowMs);
+      for (long seen = rounds.get(); rounds.get() == seen; ) {
+        Thread.onSpinWait();
+      }
+    }
+    release.complete(new Step.Finish(List.of()));
+    superviseUntil(2);
+    assertThat(results).hasOnlyElementsOfType(Computed.Stepped.class);
+  }
+
+  @Test
+  void aStepThatComputesWithoutEndFails() throws Exception {
+    Job endless =
+        new ScriptedJob(
+            Counter.KIND,
+            (_, _) -> {
+              while (!release.isDone()) {
+                Thread.onSpinWait();
+              }
+              return release.get();
+            });
+    runner = new StepRunner(endless, Duration.ofMillis(200), wakes::release);
+    add("endless", HANG);
+    superviseUntil(1);
+    assertThat(((Computed.Failed) results.getFirst()).problem()).contains("step 1 hung for 200");
   }
 
   private void add(String name, ByteString state) {
