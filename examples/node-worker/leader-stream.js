@@ -7,6 +7,7 @@ import grpc from '@grpc/grpc-js';
 
 const HEARTBEAT_MS = 500;
 const SILENT_BEATS = 4;
+const MOST_SILENT_BEATS = 128;
 const REDIAL_MS = 100;
 const MESSAGE_BYTES = 16 << 20;
 
@@ -17,9 +18,14 @@ const MESSAGE_BYTES = 16 << 20;
 export class LeaderStream {
   /** @type {grpc.ClientDuplexStream<Partial<Out>, In> | null} */
   #call = null;
+  #patienceBeats = SILENT_BEATS;
   onConnected = () => {};
   /** @type {(message: In) => void} */
   onMessage = () => {};
+
+  get isConnected() {
+    return this.#call !== null;
+  }
 
   /**
    * Drops the message if there is no stream.
@@ -31,24 +37,36 @@ export class LeaderStream {
 
   /**
    * @param {string} directory
-   * @param {Site} site
+   * @param {() => Site} describe Called for each dial, since addresses and authorities change.
    * @param {import('@grpc/proto-loader').MethodDefinition<Partial<Out>, never, unknown, In>} method
    */
-  async keepOpen(directory, site, { path, requestSerialize, responseDeserialize }) {
+  async keepOpen(directory, describe, { path, requestSerialize, responseDeserialize }) {
+    let site = describe();
     /** @type {string | undefined} */
     let leader;
     for (let turn = 0; ; turn++) {
-      const address = leader ?? site.replicas[turn % site.replicas.length].address;
-      const client = new grpc.Client(address, credentials(directory, site), {
-        'grpc.max_receive_message_length': MESSAGE_BYTES,
-        'grpc.enable_http_proxy': 0,
-      });
-      const status = await this.#serve(
-        client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize),
-      );
-      client.close();
-      leader = status.metadata.get('custody-leader')[0]?.toString();
-      console.error(`no stream to ${site.name} at ${address}: ${status.details}`);
+      // A replica that knows of no leader names an empty one.
+      const named = leader;
+      leader = undefined;
+      try {
+        site = describe();
+        const address = named || site.replicas[turn % site.replicas.length].address;
+        const client = new grpc.Client(address, credentials(directory, site), {
+          'grpc.max_receive_message_length': MESSAGE_BYTES,
+          'grpc.enable_http_proxy': 0,
+          // Node refuses an IP address as the server's name.
+          'grpc.ssl_target_name_override': site.name,
+        });
+        const status = await this.#serve(
+          client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize),
+        );
+        client.close();
+        leader = status.metadata.get('custody-leader')[0]?.toString();
+        console.error(`no stream to ${site.name} at ${address}: ${status.details}`);
+      } catch (error) {
+        // Such as a file that is being replaced.
+        console.error(`cannot dial ${site.name}: ${error}`);
+      }
       await sleep(REDIAL_MS);
     }
   }
@@ -59,10 +77,15 @@ export class LeaderStream {
    */
   async #serve(call) {
     let silentBeats = 0;
-    const heartbeats = setInterval(
-      () => (++silentBeats > SILENT_BEATS ? call.cancel() : this.send({})),
-      HEARTBEAT_MS,
-    );
+    let beats = 0;
+    const heartbeats = setInterval(() => {
+      const accepted = this.#call === call;
+      if (++beats > 2 * MOST_SILENT_BEATS && silentBeats === 0) this.#patienceBeats = SILENT_BEATS;
+      if (++silentBeats <= (accepted ? this.#patienceBeats : SILENT_BEATS)) return this.send({});
+      // A big message may be on its way, and would begin again on every new stream.
+      if (accepted) this.#patienceBeats = Math.min(2 * this.#patienceBeats, MOST_SILENT_BEATS);
+      call.cancel();
+    }, HEARTBEAT_MS);
     call.on('data', (message) => {
       silentBeats = 0;
       if (this.#call !== call) {

@@ -18,6 +18,8 @@ export type { Written__Output as Written } from './generated/custody/v1/Written.
 /** A Start order, and what has come of it. */
 export type Run = Start__Output & {
   computing?: number;
+  /** When the step that it has yet to pay fell due, by `performance.now()`. */
+  dueAtMs?: number;
   confirmed?: Pick<JobReport, 'state' | 'step' | 'dueMs' | 'receipt'>;
   failure?: Pick<JobReport, 'problem' | 'publicProblem'>;
 };

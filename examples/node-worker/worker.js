@@ -14,6 +14,7 @@ const INVENTORY_MS = 500;
 const REPEAT_MS = 1000;
 const CHECKPOINT_STEPS = 100;
 const LONGEST_SLEEP_MS = 600_000;
+const SHORTEST_DELAY_MS = 100;
 
 if (process.argv.length !== 5) {
   console.error('usage: node worker.js PROTO_DIR WORKER_DIR FEDERATION_FILE');
@@ -90,7 +91,9 @@ async function execute(run) {
   let { state, step, waitMs } = run;
   /** @type {number | undefined} */
   let previousDelayMs;
+  run.dueAtMs = performance.now();
   for (;;) {
+    if (waitMs > 0) run.dueAtMs = performance.now() + waitMs;
     // If a sleep is cut short, the sink says how long is left.
     if (waitMs > 0) await sleep(Math.min(waitMs, LONGEST_SLEEP_MS));
     if (!isLive(run)) return;
@@ -124,6 +127,8 @@ async function execute(run) {
       state = next.state;
       step++;
       previousDelayMs = Math.ceil(next.delayMs ?? 0);
+      const delayMs = Math.max(previousDelayMs, SHORTEST_DELAY_MS);
+      run.dueAtMs = Math.min(run.dueAtMs + delayMs, performance.now());
       if (receipt.length === 0) continue;
       run.confirmed = { state, step, dueMs, receipt };
       if (step % CHECKPOINT_STEPS === 0) report(run, 'CHECKPOINT', run.confirmed);
@@ -168,6 +173,7 @@ function takeReplies(shard, { replies }) {
 
 /** @param {T.Run} run */
 async function finish(run) {
+  run.dueAtMs = undefined;
   while (isLive(run)) {
     report(run, 'FINISHED');
     await sleep(REPEAT_MS);
@@ -196,18 +202,37 @@ function reportInventory(complete) {
   const jobs = complete
     ? [...runs.values()].map(({ job, epoch, failure }) => ({ job, epoch, ...failure }))
     : [];
-  const self = { worker, protocol: 1, kinds: [job.kind] };
+  const nowMs = performance.now();
+  let overdueMs = 0;
+  for (const { dueAtMs = nowMs, failure } of runs.values()) {
+    if (!failure) overdueMs = Math.max(overdueMs, Math.floor(nowMs - dueAtMs));
+  }
+  const unreachableShards = shards.filter((shard) => !shard.isConnected).length;
+  const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, unreachableShards };
   zone.send({ inventory: { ...self, ...newest, count: runs.size, complete, jobs } });
+}
+
+/** @returns {{ zones: T.Site[], sinks: T.Site[] }} */
+function readFederation() {
+  const { zones, sink, sinkShards } = JSON.parse(readFileSync(federationFile, 'utf8'));
+  return { zones, sinks: sink ? [sink] : sinkShards };
+}
+
+/** @param {string} name */
+function describe(name) {
+  const { zones, sinks } = readFederation();
+  const site = [...zones, ...sinks].find((each) => each.name === name);
+  if (!site) throw new Error(`${federationFile} does not list ${name}`);
+  return site;
 }
 
 const options = { includeDirs: [protoDirectory], longs: Number, enums: String, defaults: true };
 /** @type {unknown} */
 const definitions = loadSync('custody/v1/services.proto', options);
 const api = /** @type {T.Api} */ (definitions);
-/** @type {{ zones: T.Site[], sink?: T.Site, sinkShards: T.Site[] }} */
-const federation = JSON.parse(readFileSync(federationFile, 'utf8'));
+const { zones, sinks } = readFederation();
 const { subject } = new X509Certificate(readFileSync(join(directory, 'tls.crt'))).toLegacyObject();
-const home = federation.zones.find((site) => site.name === subject.O);
+const home = zones.find((site) => site.name === subject.O);
 if (!home) {
   console.error(`${federationFile} does not list ${subject.O}: add its site.json`);
   process.exit(2);
@@ -216,13 +241,12 @@ if (!home) {
 console.log(`worker ${worker} of ${home.name} runs ${job.kind}`);
 zone.onConnected = () => reportInventory(true);
 zone.onMessage = obey;
-zone.keepOpen(directory, home, api['custody.v1.Workers'].Attach);
+zone.keepOpen(directory, () => describe(home.name), api['custody.v1.Workers'].Attach);
 // The file may list the shards in any order, and sink-10-of-12 comes after sink-9-of-12.
-const sinks = federation.sink ? [federation.sink] : federation.sinkShards;
 for (const site of sinks.sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true }))) {
   const shard = new LeaderStream();
   const index = shards.push(shard) - 1;
   shard.onMessage = (replies) => takeReplies(index, replies);
-  shard.keepOpen(directory, site, api['custody.v1.Session'].Open);
+  shard.keepOpen(directory, () => describe(site.name), api['custody.v1.Session'].Open);
 }
 setInterval(() => reportInventory(false), INVENTORY_MS);

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Federation;
 import custody.api.Payment;
 import custody.client.CustodyClient;
+import custody.drill.LocalCluster;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,6 +88,23 @@ class NodeWorkerIT {
         eventually(() ->
             assertThat(jobs).allSatisfy(job -> assertThat(client.sink().payments(job)).hasSize(2)));
       }
+    }
+  }
+
+  @Test
+  void paysOnAfterALeadersRestartAndUnderANewAuthority() throws IOException {
+    try (var cluster = Cluster.up("--zones=1", "--workers=0");
+        CustodyClient client = cluster.client();
+        LocalCluster processes = cluster.processes();
+        var _ = worker(cluster, "z01")) {
+      create(cluster, "node-long", "{\"owed\":1000000,\"instalment\":7,\"everyMs\":200}");
+      awaitPaymentIn(client, 1);
+      cluster.ok("keys", "rotate-tls", "sink");
+      eventually(() -> cluster.ok("keys", "revoke-old-tls", "sink"));
+      processes.stop(processes.leader("sink"));
+      long paid = client.sink().payments("node-long").count();
+      eventually(
+          () -> assertThat(client.sink().payments("node-long")).hasSizeGreaterThan((int) paid + 3));
     }
   }
 

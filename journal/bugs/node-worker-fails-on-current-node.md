@@ -1,0 +1,11 @@
+# The Node worker could not connect on Node 25 or later
+
+**Found by:** the tester of clients (a model).
+
+**How it showed:** It logged "Setting the TLS ServerName to an IP address is not permitted" for ever.
+
+**Cause:** grpc-js gives the address's host as the server's name.
+
+**Fix:** It gives the site's name.
+
+**Test:** `NodeWorkerIT` shows it when Node 25 or later is first on the PATH. On Node 20 it passes either way.
