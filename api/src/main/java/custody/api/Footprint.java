@@ -9,6 +9,12 @@ public final class Footprint {
 
   private Footprint() {}
 
+  /** Whether a job has outgrown what its zone has heard, or shrunk, by enough to report. */
+  public static boolean differs(long heardBytes, long bytes) {
+    // Less than the tenth of their room that workers keep from other zones.
+    return Math.abs(bytes - heardBytes) > heardBytes / 16;
+  }
+
   /** A collector keeps big arrays in whole regions, so those are rounded up. */
   public static long of(int stateBytes) {
     int unit = stateBytes <= MIB / 4 ? 1 : stateBytes <= MIB / 2 ? MIB / 2 : MIB;

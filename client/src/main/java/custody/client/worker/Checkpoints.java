@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import custody.api.Footprint;
 import custody.api.JobReport;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -15,8 +16,10 @@ final class Checkpoints {
   private long creditBytes = BURST_BYTES;
   private long creditedMs;
 
+  /** A zone that loses its leader and a worker together knows only the size that it has stored. */
   void onConfirmed(Run run) {
-    if (run.step - run.checkpointedStep >= EVERY_STEPS && run.receipt.size() > 0) {
+    boolean hasGrown = Footprint.of(run.state.size()) > 2 * run.checkpointedBytes;
+    if ((hasGrown || run.step - run.checkpointedStep >= EVERY_STEPS) && run.receipt.size() > 0) {
       due.add(run);
     }
   }
@@ -36,6 +39,7 @@ final class Checkpoints {
       zone.add(report);
       creditBytes -= report.getSerializedSize();
       run.checkpointedStep = run.step;
+      run.checkpointedBytes = Footprint.of(run.state.size());
     }
   }
 }

@@ -1,6 +1,7 @@
 package custody.client.worker;
 
 import com.google.protobuf.ByteString;
+import custody.api.Footprint;
 import custody.api.JobReport;
 import custody.api.Start;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,10 @@ final class Run {
   long delayMs = -1;
 
   long checkpointedStep;
+  long checkpointedBytes;
+
+  /** The footprint that the zone has heard of. */
+  long reportedBytes;
 
   /** The sink has at least this many steps. */
   long lastStep;
@@ -112,6 +117,8 @@ final class Run {
     this.state.set(start.getState());
     this.step = start.getStep();
     this.checkpointedStep = step;
+    this.checkpointedBytes = Footprint.of(state.size());
+    this.reportedBytes = Math.max(checkpointedBytes, start.getFootprintBytes());
     this.lastStep = start.getLastStep();
     this.onTrial = start.getTrial();
   }

@@ -3,6 +3,7 @@ package custody.client.worker;
 import static custody.api.JobReport.Event.FAILED;
 import static custody.api.JobReport.Event.FENCED;
 import static custody.api.JobReport.Event.FINISHED;
+import static custody.api.JobReport.Event.RESIZED;
 import static custody.api.JobReport.Event.STOPPED;
 import static custody.api.JobReport.Event.TRIED;
 import static java.util.Objects.requireNonNull;
@@ -49,7 +50,7 @@ public final class WorkerCore {
   static final long LONGEST_FIRST_WAIT_MS = 600_000;
 
   private static final long LONGEST_NOT_YET_WAIT_MS = 800;
-  private static final int PROTOCOL = 2;
+  private static final int PROTOCOL = 3;
   private static final long LEAST_WINDOW_BYTES = 1 << 20;
   private static final long MOST_WINDOW_BYTES = 32 << 20;
   private static final Set<Written.Result> TAKEN =
@@ -375,6 +376,9 @@ public final class WorkerCore {
       run.dueMs = written.getDueMs();
       run.delayMs = write.getDelayMs();
       checkpoints.onConfirmed(run);
+      if (run.step >= run.lastStep) {
+        reportSize(run, Footprint.of(state.size()));
+      }
       goOn(run, written.getWaitMs(), nowMs);
     } else if (write.getStep() < run.lastStep) {
       fail(
@@ -400,6 +404,13 @@ public final class WorkerCore {
       sleep(run, waitMs, nowMs);
     } else {
       compute(run, nowMs);
+    }
+  }
+
+  private void reportSize(Run run, long bytes) {
+    if (Footprint.differs(run.reportedBytes, bytes)) {
+      run.reportedBytes = bytes;
+      zone.add(run.report(RESIZED).setFootprintBytes(bytes).build());
     }
   }
 
@@ -435,6 +446,9 @@ public final class WorkerCore {
     endTrial(run);
     run.leaveWindow();
     run.neededBytes = neededBytes;
+    if (neededBytes > run.reportedBytes) {
+      reportSize(run, neededBytes);
+    }
     stalls.add(run, Math.max(0, neededBytes - Footprint.of(run.state.size())));
     sleep(run, Stalls.RETRY_MS, nowMs);
   }

@@ -107,7 +107,11 @@ final class ZoneReports {
     int bytes = 0;
     long problemChars = 0;
     for (Run run : runs) {
-      var held = HeldJob.newBuilder().setJob(run.job).setEpoch(run.epoch);
+      var held =
+          HeldJob.newBuilder()
+              .setJob(run.job)
+              .setEpoch(run.epoch)
+              .setFootprintBytes(run.reportedBytes);
       if (run.phase == Run.Phase.FAILED) {
         problemChars += run.problem.length() + run.publicProblem.length();
         boolean fits = problemChars <= INVENTORY_PROBLEM_CHARS;

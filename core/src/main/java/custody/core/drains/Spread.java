@@ -1,9 +1,9 @@
 package custody.core.drains;
 
-import custody.api.Footprint;
 import custody.core.moves.Loading;
 import custody.core.moves.Move;
 import custody.core.moves.Run;
+import custody.core.queries.Previews;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,9 +26,8 @@ final class Spread {
       this.loading = loading;
     }
 
-    /** How much of the room that it had the drain has taken. */
     double filled() {
-      return (double) sentBytes / (1 + sentBytes + loading.room());
+      return Previews.filled(sentBytes, loading.room());
     }
   }
 
@@ -58,7 +57,7 @@ final class Spread {
     }
     for (Share share : shares) {
       if (mayGoTo.test(share.loading) && share.loading.offer(move)) {
-        share.sentBytes += Footprint.of(move.stateBytes());
+        share.sentBytes += move.footprint();
         taken++;
         leftInStretch--;
         return true;

@@ -87,6 +87,16 @@ record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers,
   }
 
   @Override
+  public long room(String zone) {
+    return moves.destinations().room(zone);
+  }
+
+  @Override
+  public long footprint(String job) {
+    return term.pool().footprints().of(term.state().jobs().find(job));
+  }
+
+  @Override
   public void whenCertified(Consumer<Certificate> action) {
     term.certifier().whenCertified(action);
   }

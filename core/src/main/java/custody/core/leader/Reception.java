@@ -14,6 +14,7 @@ import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
 import custody.core.term.Term;
+import custody.core.workers.Vacancies;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -90,11 +91,13 @@ final class Reception {
   }
 
   private void pong(Listener listener) {
+    Vacancies vacancies = term.pool().vacancies();
     var pong =
         Pong.newBuilder()
             .setSentMs(listener.ping().getSentMs())
             .setShardsReachable(sink.reachable())
-            .addAllRooms(term.pool().rooms());
+            .addAllRooms(vacancies.offer())
+            .setRoomInDoubt(vacancies.areInDoubt());
     if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
       pong.setAdvert(term.state().advert());
     }

@@ -144,7 +144,13 @@ public final class Arrivals {
       refuse(call, busy());
       return;
     }
-    Command.Builder command = term.decide().receive(call.envelopes());
+    Command.Builder command;
+    try {
+      command = term.decide().receive(call.envelopes());
+    } catch (Refused notYet) {
+      refuse(call, notYet);
+      return;
+    }
     if (command == null) {
       refuse(call, malformed());
     } else if (urgent) {
@@ -161,6 +167,7 @@ public final class Arrivals {
     } else if (leaves.length == 0) {
       refuse(call, Objects.requireNonNullElseGet(applied.refusal(), Arrivals::malformed));
     } else {
+      term.decide().onReceived(call.envelopes());
       term.certifier()
           .whenCertified(certificate -> {
             Bundle verdicts = term.state().archive().prove(certificate, leaves);

@@ -6,13 +6,16 @@ import custody.api.Limits;
 import custody.api.MoveReply.Outcome;
 import custody.api.Policy;
 import custody.api.Site;
+import custody.core.peers.Neighbour;
 import custody.core.peers.Neighbours;
 import custody.core.peers.PeerRoom;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.term.Term;
 import custody.core.workers.WorkerPool;
+import custody.core.zone.Job;
 import custody.core.zone.Obstacle;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Where a job may be sealed to: by the zones' policies and workers, and by what the sink says. */
@@ -33,8 +36,11 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
       return obstacle.detail();
     }
     PeerRoom room = neighbours.get(to).room();
+    WorkerPool pool = term.pool();
     boolean isUnfit =
-        room.lacks(job.getKind()) || (room.hasNoWorker() && !term.pool().has(job.getKind()));
+        room.lacks(job.getKind())
+            || (room.hasNoWorker()
+                && !(pool.isEmpty() ? pool.runs(find(job)) : pool.has(job.getKind())));
     return isUnfit ? lacksKind(to, job.getKind()) : null;
   }
 
@@ -51,16 +57,28 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     if (objection != null) {
       return objection;
     }
-    return neighbours.get(to).isSilent() ? to + " is silent" : whyNotYet(job, to);
+    return neighbours.get(to).isSilent() ? to + " is silent" : whyNotYet(job, to, aheadBytes);
   }
 
   /** Why the job could not pay there yet. Until this is null, a move waits unsealed. */
   public @Nullable String whyNotYet(Head job, String zone) {
+    return whyNotYet(job, zone, 0);
+  }
+
+  private @Nullable String whyNotYet(Head job, String zone, long aheadBytes) {
     if (!sink.of(job.getJob()).accepts(zone)) {
       return "the sink has not said that it knows " + zone;
     }
-    return neighbours.get(zone).room().hasNoWorker() && term.pool().has(job.getKind())
-        ? zone + " has no worker"
+    PeerRoom room = neighbours.get(zone).room();
+    if (room.hasNoWorker() || room.lacks(job.getKind())) {
+      String lack = room.hasNoWorker() ? zone + " has no worker" : lacksKind(zone, job.getKind());
+      return isRun(job, neighbour -> neighbour.mayRun(job.getKind())) ? lack : null;
+    }
+    if (!term.pool().knowsSizeOf(find(job))) {
+      return "the job's worker has not said how much room it takes";
+    }
+    return room.isInDoubt() && !fits(job, room, aheadBytes)
+        ? zone + " has not said that it has room"
         : null;
   }
 
@@ -74,7 +92,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
    * it may go.
    */
   long spareBytes(Head job, String to) {
-    return sink.all().stream().allMatch(shard -> shard.accepts(to))
+    return term.pool().hasHeardAll() && sink.all().stream().allMatch(shard -> shard.accepts(to))
         ? neighbours.get(to).room().freeBytes(job.getKind()) - Footprint.of(Limits.STATE_BYTES)
         : 0;
   }
@@ -96,20 +114,25 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     PeerRoom room = neighbours.get(to).room();
     String kind = job.getKind();
     if (room.lacks(kind)) {
-      return isRunAnywhere(kind) ? lacksKind(to, kind) : null;
+      return isRun(job, neighbour -> neighbour.room().runs(kind)) ? lacksKind(to, kind) : null;
     }
-    long freeBytes = room.freeBytes(kind) - aheadBytes;
-    boolean fits =
-        room.hasNoWorker()
-            || freeBytes >= Footprint.of(Limits.STATE_BYTES)
-            || freeBytes >= Footprint.of(term.state().jobs().find(job.getJob()).stateBytes());
-    return fits ? null : WorkerPool.fullMessage(to);
+    boolean isFull = !room.hasNoWorker() && !room.isInDoubt() && !fits(job, room, aheadBytes);
+    return isFull ? WorkerPool.fullMessage(to) : null;
   }
 
-  private boolean isRunAnywhere(String kind) {
-    return term.pool().has(kind)
-        || term.state().otherZones().stream()
-            .anyMatch(zone -> neighbours.get(zone).room().runs(kind));
+  private boolean fits(Head job, PeerRoom room, long aheadBytes) {
+    long freeBytes = room.freeBytes(job.getKind()) - aheadBytes;
+    return freeBytes >= Footprint.of(Limits.STATE_BYTES)
+        || freeBytes >= term.pool().footprints().of(find(job));
+  }
+
+  private boolean isRun(Head job, Predicate<Neighbour> elsewhere) {
+    return term.pool().runs(find(job))
+        || term.state().otherZones().stream().map(neighbours::get).anyMatch(elsewhere);
+  }
+
+  private Job find(Head job) {
+    return term.state().jobs().find(job.getJob());
   }
 
   public boolean isWrittenOff(String zone) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import custody.api.Certificate;
 import custody.api.Envelopes;
+import custody.api.Footprint;
 import custody.api.Parcel;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
@@ -114,7 +115,10 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     if (move.reclaiming || isRefused) {
       return Parcel.getDefaultInstance();
     }
-    return ready != null ? ready : transfer.parcel(term.state().jobs().state(transfer));
+    Parcel parcel = ready != null ? ready : transfer.parcel(term.state().jobs().state(transfer));
+    return move.footprint > Footprint.of(transfer.stateBytes())
+        ? parcel.toBuilder().setFootprintBytes(move.footprint).build()
+        : parcel;
   }
 
   private static int bytes(Move move) {

@@ -1,6 +1,5 @@
 package custody.core.moves;
 
-import custody.api.Footprint;
 import custody.api.Head;
 import custody.core.term.Term;
 import custody.core.zone.Job;
@@ -63,12 +62,13 @@ public final class Loading {
     if (vacancies <= 0 && route.isOpen()) {
       vacancies = route.vacancies();
     }
+    move.measure(term.pool().footprints());
     Run run = vacancies > 0 ? runFor(move) : null;
     if (run == null) {
       return false;
     }
     vacancies--;
-    spareBytes -= Footprint.of(move.stateBytes);
+    spareBytes -= move.footprint;
     route.admit(run, move);
     all.remember(move);
     return true;

@@ -2,9 +2,11 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.api.Footprint;
 import custody.api.MoveReply;
 import custody.api.Parcel;
 import custody.api.RecordType;
+import custody.core.workers.Footprints;
 import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +33,14 @@ public final class Move {
   final String requestId;
   final long askedMs;
   final long deadlineMs;
-  final int stateBytes;
-  final int bytes;
+
+  /** The most that its state is expected to have, and what that makes on the way. */
+  int stateBytes;
+
+  int bytes;
+
+  /** The room that the job will take. */
+  long footprint;
 
   /** Null once it has been told, or if nobody has asked. */
   @Nullable Listener listener;
@@ -85,6 +93,16 @@ public final class Move {
     this.deadlineMs = deadlineMs;
     this.stateBytes = stateBytes;
     this.bytes = bytes(job.labels(), stateBytes);
+    this.footprint = Footprint.of(stateBytes);
+  }
+
+  /** Goes by the job's present size. Call it only while the move is in no run. */
+  void measure(Footprints footprints) {
+    footprint = footprints.of(job);
+    if (footprint > Footprint.of(stateBytes)) {
+      stateBytes = (int) footprint - Footprint.JOB_BYTES;
+      bytes = bytes(job.labels(), stateBytes);
+    }
   }
 
   static int bytes(String labels, int stateBytes) {
@@ -103,8 +121,8 @@ public final class Move {
     return epoch;
   }
 
-  public int stateBytes() {
-    return stateBytes;
+  public long footprint() {
+    return footprint;
   }
 
   /** When the later of its two answers came. */

@@ -59,7 +59,10 @@ public final class Route {
 
   /** Whether another job may be sealed to it. */
   public boolean isOpen() {
-    return !neighbour.isSilent() && !neighbour.hasUnheardPolicy() && vacancies() > 0;
+    return !neighbour.isSilent()
+        && neighbour.room().isHeard()
+        && !neighbour.hasUnheardPolicy()
+        && vacancies() > 0;
   }
 
   int vacancies() {
@@ -104,7 +107,7 @@ public final class Route {
   private void weigh(Move move) {
     move.weighs = true;
     load.add(move);
-    neighbour.room().onSent(move.stateBytes);
+    neighbour.room().onSent(move.footprint);
   }
 
   /** The move has its verdict, or will never get one. */
@@ -112,7 +115,7 @@ public final class Route {
     if (move.weighs) {
       move.weighs = false;
       load.remove(move);
-      neighbour.room().onDecided(move.stateBytes);
+      neighbour.room().onDecided(move.footprint);
     }
   }
 

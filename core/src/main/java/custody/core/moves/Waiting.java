@@ -53,6 +53,7 @@ final class Waiting {
 
   /** What piles up behind a fault later goes as a drain does, and new requests overtake it. */
   void add(Cause cause, Move move) {
+    move.measure(term.pool().footprints());
     Traffic traffic = Traffic.of(move.stateBytes);
     boolean isSilent = route.neighbour().isSilent();
     if (isSilent && count == 0) {
@@ -134,6 +135,7 @@ final class Waiting {
         append(forSink, run.cause, run.traffic, move);
       } else if (vacancies-- > 0) {
         count(move, -1);
+        move.measure(term.pool().footprints());
         route.admit(run, move);
       } else {
         rest.add(move);

@@ -99,7 +99,16 @@ public final class Neighbour {
 
   /** Whether it is too early for its silence to mean anything. */
   public boolean isDialling() {
-    return isSilent() && term.nowMs() - metMs <= term.setting(Setting.SILENT_AFTER_MS);
+    return isSilent() && isNew();
+  }
+
+  /** Whether it has said that it runs this kind, or has not had time to say. */
+  public boolean mayRun(String kind) {
+    return room.isHeard() ? room.runs(kind) : isNew();
+  }
+
+  private boolean isNew() {
+    return term.nowMs() - metMs <= term.setting(Setting.SILENT_AFTER_MS);
   }
 
   /** Whether it has just been heard, and said that it reaches this shard of the sink. */
@@ -163,7 +172,7 @@ public final class Neighbour {
 
   private void onPong(Pong pong) {
     if (pong.getSentMs() >= pulse.echoedMs()) {
-      room.onHeard(pong.getRoomsList());
+      room.onHeard(pong);
     }
     pulse.onEcho(pong.getSentMs());
     shardsReached = pong.getShardsReachable();

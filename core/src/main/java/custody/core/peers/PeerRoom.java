@@ -1,39 +1,50 @@
 package custody.core.peers;
 
-import custody.api.Footprint;
+import custody.api.Pong;
 import custody.api.Room;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What another zone's workers can still take: what it last said, less what has been sent since. */
 public final class PeerRoom {
-  /** Until it has said, nothing is held against it. */
-  private static final long UNKNOWN_BYTES = 1L << 48;
+  private static final long MOST_BYTES = 1L << 48;
 
   private static final long STALE_BYTES = 1 << 20;
 
   private @Nullable List<Room> rooms;
+  private boolean inDoubt = true;
   private long onTheWayBytes;
   private long spentBytes;
 
   /** Jobs that still have no verdict may be counted twice, which errs on the safe side. */
-  void onHeard(List<Room> said) {
-    rooms = said;
+  void onHeard(Pong pong) {
+    rooms = pong.getRoomsList();
+    inDoubt = pong.getRoomInDoubt();
     spentBytes = onTheWayBytes;
   }
 
-  public void onSent(int stateBytes) {
-    onTheWayBytes += Footprint.of(stateBytes);
-    spentBytes += Footprint.of(stateBytes);
+  public void onSent(long footprint) {
+    onTheWayBytes += footprint;
+    spentBytes += footprint;
   }
 
-  public void onDecided(int stateBytes) {
-    onTheWayBytes -= Footprint.of(stateBytes);
+  public void onDecided(long footprint) {
+    onTheWayBytes -= footprint;
   }
 
-  /** Whether so much has been sent that it is worth asking again. */
+  /** Whether it has told this leader anything of its workers. Until then it has no room. */
+  public boolean isHeard() {
+    return rooms != null;
+  }
+
+  /** Whether it may have more room than it has said, so that a job which does not fit waits. */
+  public boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  /** Whether it is worth asking again. */
   boolean isStale() {
-    return spentBytes > STALE_BYTES;
+    return inDoubt || spentBytes > STALE_BYTES;
   }
 
   public boolean hasNoWorker() {
@@ -58,12 +69,12 @@ public final class PeerRoom {
   /** For jobs of this kind or, with null, of any. */
   public long freeBytes(@Nullable String kind) {
     if (rooms == null) {
-      return UNKNOWN_BYTES;
+      return 0;
     }
     long bytes = 0;
     for (Room room : rooms) {
       if (kind == null || takes(room, kind)) {
-        bytes = Math.min(UNKNOWN_BYTES, bytes + Math.clamp(room.getFreeBytes(), 0, UNKNOWN_BYTES));
+        bytes = Math.min(MOST_BYTES, bytes + Math.clamp(room.getFreeBytes(), 0, MOST_BYTES));
       }
     }
     return Math.max(0, bytes - spentBytes);

@@ -28,6 +28,12 @@ public interface LeaderView {
    */
   @Nullable String objection(Head job, String to, Policy own, long aheadBytes);
 
+  /** How much more that zone's workers can take. */
+  long room(String zone);
+
+  /** The room that a held job takes now. */
+  long footprint(String job);
+
   /** Runs the action once every record written so far is certified. */
   void whenCertified(Consumer<Certificate> action);
 }

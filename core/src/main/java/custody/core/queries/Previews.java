@@ -2,7 +2,6 @@ package custody.core.queries;
 
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
-import custody.api.Footprint;
 import custody.api.Head;
 import custody.api.LeftJob;
 import custody.api.Limits;
@@ -58,6 +57,11 @@ public final class Previews {
         : shown;
   }
 
+  /** How much of a zone's room a drain has taken. The next job goes where that is least. */
+  public static double filled(long sentBytes, long freeBytes) {
+    return (double) sentBytes / (1 + sentBytes + freeBytes);
+  }
+
   /** How many jobs it selects. */
   Work count(DrainPlan plan, LongConsumer next) {
     Predicate<Head> selector = state.routing().selector(plan);
@@ -101,24 +105,21 @@ public final class Previews {
       DrainPreview.Builder preview) {
     var objections = new ArrayList<String>();
     String emptiest = null;
-    long fewest = Long.MAX_VALUE;
+    double least = Double.MAX_VALUE;
     for (String zone : destinations) {
-      long count = preview.getDestinationsOrDefault(zone, 0);
-      String objection =
-          count < fewest
-              ? leader.objection(job, zone, policy, plannedBytes.getOrDefault(zone, 0L))
-              : null;
+      long planned = plannedBytes.getOrDefault(zone, 0L);
+      double filled = filled(planned, Math.max(0, leader.room(zone) - planned));
+      String objection = filled < least ? leader.objection(job, zone, policy, planned) : null;
       if (objection != null) {
         objections.add(objection);
-      } else if (count < fewest) {
+      } else if (filled < least) {
         emptiest = zone;
-        fewest = count;
+        least = filled;
       }
     }
     if (emptiest != null) {
-      preview.putDestinations(emptiest, fewest + 1);
-      int stateBytes = state.jobs().get(job.getJob()).getStay().getStateBytes();
-      plannedBytes.merge(emptiest, Footprint.of(stateBytes), Long::sum);
+      preview.putDestinations(emptiest, preview.getDestinationsOrDefault(emptiest, 0) + 1);
+      plannedBytes.merge(emptiest, leader.footprint(job.getJob()), Long::sum);
       if (preview.getMovableJobsCount() < Limits.PAGE_ITEMS) {
         preview.addMovableJobs(job.getJob());
       }

@@ -6,18 +6,24 @@ import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.Envelopes;
+import custody.api.Footprint;
 import custody.api.Head;
 import custody.api.Parcel;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.SetPolicyRequest;
+import custody.core.Refused;
+import custody.core.Store;
 import custody.core.log.AdoptPolicy;
 import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.ReceiveJobs;
 import custody.core.log.SettleJobs;
+import custody.core.workers.Footprints;
+import custody.core.workers.Vacancies;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Governance;
+import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
@@ -35,15 +41,19 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
   private static final int DEFAULT_EVICTIONS_PER_MINUTE = 6000;
 
   public Command.Builder create(CreateJob job, long allowedByVersion) {
-    Head head = Head.newBuilder().setJob(job.getJob()).setKind(job.getKind()).build();
+
     return Command.newBuilder()
         .setCreate(
             job.toBuilder()
                 .setPolicyVersion(allowedByVersion)
-                .setWorker(workers.choose(head, job.getState().size())));
+                .setWorker(workers.choose(job.getKind(), Footprint.of(job.getState().size()))));
   }
 
-  /** Null if the envelopes are malformed. Each replica checks that they are certified. */
+  /**
+   * Null if the envelopes are malformed. Each replica checks that they are certified.
+   *
+   * @throws Refused if it is not yet known whether there is room for them
+   */
   public Command.@Nullable Builder receive(Envelopes envelopes) {
     if (envelopes.getParcelsCount() != envelopes.getSeals().getRecordsCount()) {
       return null;
@@ -67,6 +77,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       throws InvalidProtocolBufferException {
     Head like = null;
     String byRule = null;
+    Vacancies vacancies = workers.vacancies();
     for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
       ByteString bytes = envelopes.getSeals().getRecords(offset);
       Parcel parcel = envelopes.getParcels(offset);
@@ -76,12 +87,32 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
         like = Succession.headAfter(null, HashedRecord.parse(bytes));
         byRule = zone.routing().objectionToArrival(like, like.getZone(), !parcel.hasState());
       }
-      String worker = byRule == null ? workers.choose(like, parcel.getState().size()) : "";
+      long footprint = Footprints.toStart(parcel.getState().size(), parcel.getFootprintBytes());
+      String worker = byRule == null ? vacancies.choose(like.getKind(), footprint) : "";
       boolean isFull = byRule == null && worker.isEmpty() && workers.has(like.getKind());
+      if (isFull && vacancies.areInDoubt()) {
+        vacancies.cancel();
+        throw Refused.unavailable(zone.name() + " has yet to hear how much room its workers have");
+      }
       String refusal = isFull ? WorkerPool.fullMessage(zone.name()) : byRule;
       run.addRefusals(Objects.requireNonNullElse(refusal, "")).addWorkers(worker);
       if (refusal != null) {
         run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
+      }
+    }
+  }
+
+  /** Notes how big the jobs that were admitted will be, once they have been replayed. */
+  public void onReceived(Envelopes envelopes) {
+    for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
+      long footprint = envelopes.getParcels(offset).getFootprintBytes();
+      if (footprint != 0) {
+        CustodyRecord seal =
+            Store.parse(envelopes.getSeals().getRecords(offset), CustodyRecord.parser());
+        Job job = zone.jobs().find(seal.getJob());
+        if (job.holds(seal.getEpoch() + 1)) {
+          workers.footprints().onArrived(job, footprint);
+        }
       }
     }
   }
@@ -99,8 +130,12 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       CustodyRecord verdict = verdicts.records().get(offset).record();
       if (verdict.getType() == RecordType.ABORT) {
         Transfer transfer = zone.transfers().get(verdict.getJob(), verdict.getEpoch());
+        Job job = zone.jobs().find(verdict.getJob());
         run.putWorkers(
-            offset, transfer == null ? "" : workers.choose(transfer.seal(), transfer.stateBytes()));
+            offset,
+            transfer == null
+                ? ""
+                : workers.choose(transfer.kind(), workers.footprints().toStart(job)));
       }
     }
     return Command.newBuilder().setSettle(run);

@@ -31,6 +31,9 @@ final class Handovers {
   private static final int RUN_JOBS = 256;
   private static final int RUN_BYTES = 2 << 20;
 
+  /** Of all workers' runs together, whose states wait in this heap for the log. */
+  private static final int STOPPED_BYTES = 32 << 20;
+
   private enum Cause {
     LEAVING("left", 8, 0),
     CUT_OFF("could not reach the sink", 8, 0),
@@ -64,6 +67,7 @@ final class Handovers {
   private final Scheduler scheduler;
   private final Sidework sidework;
   private final Map<WorkerLink, Pass> passes = new LinkedHashMap<>();
+  private long stoppedBytes;
   private long changedMs;
   private long mishapMs;
   private int mishaps;
@@ -163,10 +167,14 @@ final class Handovers {
       pass.jobs.clear();
     }
     int places = pass.cause.runsAtOnce - pass.runs;
-    for (; places > 0 && !pass.jobs.isEmpty() && nowMs() >= pass.nextRunMs; places--) {
+    for (; places > 0 && mayStartRun(pass); places--) {
       startRun(from, pass);
     }
     return pass.jobs.isEmpty() && pass.runs == 0;
+  }
+
+  private boolean mayStartRun(Pass pass) {
+    return !pass.jobs.isEmpty() && nowMs() >= pass.nextRunMs && stoppedBytes < STOPPED_BYTES;
   }
 
   private void startRun(WorkerLink from, Pass pass) {
@@ -196,13 +204,22 @@ final class Handovers {
     pass.nextRunMs = nowMs() + pass.cause.pauseMs;
     if (!jobs.isEmpty()) {
       pass.runs++;
+      long runBytes = bytes;
+      stoppedBytes += runBytes;
       scheduler.stop(
           jobs,
           run ->
               sidework.run(
                   rows.size(),
                   run::takeCheckpoints,
-                  checkpoints -> log(pass, run, checkpoints, rows, heirs)));
+                  checkpoints ->
+                      log(
+                          run,
+                          checkpoints,
+                          rows,
+                          heirs,
+                          pass.cause,
+                          () -> end(pass, run, runBytes))));
     }
   }
 
@@ -226,11 +243,12 @@ final class Handovers {
   }
 
   private void log(
-      Pass pass,
       StoppedRun run,
       List<Checkpoint> checkpoints,
       List<JobRow> rows,
-      List<String> heirs) {
+      List<String> heirs,
+      Cause cause,
+      Runnable onLogged) {
     var commands = new ArrayList<Command.Builder>();
     for (int i = 0; i < rows.size(); i++) {
       Checkpoint checkpoint = checkpoints.get(i);
@@ -239,19 +257,20 @@ final class Handovers {
       }
       // A move may have asked for the job meanwhile, and it names this epoch.
       if (!heirs.get(i).isEmpty() && scheduler.stops.isIn(run.jobs().get(i), run)) {
-        commands.add(scheduler.assignment(rows.get(i), heirs.get(i), pass.cause.reason));
+        commands.add(scheduler.assignment(rows.get(i), heirs.get(i), cause.reason));
       }
     }
     if (commands.isEmpty()) {
-      end(pass, run);
+      onLogged.run();
       return;
     }
     Command.Builder last = commands.removeLast();
     commands.forEach(command -> pool.proposals.submitBulk(command, _ -> {}));
-    pool.proposals.submitBulk(last, _ -> end(pass, run));
+    pool.proposals.submitBulk(last, _ -> onLogged.run());
   }
 
-  private void end(Pass pass, StoppedRun run) {
+  private void end(Pass pass, StoppedRun run, long runBytes) {
+    stoppedBytes -= runBytes;
     scheduler.release(run);
     if (--pass.runs == 0 && pass.jobs.isEmpty() && pass.cause == Cause.CUT_OFF) {
       onChange(true);

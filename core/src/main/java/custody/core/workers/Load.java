@@ -8,12 +8,13 @@ final class Load {
   private static final long USUAL_ROOM_BYTES = 700L << 20;
 
   private static final long MOST_BYTES = 1L << 48;
+  private static final int REPORTS_FOOTPRINTS = 3;
 
   private long roomBytes;
   private long placedBytes;
   private long startedBytes;
 
-  /** By how much its states have grown since the zone stored them. */
+  /** By how much its states have outgrown what the zone has set aside for each. */
   private long grownBytes;
 
   /** For jobs that it was chosen for, in commands that have yet to be applied. */
@@ -56,11 +57,20 @@ final class Load {
   void setUsed(Inventory inventory) {
     grownBytes =
         statesRoom() ? Math.clamp(inventory.getUsedBytes(), 0, MOST_BYTES) - startedBytes : 0;
+    if (inventory.getProtocol() >= REPORTS_FOOTPRINTS) {
+      // A job that has yet to be replayed will take the rest of its room.
+      grownBytes = Math.max(0, grownBytes);
+    }
   }
 
   void promise(long bytes) {
     promisedBytes += bytes;
     newlyPromisedBytes += bytes;
+  }
+
+  void withdraw(long bytes) {
+    promisedBytes = Math.max(0, promisedBytes - bytes);
+    newlyPromisedBytes = Math.max(0, newlyPromisedBytes - bytes);
   }
 
   /** Forgets what was promised before the last call, since a command may have been refused. */
@@ -76,6 +86,13 @@ final class Load {
 
   void onStarted(long bytes) {
     startedBytes += bytes;
+  }
+
+  /** A job that has started takes so much more, which an inventory may have shown already. */
+  void onResized(long moreBytes) {
+    placedBytes += moreBytes;
+    startedBytes += moreBytes;
+    grownBytes = Math.max(0, grownBytes - Math.max(0, moreBytes));
   }
 
   void onRemoved(long bytes, boolean started) {

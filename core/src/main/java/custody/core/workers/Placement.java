@@ -4,7 +4,7 @@ package custody.core.workers;
 final class Placement {
   final WorkerLink worker;
   final long epoch;
-  final long bytes;
+  long bytes;
 
   /** Whether the worker is known to have it. */
   boolean started;

@@ -1,6 +1,5 @@
 package custody.core.workers;
 
-import custody.api.Footprint;
 import custody.core.zone.Job;
 import custody.core.zone.Jobs;
 import custody.core.zone.Notes;
@@ -40,8 +39,8 @@ final class Placements {
     return found;
   }
 
-  Placement add(Job job, WorkerLink worker) {
-    var placement = new Placement(worker, job.epoch(), Footprint.of(job.stateBytes()));
+  Placement add(Job job, WorkerLink worker, long bytes) {
+    var placement = new Placement(worker, job.epoch(), bytes);
     uncount(byJob.get(job));
     byJob.set(job, placement);
     worker.load.onPlaced(placement.bytes);
@@ -52,6 +51,11 @@ final class Placements {
     placement.started = true;
     placement.worker.jobs++;
     placement.worker.load.onStarted(placement.bytes);
+  }
+
+  void resize(Placement started, long bytes) {
+    started.worker.load.onResized(bytes - started.bytes);
+    started.bytes = bytes;
   }
 
   void fail(Placement placement, String problem, String publicProblem) {

@@ -1,7 +1,6 @@
 package custody.core.workers;
 
 import com.google.protobuf.ByteString;
-import custody.api.Footprint;
 import custody.api.Order;
 import custody.api.RecordType;
 import custody.api.Start;
@@ -18,7 +17,6 @@ import custody.core.zone.ZoneState;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -30,6 +28,12 @@ final class Scheduler {
   private static final int STOP_TIMEOUT_MS = 100;
   private static final int LOOK_FOR_ROOM_MS = 500;
   private static final int LOOK_FOR_ROOM_JOBS = 1024;
+
+  /** Of the orders to all workers together, since each Start holds its state in this heap. */
+  private static final long UNOBEYED_BYTES = 96 << 20;
+
+  /** So much may go to any worker, however far behind the others are. */
+  private static final int LEAST_UNOBEYED_BYTES = 32 << 10;
 
   final Placements placements;
   final Stops stops;
@@ -50,9 +54,8 @@ final class Scheduler {
   /** Jobs to leave alone until a command about them has been applied. */
   private final Set<String> setAside = new HashSet<>();
 
-  private final Set<String> withoutKind = new HashSet<>();
-  private final Set<String> withoutRoom = new LinkedHashSet<>();
   private long runs;
+  private long unobeyedBytes;
   private long lookForRoomMs = Long.MIN_VALUE;
   private int withoutRoomAtLastLook;
 
@@ -78,7 +81,7 @@ final class Scheduler {
   }
 
   int countWithoutWorker() {
-    return withoutKind.size() + withoutRoom.size();
+    return pool.unplaced.count();
   }
 
   static boolean isRightful(Job job, WorkerLink worker, long epoch) {
@@ -129,9 +132,10 @@ final class Scheduler {
 
   /** Opens a new epoch on the best worker, if any can have the job. */
   void reassign(Job job, String why) {
-    String chosen = pool.choose(job.head(), job.stateBytes());
+    long bytes = pool.footprints().toStart(job);
+    String chosen = pool.choose(job.kind(), bytes);
     if (chosen.isEmpty()) {
-      (pool.has(job.kind()) ? withoutRoom : withoutKind).add(job.id());
+      pool.unplaced.add(job.id(), job.kind(), bytes, pool.has(job.kind()));
     } else if (hasRoom(job)) {
       decide(job, assignment(job.row(), chosen, why));
     }
@@ -170,6 +174,7 @@ final class Scheduler {
     long nowMs = pool.host.monotonicMs();
     stops.expire(nowMs);
     notDue.tick(nowMs);
+    Set<String> withoutRoom = pool.unplaced.withoutRoom;
     // Once some have found room the rest may too, and must not be reported as lacking it.
     if (nowMs >= lookForRoomMs || withoutRoom.size() < withoutRoomAtLastLook) {
       withoutRoomAtLastLook = withoutRoom.size();
@@ -179,6 +184,10 @@ final class Scheduler {
   }
 
   void flush() {
+    unobeyedBytes = 0;
+    for (WorkerLink worker : pool.all()) {
+      unobeyedBytes += pool.isLive(worker) ? worker.unobeyedBytes() : 0;
+    }
     while (!toReview.isEmpty()) {
       bringInLine(toReview.remove());
     }
@@ -209,13 +218,15 @@ final class Scheduler {
     String id = job.id();
     boolean quarantined = state.workers().quarantined().containsKey(id);
     Placement placement = placements.get(job);
-    withoutKind.remove(id);
-    withoutRoom.remove(id);
+    pool.unplaced.remove(id);
     if (placement != null && (quarantined || !isRightful(job, placement.worker, placement.epoch))) {
       takeAway(job, ByteString.EMPTY);
     }
     if (job.standing() != JobRow.Standing.HELD) {
       trials.acquit(id);
+      if (job.standing() != JobRow.Standing.SEALED) {
+        pool.footprints().forget(job);
+      }
       if (quarantined && !setAside.contains(id)) {
         quarantine(id, "", () -> {});
       }
@@ -241,8 +252,8 @@ final class Scheduler {
       reassign(job, "left");
     } else if (placement != null) {
       start(job, placement);
-    } else if (worker.load.canPlace(Footprint.of(job.stateBytes()))) {
-      start(job, placements.add(job, worker));
+    } else if (worker.load.canPlace(pool.footprints().toStart(job))) {
+      start(job, placements.add(job, worker, pool.footprints().toStart(job)));
     } else {
       reassign(job, "had no room");
     }
@@ -261,10 +272,11 @@ final class Scheduler {
       decide(job, salting(job));
     } else if (!worker.knowsDueTimes() && !notDue.isDue(id, placement)) {
       notDue.hold(id, placement);
-    } else if (worker.isBehind()) {
+    } else if (isBehind(worker, job)) {
       worker.deferred.add(id);
     } else if (!trial || trials.begin(id, worker)) {
       placements.start(placement);
+      unobeyedBytes -= worker.unobeyedBytes();
       worker.order(
           Order.newBuilder()
               .setStart(
@@ -278,8 +290,16 @@ final class Scheduler {
                       .setLastStep(sink.lastStep(job))
                       .setSalt(stay.getSalt())
                       .setWaitMs(waitMs)
+                      .setFootprintBytes(placement.bytes)
                       .setTrial(trial)));
+      unobeyedBytes += worker.unobeyedBytes();
     }
+  }
+
+  /** A worker may have as much on its way as is still free, so a slow one leaves some for all. */
+  private boolean isBehind(WorkerLink worker, Job job) {
+    return worker.unobeyedBytes() >= UNOBEYED_BYTES - unobeyedBytes
+        && worker.unobeyedBytes() + job.stateBytes() > LEAST_UNOBEYED_BYTES;
   }
 
   /** A job from 0.2.0 has no salt. It gets one before another hash of its state leaves the zone. */

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** One worker process, as this leader knows it: its stream and the orders on their way. */
 final class WorkerLink {
   private static final int MESSAGE_BYTES = 256 << 10;
-  private static final int UNOBEYED_BYTES = 48 << 20;
+
+  /** Inventories come twice in this time. */
+  private static final int DOUBT_AFTER_MS = 1000;
 
   private record Sent(long sequence, int bytes) {}
 
@@ -37,6 +39,11 @@ final class WorkerLink {
   int failed;
   long silentMs;
 
+  /** When its first inventory came, unless the log had it before this term, and its last. */
+  long metMs = Long.MIN_VALUE;
+
+  long heardMs;
+
   /** When no other worker was last better able to pay. */
   long fitMs;
 
@@ -53,6 +60,7 @@ final class WorkerLink {
   private @Nullable Consumer<WorkerOrders> stream;
   private long unobeyedBytes;
   private boolean ready;
+  private boolean heard;
   private boolean inventoryWanted;
   private boolean dismissed;
   private boolean dismissalWanted;
@@ -77,8 +85,22 @@ final class WorkerLink {
     return stream != null;
   }
 
-  boolean isBehind() {
-    return unobeyedBytes >= UNOBEYED_BYTES;
+  /** Whether it has ever been ready in this term. */
+  boolean isHeard() {
+    return heard;
+  }
+
+  void onListed() {
+    heard = true;
+  }
+
+  /** Whether its jobs may soon need another worker. */
+  boolean isInDoubt() {
+    return leaving || !heard || !isAttached() || silentMs > DOUBT_AFTER_MS;
+  }
+
+  long unobeyedBytes() {
+    return unobeyedBytes;
   }
 
   boolean knowsDueTimes() {

@@ -1,9 +1,6 @@
 package custody.core.workers;
 
-import custody.api.Footprint;
-import custody.api.Head;
 import custody.api.Inventory;
-import custody.api.Room;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import custody.core.Host;
@@ -11,10 +8,10 @@ import custody.core.Inputs;
 import custody.core.Proposals;
 import custody.core.log.Command;
 import custody.core.zone.Applied;
+import custody.core.zone.Job;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerPool {
   private static final int MAX_WORKERS = 1000;
   private static final int MAX_KINDS = 1000;
-  private static final int MAX_LISTED_KINDS = 256;
 
   /** A worker needs a moment to find a new leader. */
   private static final int GRACE_MS = 2000;
@@ -36,22 +32,31 @@ public final class WorkerPool {
   /** A worker that came back after it was dropped gets up to eight times as long to be heard. */
   private static final int MOST_DOUBLINGS = 3;
 
-  /** So that the jobs which its successor gets are not taken for those of a dead worker. */
+  /**
+   * So that the jobs which its successor gets are not taken for those of a dead worker, nor their
+   * kind for one that no zone runs.
+   */
   private static final int REMEMBER_LEFT_MS = 60_000;
 
   private static final int PROMISE_MS = 1000;
 
-  /** The rest is for states that grow, and for jobs that several zones send at once. */
-  private static final int OFFERED_PERCENT = 90;
-
   final ZoneState state;
   final Host host;
   final Proposals<Applied> proposals;
+  final Unplaced unplaced = new Unplaced();
+
+  private final Footprints footprints = new Footprints();
 
   private final int timeoutMs;
   private final Map<String, WorkerLink> links = new TreeMap<>();
   private final List<WorkerLink> changed = new ArrayList<>();
   private long changes;
+  private boolean unsettled;
+  private boolean wasInDoubt;
+
+  /** When a worker was last dropped, which for all that a new leader knows is as it begins. */
+  private long droppedMs;
+
   private long tickedMs;
   private long promisesExpireMs = Long.MIN_VALUE;
 
@@ -61,8 +66,11 @@ public final class WorkerPool {
     this.proposals = proposals;
     this.timeoutMs = timeoutMs;
     this.tickedMs = host.monotonicMs();
+    this.droppedMs = tickedMs;
     for (WorkerInfo worker : state.workers().all()) {
-      links.computeIfAbsent(worker.getId(), WorkerLink::new).silentMs = -GRACE_MS;
+      WorkerLink link = links.computeIfAbsent(worker.getId(), WorkerLink::new);
+      link.silentMs = -GRACE_MS;
+      link.kinds = worker.getKindsList();
     }
   }
 
@@ -70,9 +78,8 @@ public final class WorkerPool {
    * The worker for an epoch of the job that is about to open, or "" if none can have it. The job
    * takes its room from now on.
    */
-  public String choose(Head job, int stateBytes) {
-    long bytes = Footprint.of(stateBytes);
-    WorkerLink best = best(job.getKind(), bytes, null);
+  public String choose(String kind, long bytes) {
+    WorkerLink best = best(kind, bytes, null);
     if (best == null) {
       return "";
     }
@@ -80,42 +87,56 @@ public final class WorkerPool {
     return best.id;
   }
 
-  /** Whether workers have the job's kind and none has room for it, so that it must not arrive. */
-  public boolean isFull(Head job, int stateBytes) {
-    return best(job.getKind(), Footprint.of(stateBytes), null) == null && has(job.getKind());
+  /** Whether workers have the job's kind and none has room for it. */
+  boolean isFull(Job job) {
+    return best(job.kind(), footprints.toStart(job), null) == null && has(job.kind());
   }
 
   public static String fullMessage(String zone) {
     return zone + "'s workers have no room";
   }
 
-  /** What other zones are told: the room that is offered, for each set of kinds. */
-  public List<Room> rooms() {
-    boolean listed =
-        state.workers().all().stream()
-                .map(WorkerInfo::getKindsList)
-                .distinct()
-                .mapToInt(List::size)
-                .sum()
-            <= MAX_LISTED_KINDS;
-    var byKinds = new LinkedHashMap<List<String>, Long>();
-    for (WorkerInfo logged : state.workers().all()) {
-      WorkerLink worker = links.get(logged.getId());
-      if (worker != null && !worker.leaving && logged.getKindsCount() > 0) {
-        long freeBytes =
-            state.routing().isFull() ? 0 : Math.max(0, worker.load.freeBytes(OFFERED_PERCENT));
-        byKinds.merge(listed ? logged.getKindsList() : List.of(), freeBytes, Long::sum);
-      }
-    }
-    var rooms = new ArrayList<Room>();
-    byKinds.forEach((kinds, freeBytes) ->
-        rooms.add(Room.newBuilder().addAllKinds(kinds).setFreeBytes(freeBytes).build()));
-    return rooms;
+  public Footprints footprints() {
+    return footprints;
   }
 
-  /** How often a worker has joined or been dropped in this term. */
+  public Vacancies vacancies() {
+    return new Vacancies(this);
+  }
+
+  /** Whether workers have changed or reported, and the zone's own jobs have yet to be placed. */
+  boolean isUnsettled() {
+    return unsettled;
+  }
+
+  void onPlaced() {
+    changes += unsettled ? 1 : 0;
+    unsettled = false;
+  }
+
+  /** Whether every live worker has told this leader how big its jobs are. */
+  public boolean hasHeardAll() {
+    return links.values().stream().allMatch(worker -> worker.isHeard() || !isLive(worker));
+  }
+
+  public boolean knowsSizeOf(Job job) {
+    WorkerLink worker = links.get(job.worker());
+    return worker == null || worker.isHeard() || !isLive(worker);
+  }
+
+  /** Whether a worker here has the job's kind, or had it so lately that it may be restarting. */
+  public boolean runs(Job job) {
+    return !state.workers().having(job.kind()).isEmpty()
+        || (!job.worker().isEmpty() && host.monotonicMs() - droppedMs < REMEMBER_LEFT_MS);
+  }
+
+  /** How often in this term other zones have had to be told of its workers. */
   public long changes() {
     return changes;
+  }
+
+  public boolean isEmpty() {
+    return links.values().stream().allMatch(worker -> worker.leaving || !isLive(worker));
   }
 
   /** Whether a worker that is staying has this kind. */
@@ -183,7 +204,10 @@ public final class WorkerPool {
     }
     WorkerLink worker = links.computeIfAbsent(id, WorkerLink::new);
     worker.hear(inventory);
+    worker.heardMs = host.monotonicMs();
+    unsettled |= inventory.getComplete();
     if (!isLive(worker) && !worker.leaving) {
+      worker.metMs = worker.heardMs;
       var info = WorkerInfo.newBuilder().setId(id).addAllKinds(inventory.getKindsList());
       change(worker, Command.newBuilder().setJoinWorker(info));
     }
@@ -210,6 +234,10 @@ public final class WorkerPool {
       links.values().forEach(worker -> worker.load.expirePromises());
     }
     links.values().removeIf(worker -> hasGone(worker, elapsedMs));
+    if (wasInDoubt != vacancies().areInDoubt()) {
+      wasInDoubt = !wasInDoubt;
+      changes++;
+    }
   }
 
   private boolean hasGone(WorkerLink worker, long elapsedMs) {
@@ -234,7 +262,8 @@ public final class WorkerPool {
           _ -> {
             worker.changing = false;
             changed.add(worker);
-            changes++;
+            unsettled = true;
+            droppedMs = isLive(worker) ? droppedMs : host.monotonicMs();
           });
     }
   }

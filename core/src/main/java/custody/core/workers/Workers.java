@@ -129,6 +129,7 @@ public final class Workers {
     scheduler.stops.tellThoseOver();
     finishes.flush();
     scheduler.flush();
+    pool.onPlaced();
     for (WorkerLink worker : pool.all()) {
       worker.flush(term, () -> ++sequence, sink);
     }
@@ -149,7 +150,7 @@ public final class Workers {
     String awaited = "waiting for its worker";
     if (!pool.has(info.getKind())) {
       awaited = "no worker has the kind " + info.getKind();
-    } else if (!placed && pool.isFull(row.getHead(), row.getStay().getStateBytes())) {
+    } else if (!placed && pool.isFull(state.jobs().find(info.getJob()))) {
       awaited = "no worker has room for it";
     } else if (row.getUnconfirmedCount() > 0) {
       awaited = "waiting for the sink";
@@ -192,6 +193,7 @@ public final class Workers {
     }
     if (inventory.getComplete()) {
       worker.attach(stream);
+      worker.onListed();
       placements.jobsOf(worker).forEach(placements::remove);
       inventory.getJobsList().forEach(held -> adopt(worker, held));
       worker.load.setUsed(inventory);
@@ -215,7 +217,8 @@ public final class Workers {
       worker.stop(held.getJob(), held.getEpoch(), ByteString.EMPTY);
       return;
     }
-    Placement placement = placements.add(job, worker);
+    pool.footprints().hear(job, held.getFootprintBytes());
+    Placement placement = placements.add(job, worker, pool.footprints().of(job));
     placements.start(placement);
     if (!held.getProblem().isEmpty()) {
       placements.fail(placement, held.getProblem(), held.getPublicProblem());
@@ -239,6 +242,10 @@ public final class Workers {
   private void onReport(Placement placement, Job job, JobReport report) {
     switch (report.getEvent()) {
       case CHECKPOINT -> store(job.row(), report);
+      case RESIZED -> {
+        pool.footprints().hear(job, report.getFootprintBytes());
+        placements.resize(placement, pool.footprints().of(job));
+      }
       case FENCED -> {
         placements.remove(job);
         scheduler.reassign(job, "was fenced");

@@ -251,6 +251,16 @@ class QueriesTest {
     }
 
     @Override
+    public long room(String zone) {
+      return 1 << 30;
+    }
+
+    @Override
+    public long footprint(String job) {
+      return 1 << 10;
+    }
+
+    @Override
     public @Nullable String objection(Head job, String to, Policy own, long aheadBytes) {
       return null;
     }

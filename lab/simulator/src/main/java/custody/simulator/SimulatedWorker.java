@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedWorker {
   private static final int REDIAL_MS = 200;
   private static final int LEAVING_MS = 1500;
-  private static final long ROOM_BYTES = 1L << 34;
+  static final long ROOM_BYTES = 1L << 34;
 
   final String id;
   private final World world;
@@ -45,11 +45,11 @@ final class SimulatedWorker {
   private int reportEveryMs;
   private long reportedMs;
 
-  SimulatedWorker(World world, SimulatedZone zone, String id) {
+  SimulatedWorker(World world, SimulatedZone zone, String id, long roomBytes) {
     this.world = world;
     this.zone = zone;
     this.id = id;
-    this.core = new WorkerCore(id, List.of(PayingJob.KIND), world.shards, ROOM_BYTES);
+    this.core = new WorkerCore(id, List.of(PayingJob.KIND), world.shards, roomBytes);
     this.loop = new Loop(world.time, this::poll);
   }
 

@@ -57,7 +57,11 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   }
 
   void addWorker() {
-    workers.add(new SimulatedWorker(world, this, name + "-w" + (workers.size() + 1)));
+    addWorker(SimulatedWorker.ROOM_BYTES);
+  }
+
+  void addWorker(long roomBytes) {
+    workers.add(new SimulatedWorker(world, this, name + "-w" + (workers.size() + 1), roomBytes));
     workers.getLast().start();
   }
 

@@ -9,6 +9,7 @@ import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.GetDrainReply;
 import custody.api.MoveReply;
+import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
@@ -112,6 +113,17 @@ abstract class Script {
     return world.lineages.of(JOB).stream()
         .map(record -> record.getZone() + " " + record.getType())
         .collect(Collectors.joining(", "));
+  }
+
+  long count(RecordType type) {
+    return world.lineages.chains().stream()
+        .flatMap(chain -> chain.records().stream())
+        .filter(record -> record.record().getType() == type)
+        .count();
+  }
+
+  static SimulatedWorker worker(SimulatedZone zone) {
+    return zone.workers().getLast();
   }
 
   static boolean holds(SimulatedZone zone) {

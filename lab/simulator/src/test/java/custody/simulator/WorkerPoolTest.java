@@ -274,18 +274,7 @@ final class WorkerPoolTest extends Script {
     return count(RecordType.REASSIGN);
   }
 
-  private long count(RecordType type) {
-    return world.lineages.chains().stream()
-        .flatMap(chain -> chain.records().stream())
-        .filter(record -> record.record().getType() == type)
-        .count();
-  }
-
   private static JobInfo info(SimulatedZone zone, String job) {
     return zone.operator.getJob(job).await().getGetJob();
-  }
-
-  private static SimulatedWorker worker(SimulatedZone zone) {
-    return zone.workers().getLast();
   }
 }

@@ -234,10 +234,6 @@ final class WorkersTest extends Script {
         .orElseThrow();
   }
 
-  private static SimulatedWorker worker(SimulatedZone zone) {
-    return zone.workers().getLast();
-  }
-
   private static void replaceWorker(SimulatedZone zone) {
     worker(zone).kill();
     zone.addWorker();

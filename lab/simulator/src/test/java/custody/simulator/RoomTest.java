@@ -1,0 +1,194 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainPlan;
+import custody.api.DrainPreview;
+import custody.api.Footprint;
+import custody.api.MoveReply;
+import custody.api.Policy;
+import custody.api.PreviewDrainRequest;
+import custody.api.RecordType;
+import custody.api.Request;
+import custody.api.WorkerReport;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No job is sent where it could not pay, whatever has grown, been elected or restarted. */
+final class RoomTest extends Script {
+  private static final long SMALL = Footprint.of(PayingJob.SMALL);
+  private static final long TWENTY_JOBS = 20 * SMALL + SMALL / 2;
+  private static final long GROWN = Footprint.of(1 << 20);
+
+  @Test
+  void aDrainAndItsDryRunGoByWhatStatesHaveGrownTo() {
+    replaceWorker(z2, 10 * GROWN + GROWN / 2);
+    createGrowing(20);
+    assertThat(dryRun(plan().addTo("z2")).getDestinationsMap().get("z2")).isBetween(9L, 10L);
+    assertDrainSendsOnlyWhatFits();
+  }
+
+  @Test
+  void soDoesANewLeaderWhoseWorkerIsLate() {
+    replaceWorker(z2, 10 * GROWN + GROWN / 2);
+    createGrowing(20);
+    worker(z1).setDelay(500);
+    z1.replaceLeader();
+    assertDrainSendsOnlyWhatFits();
+  }
+
+  private void assertDrainSendsOnlyWhatFits() {
+    // The states come back too late for the Seals, which take the small ones that are stored.
+    worker(z1).setDelay(500);
+    z1.operator.drain(plan().addTo("z2")).await();
+    assertThat(awaitEnd(z1, "all").getLeftJobsList()).hasSizeBetween(11, 12);
+    worker(z1).resume();
+  }
+
+  @Test
+  void aWorkerThatJoinsGetsOnlyItsShareOfGrownJobs() {
+    replaceWorker(z1, 40 * GROWN);
+    createGrowing(20);
+    z1.addWorker(10 * GROWN);
+    seconds(40);
+    assertThat(count(RecordType.REASSIGN)).isBetween(3L, 7L);
+  }
+
+  @Test
+  void aNewLeaderSendsNothingToAZoneThatHasYetToSayWhatItRuns() {
+    worker(z3).leave();
+    createJobs(z1, "eu", 100, 600_000);
+    z1.operator.drain(plan().setPerMinute(600)).await();
+    seconds(1);
+    network.delay(packet -> packet.goes("z3", "z1"), 1500);
+    z1.replaceLeader();
+    requireNonNull(z1.find()).reconnect();
+    assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
+    assertThat(z3.view().countHeld()).isZero();
+    z3.addWorker();
+  }
+
+  @Test
+  void aFullZonesNewLeaderOffersNoRoomThatItHasNotHeardOf() {
+    fillZ2WhileZ1HasJobsForIt();
+    worker(z2).pause();
+    z2.replaceLeader();
+    seconds(3);
+    worker(z2).resume();
+    seconds(5);
+    assertThat(count(RecordType.SEAL)).isZero();
+    z2.addWorker();
+  }
+
+  @Test
+  void aMoveThatMeetsANewLeaderWaitsUntilItHasHeardItsWorker() {
+    worker(z2).pause();
+    z2.replaceLeader();
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(2);
+    assertThat(holds(z2)).isFalse();
+    worker(z2).resume();
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DONE);
+  }
+
+  @Test
+  void aRestartedWorkersRoomIsForTheJobsThatItHad() {
+    List<String> own = fillZ2WhileZ1HasJobsForIt();
+    worker(z2).kill();
+    z2.addWorker(TWENTY_JOBS);
+    seconds(20);
+    assertThat(count(RecordType.SEAL)).isZero();
+    assertThat(own).allMatch(job -> worker(z2).epochOf(job) > 0);
+    z2.addWorker();
+  }
+
+  @Test
+  void aMoveGoesOnWaitingForAWorkerWhileTheSendersOwnRestarts() {
+    List.of(z2, z3).forEach(zone -> worker(zone).leave());
+    seconds(2);
+    z1.operator.move(JOB, "z2");
+    seconds(2);
+    worker(z1).leave();
+    seconds(3);
+    z1.replaceLeader();
+    seconds(3);
+    z1.addWorker();
+    assertPaysIn(z1);
+    assertThat(count(RecordType.SEAL)).isZero();
+    z2.addWorker();
+  }
+
+  @Test
+  void aDryRunSpreadsJobsAsTheDrainDoes() {
+    replaceWorker(z2, 1000 * SMALL);
+    replaceWorker(z3, 7000 * SMALL);
+    createJobs(z1, "eu", 399, 600_000);
+    assertThat(dryRun(plan()).getDestinationsMap().get("z2")).isBetween(45L, 55L);
+    z1.operator.drain(plan()).await();
+    awaitEnd(z1, "all");
+    assertThat(z2.view().countHeld()).isBetween(35, 65);
+  }
+
+  @Test
+  void aDeadWorkersStatesAreReadOnlyAsFastAsItsHeirsTakeThem() {
+    SimulatedWorker first = worker(z1);
+    List<String> jobs = IntStream.range(0, 48).mapToObj(i -> "big-" + i).toList();
+    jobs.forEach(job -> z1.operator.create(job, "eu", 600_000, 0, 4 << 20).await());
+    IntStream.range(0, 8).forEach(_ -> z1.addWorker());
+    seconds(1);
+    first.kill();
+    // They go on saying that they have obeyed nothing.
+    z1.workers().forEach(heir -> heir.setMistake(RoomTest::obeyingNothing));
+    seconds(8);
+    assertThat(z1.workers().stream().mapToInt(SimulatedWorker::jobCount).sum()).isBetween(16, 26);
+    z1.workers().forEach(heir -> heir.setMistake(report -> report));
+    until(() -> z1.workers().stream().mapToInt(SimulatedWorker::jobCount).sum() == 49);
+  }
+
+  private static WorkerReport obeyingNothing(WorkerReport report) {
+    WorkerReport.Builder changed = report.toBuilder();
+    if (report.hasInventory()) {
+      changed.getInventoryBuilder().setSequence(0);
+    }
+    return changed.build();
+  }
+
+  private List<String> fillZ2WhileZ1HasJobsForIt() {
+    replaceWorker(z2, TWENTY_JOBS);
+    z3.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    List<String> own = createJobs(z2, "eu", 20, 600_000);
+    createJobs(z1, "us", 20, 600_000);
+    seconds(2);
+    z1.operator.setPolicy(Policy.newBuilder().setStay("labels.region == 'eu'")).await();
+    assertThat(awaitEnd(z1, "policy-1").getLeftJobsList()).hasSize(20);
+    return own;
+  }
+
+  private void createGrowing(int count) {
+    List<String> jobs = IntStream.range(0, count).mapToObj(i -> "grown-" + i).toList();
+    jobs.forEach(job -> z1.operator.create(job, "eu", 600_000, PayingJob.GROWING).await());
+    jobs.forEach(job -> until(() -> world.books.steps(job) > 0));
+    world.time.runFor(100);
+  }
+
+  private DrainPreview dryRun(DrainPlan.Builder plan) {
+    var preview = PreviewDrainRequest.newBuilder().setPlan(plan);
+    return z1.operator
+        .call(Request.newBuilder().setPreviewDrain(preview))
+        .await()
+        .getPreviewDrain();
+  }
+
+  private static DrainPlan.Builder plan() {
+    return DrainPlan.newBuilder().setId("all");
+  }
+
+  private void replaceWorker(SimulatedZone zone, long roomBytes) {
+    worker(zone).leave();
+    seconds(1);
+    zone.addWorker(roomBytes);
+    seconds(2);
+  }
+}
