@@ -1,7 +1,9 @@
 package custody.lineage;
 
 import com.google.protobuf.ByteString;
+import custody.api.Member;
 import custody.api.Site;
+import java.util.List;
 
 /**
  * A site's description, as its root key signs it.
@@ -14,6 +16,15 @@ public final class Descriptions {
   private static final ByteString CONTEXT = ByteString.copyFromUtf8("custody-site/v1\n");
 
   private Descriptions() {}
+
+  /** No number is used twice, so a higher one is a newcomer's, whose description is on its way. */
+  public static boolean hasRemoved(Site site, int number) {
+    List<Member> listed = site.getReplicasList();
+    return number > 0
+        && listed.stream().noneMatch(it -> it.getNumber() == number)
+        && (number <= site.getHighestNumber()
+            || listed.stream().anyMatch(it -> it.getNumber() > number));
+  }
 
   /** Replaces any earlier signature. */
   public static Site sign(Site site, NoteSigner root) {

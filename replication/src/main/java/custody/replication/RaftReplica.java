@@ -13,6 +13,7 @@ import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
 import custody.replication.proto.Part;
+import custody.replication.proto.Position;
 import custody.replication.proto.ReplicationGrpc;
 import custody.replication.proto.ScrubReply;
 import custody.replication.proto.ScrubRequest;
@@ -164,9 +165,18 @@ final class RaftReplica<E> implements Replica {
 
   @Override
   public void start() {
+    begin(() -> raft.start(storage.rows().snapshot()));
+  }
+
+  /** As {@link Raft#resume}. */
+  void resume(Position promised) {
+    begin(() -> raft.resume(promised));
+  }
+
+  private void begin(Runnable first) {
     applier.load();
     step(() -> {
-      raft.start(storage.rows().snapshot());
+      first.run();
       mesh.open();
     });
     threads.repeat(Mesh.TICK, this::tick);
@@ -434,6 +444,11 @@ final class RaftReplica<E> implements Replica {
     }
 
     @Override
+    public boolean isRetired(Member member) {
+      return peers.isRetired(member.getNumber());
+    }
+
+    @Override
     public void onUnsynced() {
       syncer.ask();
     }
@@ -480,7 +495,14 @@ final class RaftReplica<E> implements Replica {
 
     @Override
     public void copyRows(Member source) {
-      copier.fetch(source, view.voters.stream().filter(voter -> !voter.equals(self)).toList());
+      String reason = copier.reasonToDropOldData();
+      if (reason != null && log.last().getIndex() > 0) {
+        // Nothing is lost: a majority without this replica stored an entry that comes after them
+        // all.
+        threads.fail(new RenewedReplica.Outdated(reason, log.last(), raft.promised()));
+      } else {
+        copier.fetch(source, view.voters.stream().filter(voter -> !voter.equals(self)).toList());
+      }
     }
   }
 }

@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica that starts again, empty, when it gives up its {@link Outdated} data. To the others
- * that is a restart with an old disk (R11), and to its host only a wait.
+ * A replica that starts again, empty, when it gives up its {@link Outdated} data. It carries over
+ * its floor (R11), so it needs no other replica's answer. To its host that is only a wait.
  */
 final class RenewedReplica implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(RenewedReplica.class);
@@ -34,19 +34,21 @@ final class RenewedReplica implements Replica {
     private static final long serialVersionUID = 1;
 
     private final Position last;
+    private final Position promised;
 
-    Outdated(String reason, Position last) {
+    Outdated(String reason, Position last, Position promised) {
       super(reason);
       this.last = last;
+      this.promised = promised;
     }
   }
 
   private final ReplicaConfig config;
-  private final Function<Consumer<Throwable>, Replica> open;
-  private volatile Replica current;
+  private final Function<Consumer<Throwable>, RaftReplica<?>> open;
+  private volatile RaftReplica<?> current;
   private boolean closed;
 
-  RenewedReplica(ReplicaConfig config, Function<Consumer<Throwable>, Replica> open) {
+  RenewedReplica(ReplicaConfig config, Function<Consumer<Throwable>, RaftReplica<?>> open) {
     this.config = config;
     this.open = open;
     current = open.apply(this::onFailure);
@@ -55,16 +57,13 @@ final class RenewedReplica implements Replica {
   private void onFailure(Throwable cause) {
     if (cause instanceof Outdated outdated) {
       LOG.warn("dropping this replica's outdated data, since {}", cause.getMessage());
-      Thread.ofPlatform()
-          .name("renewal-" + config.number())
-          .daemon()
-          .start(() -> renew(outdated.last));
+      Thread.ofPlatform().name("renewal-" + config.number()).daemon().start(() -> renew(outdated));
     } else {
       config.onFailure().accept(cause);
     }
   }
 
-  private synchronized void renew(Position last) {
+  private synchronized void renew(Outdated outdated) {
     if (closed) {
       return;
     }
@@ -72,11 +71,11 @@ final class RenewedReplica implements Replica {
     try {
       current.close();
       try (var directory = new DataDirectory(config.directory())) {
-        Disk.dropOutdated(directory, last);
+        Disk.dropOutdated(directory, outdated.last);
       }
       current = open.apply(this::onFailure);
       closed = false;
-      current.start();
+      current.resume(outdated.promised);
     } catch (IOException | RuntimeException e) {
       config.onFailure().accept(e);
     }

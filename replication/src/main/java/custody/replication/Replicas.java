@@ -32,7 +32,7 @@ public final class Replicas {
     return new RenewedReplica(config, onFailure -> open(config, machine, retention, onFailure));
   }
 
-  private static <E> Replica open(
+  private static <E> RaftReplica<E> open(
       ReplicaConfig config,
       StateMachine<E> machine,
       Retention retention,

@@ -61,7 +61,7 @@ final class RowCopier {
   /** Those whose rows were damaged. */
   private final Set<Member> suspects = new HashSet<>();
 
-  /** Runs while attempts fail before they have compared all the rows. */
+  /** Runs until an attempt has compared all the rows, or has erased what it could not. */
   private final Stopwatch uncompared = Stopwatch.createUnstarted();
 
   private int failures;
@@ -110,11 +110,7 @@ final class RowCopier {
    * that this replica lacks an entry that the leader has compacted.
    */
   void fetch(Member leader, List<Member> others) {
-    String reason = reasonToDropOldData();
-    if (reason != null && storage.disk().log().last().getIndex() > 0) {
-      // Nothing is lost: a majority without this replica stored that entry, and all before it.
-      threads.fail(new RenewedReplica.Outdated(reason, storage.disk().log().last()));
-    } else if (busy.compareAndSet(false, true)) {
+    if (busy.compareAndSet(false, true)) {
       stuckAt = applier.appliedIndex();
       // Sources take turns, since one may be down or damaged.
       List<Member> sources = Stream.concat(Stream.of(leader), others.stream()).distinct().toList();
@@ -139,14 +135,18 @@ final class RowCopier {
     closeCopy();
   }
 
-  private @Nullable String reasonToDropOldData() {
+  @Nullable String reasonToDropOldData() {
     Copy current = copy;
     if (current == null) {
       return null;
     } else if (current.age.elapsed().compareTo(retention.copyAge()) > 0) {
       return "it may hold erased states, and the copy that replaces it is slow";
     }
-    return directory.freeBytes() < retention.spareBytes() ? "its replacement needs the room" : null;
+    return isShortOfRoom() ? "its replacement needs the room" : null;
+  }
+
+  private boolean isShortOfRoom() {
+    return directory.freeBytes() < retention.spareBytes();
   }
 
   private void tidy(Incoming rows) throws IOException {
@@ -170,11 +170,7 @@ final class RowCopier {
         uncompared.start();
       }
       boolean isComplete = receive(source, rows);
-      if (uncompared.elapsed().compareTo(retention.copyAge()) > 0) {
-        // The copy began as the old data, and would keep its erased states for as long as it fails.
-        rows.emptyPurgedTables();
-        uncompared.reset();
-      }
+      eraseIfOverdue(rows, ByteString.EMPTY);
       rows.flush();
       if (isComplete) {
         adopt(rows);
@@ -189,17 +185,12 @@ final class RowCopier {
     busy.set(false);
   }
 
-  private boolean receive(Member source, Incoming rows) {
+  private boolean receive(Member source, Incoming rows) throws IOException {
     try {
       var call = ReplicationGrpc.newBlockingV2Stub(dial(source)).copy();
       compare(call, rows);
       uncompared.reset();
-      Changes changes;
-      do {
-        changes = read(call);
-        rows.apply(changes);
-      } while (!changes.getComplete());
-      return true;
+      return fill(call, rows);
     } catch (StatusException
         | TimeoutException
         | InterruptedException
@@ -221,10 +212,44 @@ final class RowCopier {
           InvalidProtocolBufferException {
     for (Spans spans = rows.spansFrom(ByteString.EMPTY, SPANS_AT_ONCE); spans != null; ) {
       var _ = call.write(spans, STALL.toSeconds(), TimeUnit.SECONDS);
-      // Both ends read their disks at the same time.
-      spans = nextKey(spans).isEmpty() ? null : rows.spansFrom(nextKey(spans), SPANS_AT_ONCE);
+      ByteString next = nextKey(spans);
+      spans = null;
+      if (!next.isEmpty()) {
+        eraseIfOverdue(rows, next);
+        // Both ends read their disks at the same time.
+        spans = rows.spansFrom(next, SPANS_AT_ONCE);
+      }
       rows.apply(read(call));
     }
+  }
+
+  /** The copy began as the old data, and keeps its erased states until they have been compared. */
+  private void eraseIfOverdue(Incoming rows, ByteString uncomparedFrom) {
+    if (uncompared.elapsed().compareTo(retention.copyAge()) > 0) {
+      rows.emptyPurgedTablesFrom(uncomparedFrom);
+      uncompared.reset();
+    }
+  }
+
+  /** Returns false if it cannot go on until the replica has dropped its own data. */
+  private boolean fill(BlockingClientCall<Spans, Part> call, Incoming rows)
+      throws StatusException, TimeoutException, InterruptedException, IOException {
+    boolean isCompact = false;
+    Changes changes;
+    do {
+      if (!isCompact && isShortOfRoom()) {
+        // The copy shares its files with the older data, so compacting it would only take more.
+        if (storage.rows().snapshot().hasPosition()) {
+          return false;
+        }
+        directory.eraseDamaged();
+        rows.compact();
+        isCompact = true;
+      }
+      changes = read(call);
+      rows.apply(changes);
+    } while (!changes.getComplete());
+    return true;
   }
 
   private Changes read(BlockingClientCall<Spans, Part> call)

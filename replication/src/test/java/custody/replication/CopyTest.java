@@ -7,8 +7,10 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.replication.Group.Node;
 import java.io.File;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +103,57 @@ class CopyTest {
     }
   }
 
+  /**
+   * The value comes after two rounds of comparing, which take 9 KiB each. The first is sent twice,
+   * since the replica drops its own data meanwhile.
+   */
+  @Test
+  void erasedValuesLeaveACopyBeforeItsComparisonReachesThem() throws IOException {
+    try (Group group = new Group(root, 3, ERASING).startAll()) {
+      addMebibytes(group, 33);
+      group.write(SECRET, NOTE_BYTES);
+      group.awaitAgreement();
+      awaitCompacted(group);
+      int number = stopAFollower(group);
+      group.strike(group.committed.size() - 1);
+      addMebibytes(group, 1);
+      assertThat(contains(group.directory(number), SECRET)).isTrue();
+
+      group.network.callBytes.set(0);
+      group.network.callBytesPerSecond = 1 << 10;
+      group.start(number);
+      await("its files lack it", () -> !contains(group.directory(number), SECRET));
+      assertThat(group.network.callBytes).as("bytes compared").hasValueLessThan(24 << 10);
+      group.network.callBytesPerSecond = Long.MAX_VALUE;
+      group.awaitAgreement();
+    }
+  }
+
+  /** Each connection carries one of the comparison's three rounds. */
+  @Test
+  @KnownBug("K22")
+  void aComparisonGoesOnFromWhereItsLinkBroke() throws IOException {
+    try (Group group = new Group(root, 3, Group.BRIEF).startAll()) {
+      addMebibytes(group, 33);
+      int number = stopAFollower(group);
+      group.backUp(number);
+      group.start(number);
+      group.write(1, 2 << 10);
+      group.awaitAgreement();
+      awaitCompacted(group);
+      group.stop(number);
+      group.rollBack(number);
+
+      group.network.callBytes.set(0);
+      group.network.bytesPerCall = 12 << 10;
+      Node node = group.start(number);
+      long enough = 8 * group.network.bytesPerCall;
+      BooleanSupplier hasCopy = () -> node.book().loads > 1;
+      await("it has tried", () -> hasCopy.getAsBoolean() || group.network.callBytes.get() > enough);
+      assertThat(hasCopy.getAsBoolean()).as("it has its copy").isTrue();
+    }
+  }
+
   @Test
   void aValueThatIsErasedAsACopyEndsLeavesItOnceItIsAdopted() throws IOException {
     try (Group group = new Group(root, 3, Group.BRIEF).startAll()) {
@@ -167,6 +221,48 @@ class CopyTest {
       group.network.lastCallByte = Long.MAX_VALUE;
       group.awaitAgreement();
       assertThat(group.network.callBytes).hasValueBetween(MIB, MIB * 5 / 4);
+    }
+  }
+
+  @Test
+  void aReplicaThatDropsItsDataStillMakesAMajorityWithTheLeader() throws IOException {
+    try (Group group = filled()) {
+      int number = missAMebibyte(group);
+      Path own = Files.createFile(group.directory(number).resolve("replica/own"));
+      group.retention = new Retention(1 << 10, ofMillis(200), ofSeconds(6));
+      group.network.lastCallByte = 0;
+      Node copying = group.start(number);
+      await("it is copying", () -> Files.exists(group.directory(number).resolve("incoming")));
+      group.crash(
+          group.followers().stream().filter(not(copying::equals)).findAny().orElseThrow().number());
+
+      await("it drops its data", () -> !Files.exists(own));
+      group.network.lastCallByte = Long.MAX_VALUE;
+      group.awaitAgreement();
+      group.write(1);
+    }
+  }
+
+  @Test
+  void aCopyThatIsShortOfRoomGivesBackWhatItHasDeletedBeforeItFetchesMore() throws IOException {
+    try (Group group = filled()) {
+      int number = stopAFollower(group);
+      Path data = group.directory(number);
+      group.backUp(number);
+      group.start(number);
+      IntStream.range(0, group.committed.size()).forEach(group::strike);
+      addMebibytes(group, 8);
+      group.stop(number);
+      group.rollBack(number);
+      assertThat(bytes(data, "replica/rows")).isGreaterThan(7 * MIB);
+
+      group.retention = new Retention(1 << 10, ofMillis(200), ofDays(1), Long.MAX_VALUE);
+      group.network.callBytesPerSecond = MIB;
+      group.start(number);
+      await("it fetches new rows", () -> group.network.callBytes.get() > 5 * MIB);
+      assertThat(contains(data, "note-9 ")).as("its disk has a deleted row").isFalse();
+      group.network.callBytesPerSecond = Long.MAX_VALUE;
+      group.awaitAgreement();
     }
   }
 

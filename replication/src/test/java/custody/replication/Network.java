@@ -30,6 +30,9 @@ final class Network implements Closeable {
   /** Calls are cut off, again and again, once they have carried this much in all. */
   volatile long lastCallByte = Long.MAX_VALUE;
 
+  /** A call's connection breaks once it has carried this much in one direction. */
+  volatile long bytesPerCall = Long.MAX_VALUE;
+
   volatile long callBytesPerSecond = Long.MAX_VALUE;
 
   private final String name = UUID.randomUUID().toString();
@@ -147,10 +150,12 @@ final class Network implements Closeable {
     byte[] buffer = new byte[64 << 10];
     try {
       to.setTcpNoDelay(true);
+      long carried = 0;
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
         if (isCut(route) || lost.get()) {
           lost.set(true);
-        } else if (route.kind == Kind.CALLS && !mayCarry(count)) {
+        } else if (route.kind == Kind.CALLS
+            && ((carried += count) > bytesPerCall || !mayCarry(count))) {
           break;
         } else {
           to.getOutputStream().write(buffer, 0, count);

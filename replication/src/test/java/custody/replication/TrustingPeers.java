@@ -79,6 +79,11 @@ public record TrustingPeers(
   }
 
   @Override
+  public boolean isRetired(int number) {
+    return false;
+  }
+
+  @Override
   public boolean isListed(int number, String address) {
     return false;
   }

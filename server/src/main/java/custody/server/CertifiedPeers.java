@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import custody.api.Caller;
 import custody.api.Site;
 import custody.keys.SiteDirectory;
+import custody.lineage.Descriptions;
 import custody.replication.Replica;
 import custody.replication.link.Peers;
 import custody.transport.Dialer;
@@ -42,6 +43,11 @@ record CertifiedPeers(String site, Dialer dialer) implements Peers {
   @Override
   public boolean isListed(int number, String address) {
     return address.equals(Membership.addresses(described()).get(number));
+  }
+
+  @Override
+  public boolean isRetired(int number) {
+    return Descriptions.hasRemoved(described(), number);
   }
 
   private static boolean isReplica(Caller caller, int number) {

@@ -31,6 +31,7 @@ final class Membership {
   private final Machine machine;
   private final SiteWaiters waiting = new SiteWaiters();
   private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
+  private Map<Integer, String> target = Map.of();
   private int ticks;
 
   Membership(String site, Replica replica, Machine machine) {
@@ -100,20 +101,22 @@ final class Membership {
 
   void tick() {
     Site own = machine.trust().site(site);
-    if (++ticks % TICKS_BETWEEN_CHECKS != 0 || own == null || !change.isDone()) {
+    if (++ticks % TICKS_BETWEEN_CHECKS != 0 || own == null) {
       return;
     }
-    if (addresses(own).equals(replica.members())) {
-      waiting.acknowledgeAll();
-    } else {
+    // Raft is asked even if its voters are right, since an earlier leader may have left a learner.
+    if (!addresses(own).equals(target) || change.isCompletedExceptionally()) {
+      target = addresses(own);
       change =
           replica
-              .changeMembers(addresses(own))
+              .changeMembers(target)
               .whenComplete((_, failure) -> {
                 if (failure != null) {
                   LOG.warn("The replicas cannot be changed yet: {}", failure.getMessage());
                 }
               });
+    } else if (change.isDone()) {
+      waiting.acknowledgeAll();
     }
   }
 }

@@ -164,6 +164,11 @@ public final class RevivedSite<S> implements AutoCloseable {
     }
 
     @Override
+    public boolean isRetired(int number) {
+      return false;
+    }
+
+    @Override
     public boolean isListed(int number, String address) {
       return true;
     }

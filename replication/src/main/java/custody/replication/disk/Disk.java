@@ -46,10 +46,12 @@ public final class Disk implements Store, AutoCloseable {
     return write(file, HardState.newBuilder().setVersion(VERSION).build());
   }
 
-  /** Leaves the replica blank, but for where its log ended. */
+  /** Leaves the replica with no log and no rows. It keeps its term, vote and members. */
   public static void dropOutdated(DataDirectory directory, Position last) throws IOException {
+    HardState state = load(directory).toBuilder().setDropped(last).build();
     directory.dropOutdated();
-    var _ = write(directory.state(), load(directory).toBuilder().setDropped(last).build());
+    Durable.createDirectory(directory.replica());
+    var _ = write(directory.state(), state);
   }
 
   /** Binds the data to its owner, and to this release's format, which earlier releases refuse. */

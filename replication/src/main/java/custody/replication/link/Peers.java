@@ -19,4 +19,7 @@ public interface Peers {
 
   /** Whether the newest known description of the site lists the replica. */
   boolean isListed(int number, String address);
+
+  /** Whether that description shows the replica to have been removed. */
+  boolean isRetired(int number);
 }

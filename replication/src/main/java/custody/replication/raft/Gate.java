@@ -1,5 +1,7 @@
 package custody.replication.raft;
 
+import static com.google.common.collect.Comparators.max;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import custody.replication.proto.Floor;
@@ -64,6 +66,17 @@ final class Gate {
     survey = new Survey(node.self, node.standing(), ++round);
     surveyTicks = 0;
     ask();
+  }
+
+  /** In place of {@link #start}, for a replica that has dropped its log but never stopped. */
+  void resume(Position promised) {
+    floor = promised;
+    onFloor.run();
+  }
+
+  /** The floor that would stand in for the log. Only a replica with a floor takes entries. */
+  Position promised() {
+    return max(requireNonNull(floor), node.log.last(), Node.POSITIONS);
   }
 
   void tick(boolean leaderless) {

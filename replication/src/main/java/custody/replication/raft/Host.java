@@ -14,6 +14,9 @@ public interface Host {
   /** Whether the site's own description lists the member. The log may lag behind it. */
   boolean isListed(Member member);
 
+  /** Whether that description shows the member to have been removed, and so never to return. */
+  boolean isRetired(Member member);
+
   /** The log has new entries. Sync it soon, on any thread, and then call {@link Raft#onSynced}. */
   void onUnsynced();
 
@@ -38,7 +41,7 @@ public interface Host {
   /** This replica is about to hand over to a fitter one, for a reason in words for an operator. */
   void onHandingOver(Member heir, String reason);
 
-  /** The membership committed at the index lacks this replica, which was a voter before. */
+  /** The membership committed at the index lacks this replica, which will not be added. */
   void onRemoved(long index);
 
   /** Fetches the source's rows for {@link Raft#restore}, unless that is under way. May fail. */

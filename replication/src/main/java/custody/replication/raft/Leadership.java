@@ -30,6 +30,8 @@ final class Leadership {
   /** For this long a leader that is leaving waits for an heir that has applied its log. */
   private static final int CHOOSY_TICKS = 2;
 
+  private static final int OVERDUE_TICKS = 20;
+
   private record Barrier(long index, Runnable passed) {}
 
   final long term;
@@ -55,6 +57,9 @@ final class Leadership {
   private int leavingTicks;
   private long spareThrough;
   private long committedLately;
+  private long ticks;
+  private long overdue;
+  private long overdueNext;
 
   Leadership(Node node, RaftNodeImpl library, Timers timers, int electionTicks, int suspendTicks) {
     this.node = node;
@@ -112,6 +117,11 @@ final class Leadership {
     return spareThrough;
   }
 
+  /** The voters that lack the term's first entry, or one that was committed a second or two ago. */
+  List<Member> stragglers() {
+    return otherVoters().filter(voter -> stored(voter) < Math.max(termStart, overdue)).toList();
+  }
+
   long pinnedAfter() {
     return Entries.all(node.membership()).stream()
         .filter(this::isInTouch)
@@ -158,13 +168,12 @@ final class Leadership {
     return twoAreAMajority ? node.log.synced() : 0;
   }
 
+  /** Takes the place of any change that is under way, from wherever that has got to. */
   void changeMembers(Set<Member> target, CompletableFuture<Void> done) {
-    if (change == null || change.isOver()) {
-      change = new MemberChange(node, this, target, done);
-    } else {
-      done.completeExceptionally(
-          new IllegalStateException("another change of members is under way; wait for it"));
+    if (change != null) {
+      change.giveWay();
     }
+    change = new MemberChange(node, this, target, done);
   }
 
   /** Those whom a change under way is to make the voters. */
@@ -225,6 +234,10 @@ final class Leadership {
           .ifPresent(this::handOver);
     }
     committedLately = node.committed();
+    if (++ticks % OVERDUE_TICKS == 0) {
+      overdue = overdueNext;
+      overdueNext = committedLately;
+    }
     suspensions.tick();
     if (mayReconfigure()) {
       suspensions.next(node.membership()).ifPresent(this::reconfigure);

@@ -44,6 +44,10 @@ final class MemberChange {
     fail("the leader changed; ask the new one");
   }
 
+  void giveWay() {
+    fail("a newer change took its place");
+  }
+
   void onAnswer(Member member) {
     answered.add(member);
   }

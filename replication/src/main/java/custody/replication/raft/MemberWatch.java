@@ -53,7 +53,10 @@ final class MemberWatch {
       longest = standing;
     }
     // Only a committed removal counts, so any one member's word will do.
-    if (standing.getSettledIndex() > voterAt && !standing.getVotersList().contains(node.self)) {
+    boolean hasLostItsVote =
+        standing.getSettledIndex() > voterAt && !standing.getVotersList().contains(node.self);
+    // A learner, or one whose disk was lost, cannot tell a removal from an addition yet to come.
+    if (hasLostItsVote || (standing.getDismissed() && !node.mayBeVoter())) {
       node.host.onRemoved(standing.getSettledIndex());
     }
   }

@@ -22,6 +22,7 @@ final class Node {
   final Log log;
   final Host host;
   final Fitness fitness = new Fitness();
+  final Recall recall = new Recall(this);
   private final Store store;
   private final Membership configured;
   private long committed;
@@ -116,6 +117,12 @@ final class Node {
     return store.state().getSettled().getVotersList().contains(self);
   }
 
+  /** Whether its own disk shows it as a voter, in the settled membership or a later one. */
+  boolean mayBeVoter() {
+    return isSettledVoter()
+        || unsettled().stream().anyMatch(it -> it.getVotersList().contains(self));
+  }
+
   /** The membership in force, which is the newest in the log, committed or not. */
   Membership membership() {
     List<Membership> unsettled = unsettled();
@@ -127,12 +134,16 @@ final class Node {
     return collect(Entries::all);
   }
 
-  /**
-   * Whether the member must get no entries, and not be asked for its vote: from when this log holds
-   * its suspension until its return is known to be committed. Memberships change one at a time, so
-   * each in a log proves that the one before it is committed.
-   */
+  /** Whether the member must get no entries, and not be asked for its vote. */
   boolean isCutOff(Member member) {
+    return isSuspended(member) && !recall.covers(member);
+  }
+
+  /**
+   * From when this log holds its suspension until its return is known to be committed. Memberships
+   * change one at a time, so each in a log proves that the one before it is committed.
+   */
+  boolean isSuspended(Member member) {
     List<Membership> unsettled = unsettled();
     Membership proven = unsettled.size() < 2 ? settled() : unsettled.get(unsettled.size() - 2);
     return membership().getSuspendedList().contains(member)
@@ -161,6 +172,7 @@ final class Node {
         .setTerm(term())
         .setLast(log.last())
         .setBlank(isBlank())
+        .setVouched(recall.isVouchedFor())
         .setSettledIndex(settled().getIndex())
         .addAllVoters(collect(Membership::getVotersList))
         .addAllAwaited(collect(Entries::active))

@@ -5,6 +5,7 @@ import custody.replication.proto.Append;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
+import custody.replication.proto.Position;
 import custody.replication.proto.Snapshot;
 import java.util.List;
 import java.util.Random;
@@ -57,6 +58,21 @@ public final class Raft {
     gate.start();
   }
 
+  /**
+   * In place of {@link #start}, in the process that has just dropped this replica's log and rows.
+   * It kept the hard state, and knows that its disk is no old copy, so it needs no survey.
+   */
+  public void resume(Position promised) {
+    gate.resume(promised);
+  }
+
+  /**
+   * What {@link #resume} must be given, if the log is dropped in place of {@link Host#copyRows}.
+   */
+  public Position promised() {
+    return gate.promised();
+  }
+
   public long term() {
     return node.term();
   }
@@ -73,6 +89,12 @@ public final class Raft {
   /** The newest membership in the log, committed or not. */
   public Membership membership() {
     return node.membership();
+  }
+
+  /** If it leads, the voters that would first have to catch up to make a majority with it. */
+  public List<Member> stragglers() {
+    Leadership leadership = leadership();
+    return leadership == null ? List.of() : leadership.stragglers();
   }
 
   /** The election timeout as it now stands. */
@@ -119,6 +141,7 @@ public final class Raft {
     timeout.tick(term());
     gate.tick(leader() == null);
     watch.tick(leader() == null);
+    node.recall.tick(leader());
     drive(Engine::tick);
   }
 
@@ -171,6 +194,7 @@ public final class Raft {
 
   /** R11, way 3. */
   public void vouch() {
+    node.recall.vouch();
     gate.vouch();
   }
 
@@ -218,10 +242,13 @@ public final class Raft {
     switch (message.getKindCase()) {
       case SURVEY -> {
         var standing = node.standing().toBuilder().setRound(message.getSurvey());
+        standing.setDismissed(
+            leading != null && !node.everyone().contains(from) && node.host.isRetired(from));
         node.host.reply(from, node.message().setStanding(standing).build());
       }
       case STANDING -> {
         watch.onStanding(message.getStanding());
+        node.recall.onStanding(from, message.getStanding());
         gate.onStanding(from, startId, message.getStanding());
       }
       case WAITING -> ifLeading(message.getTerm(), leadership -> leadership.onWaiting(from));

@@ -2,6 +2,7 @@ package custody.replication.rows;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.DataDirectory;
@@ -130,6 +131,11 @@ public final class Incoming implements AutoCloseable {
     writeBatch();
   }
 
+  /** Gives back the room of deleted rows, which new ones with other keys would never displace. */
+  public void compact() {
+    rocks.compact();
+  }
+
   /** Makes what has arrived durable. */
   public void flush() {
     rocks.flush();
@@ -160,14 +166,16 @@ public final class Incoming implements AutoCloseable {
     store.purge();
   }
 
-  /** Empties those tables, for a copy that cannot learn which of their rows are erased. */
-  public void emptyPurgedTables() {
+  /** Empties those tables from a key on, for a copy that is slow to learn what is erased there. */
+  public void emptyPurgedTablesFrom(ByteString key) {
+    var order = ByteString.unsignedLexicographicalComparator();
     var changes = Changes.newBuilder();
     for (byte table : own.rocks().purgedTables()) {
-      changes
-          .addEmptiedBuilder()
-          .setFrom(unsafeWrap(new byte[] {table}))
-          .setLimit(unsafeWrap(new byte[] {(byte) (table + 1)}));
+      ByteString from = Comparators.max(key, unsafeWrap(new byte[] {table}), order);
+      ByteString limit = unsafeWrap(new byte[] {(byte) (table + 1)});
+      if (order.compare(from, limit) < 0) {
+        changes.addEmptiedBuilder().setFrom(from).setLimit(limit);
+      }
     }
     apply(changes.build());
   }

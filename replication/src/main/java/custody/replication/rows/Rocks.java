@@ -2,6 +2,7 @@ package custody.replication.rows;
 
 import com.google.protobuf.ByteString;
 import custody.replication.disk.CorruptionException;
+import custody.replication.disk.Unreadable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -19,6 +20,8 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -62,6 +65,10 @@ final class Rocks implements AutoCloseable {
   private static final int TABLE_FORMAT = 7;
 
   private static final int SPARE_BATCH_BYTES = 4 << 10;
+
+  /** The binding gives a failed read's place only in its text. */
+  private static final Pattern FAILED_READ =
+      Pattern.compile("While pread offset ([0-9]+) len ([0-9]+): (.+): ");
 
   private interface Call<T extends @Nullable Object> {
     T call() throws RocksDBException;
@@ -284,6 +291,11 @@ final class Rocks implements AutoCloseable {
     }
   }
 
+  /** Merges every level into the last, so that deleted rows leave the files. Slow. */
+  void compact() {
+    run(() -> db.compactRange());
+  }
+
   /** Makes a database of hard links to this one's files. */
   void checkpoint(Path target) {
     run(() -> {
@@ -413,10 +425,18 @@ final class Rocks implements AutoCloseable {
   }
 
   /** A missing file is an I/O error, with the only subcode that the Java binding cannot name. */
-  private static boolean showsDamage(Status status) {
+  static boolean showsDamage(Status status) {
     return status.getCode() == Status.Code.Corruption
         || (status.getCode() == Status.Code.IOError
-            && status.getSubCode() == Status.SubCode.Undefined);
+            && (status.getSubCode() == Status.SubCode.Undefined || isBadSector(status)));
+  }
+
+  /** Only a read that fails again counts, or a moment's fault could cost every replica its data. */
+  private static boolean isBadSector(Status status) {
+    Matcher read = FAILED_READ.matcher(String.valueOf(status.getState()));
+    return read.find()
+        && Unreadable.isAt(
+            Path.of(read.group(3)), Long.parseLong(read.group(1)), Long.parseLong(read.group(2)));
   }
 
   private <T extends AbstractNativeReference> T own(T reference) {

@@ -101,6 +101,11 @@ class LinkTest implements Mesh.Listener, Peers {
   }
 
   @Override
+  public boolean isRetired(int number) {
+    return false;
+  }
+
+  @Override
   public boolean isListed(int number, String address) {
     return false;
   }

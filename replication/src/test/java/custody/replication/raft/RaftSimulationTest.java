@@ -49,6 +49,23 @@ class RaftSimulationTest {
     assertThat(seen.contains("removal")).isEqualTo(changesMembers);
   }
 
+  /** Giving up outdated data is no loss, so it comes on top of the minority's. */
+  @ParameterizedTest
+  @CsvSource({"3, false, false", "5, false, true", "3, true, true"})
+  void keepsThemWhenCopiesDropOldData(int size, boolean changesMembers, boolean suspends) {
+    var seen = new HashSet<String>();
+    for (int seed = 0; seed < Integer.getInteger("raft.seeds", 300); seed++) {
+      try {
+        var storm = new Storm(seed, size, changesMembers, suspends);
+        storm.world.drops = _ -> storm.random.nextBoolean();
+        seen.addAll(storm.run());
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+    assertThat(seen).contains("renewal", "copy", "wipe", "rollback");
+  }
+
   private static final class Storm {
     private final World world;
     private final Random random;

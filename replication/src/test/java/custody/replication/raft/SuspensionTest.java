@@ -134,6 +134,38 @@ class SuspensionTest {
     world.write();
   }
 
+  @ParameterizedTest(name = "both restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void itStandsInForALostReplicaOnceBothSurvivorsAreVouchedFor(boolean restarted) {
+    suspendC();
+    world.write();
+    world.crash(a.number);
+    world.heal();
+    Run back = restart(c);
+    Run kept = restarted ? restart(b) : b;
+    world.pass(LONG);
+    kept.raft.vouch();
+    world.pass(LONG);
+    assertThat(world.hasLeader()).isFalse();
+
+    back.raft.vouch();
+    world.write();
+    world.await("it is taken back", () -> world.membership().getSuspendedList().isEmpty());
+    world.await("it has caught up", () -> back.appliedIndex() == world.committed.size());
+  }
+
+  @Test
+  void aVouchLapsesOnceThereIsALeader() {
+    suspendC();
+    b.raft.vouch();
+    world.pass(1);
+    world.crash(a.number);
+    world.heal();
+    c.raft.vouch();
+    world.pass(LONG);
+    assertThat(world.hasLeader()).isFalse();
+  }
+
   @Test
   void aSuspendedReplicaIsReplaced() {
     suspendC();

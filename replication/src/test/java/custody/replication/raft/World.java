@@ -49,10 +49,16 @@ final class World {
   /** What the site's description lists, in the copy that every replica has. */
   Set<Member> listed = Set.of();
 
+  /** Those that the description shows to have been removed. */
+  Set<Member> retired = Set.of();
+
   boolean copiesFinish = true;
 
   /** Whether a sync may be left for later, so that other events, and crashes, come before it. */
   boolean syncsLag;
+
+  /** Whether a replica that needs a copy first gives up its log and rows. */
+  Predicate<Run> drops = _ -> false;
 
   Predicate<Packet> cut = _ -> false;
   private final Map<Integer, MemoryStore> disks = new TreeMap<>();
@@ -94,6 +100,16 @@ final class World {
     running.put(number, run);
     run.raft.start(run.applied);
     return run;
+  }
+
+  private void renew(Run old) {
+    seen.add("renewal");
+    var blank = new MemoryStore(false);
+    blank.save(old.disk.state().toBuilder().setDropped(old.disk.last()).build());
+    replaceDisk(old.number, blank);
+    var run = new Run(old.number);
+    running.put(old.number, run);
+    run.raft.resume(old.raft.promised());
   }
 
   void crash(int number) {
@@ -250,7 +266,12 @@ final class World {
       if (!reply) {
         to.callers.put(from.self, from);
       }
+      to.mayDropItsData = false;
       to.raft.receive(from.self, from.startId, message);
+      if (to.mayDropItsData && drops.test(to)) {
+        renew(to);
+        return;
+      }
       to.syncSoon();
     }
   }
@@ -277,6 +298,10 @@ final class World {
     final Raft raft;
     final MemoryStore disk;
     boolean knowsItIsRemoved;
+
+    /** Whether the last message that it took found it lacking what its leader has compacted. */
+    boolean mayDropItsData;
+
     boolean behind;
     boolean swamped;
     DoubleSupplier stallsPerTick = () -> 0;
@@ -406,6 +431,11 @@ final class World {
     }
 
     @Override
+    public boolean isRetired(Member member) {
+      return retired.contains(member);
+    }
+
+    @Override
     public void onCommitted(long index) {
       while (appliedIndex() < index) {
         LogRecord record = requireNonNull(disk.read(appliedIndex() + 1));
@@ -471,6 +501,7 @@ final class World {
     @Override
     public void copyRows(Member source) {
       copySource = source.getNumber();
+      mayDropItsData = disk.last().getIndex() > 0;
     }
 
     @Override

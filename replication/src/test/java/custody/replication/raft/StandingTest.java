@@ -1,0 +1,166 @@
+package custody.replication.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+import static custody.replication.raft.World.ELECTION_TICKS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.knownbug.KnownBug;
+import custody.replication.proto.Append;
+import custody.replication.proto.Member;
+import custody.replication.proto.Message;
+import custody.replication.proto.Position;
+import custody.replication.raft.World.Packet;
+import custody.replication.raft.World.Run;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a replica keeps of its standing when it loses its data, and what its leader says of it. */
+class StandingTest {
+  private static final int LONG = 20 * ELECTION_TICKS;
+
+  private final World world = new World(1, 3).calm();
+  private final Run a = world.awaitLeader();
+  private final Run b = world.followers().getFirst();
+  private final Run c = world.followers().getLast();
+
+  @Test
+  void aReplicaThatDropsItsDataNeedsNoAnswerFromADeadOne() {
+    leaveCBehind();
+    world.pass(ELECTION_TICKS);
+    world.crash(b.number);
+    dropCsData();
+    world.copiesFinish = true;
+    world.write();
+  }
+
+  /** D and E missed an entry that A, B and C stored, and would be a majority with C. */
+  @Test
+  void itStillRefusesACandidateThatLacksWhatItHadStored() {
+    var five = new World(1, 5).calm();
+    Run leader = five.awaitLeader();
+    List<Run> rest = five.followers();
+    int third = rest.get(1).number;
+    Set<Integer> stale = Set.of(rest.get(2).number, rest.get(3).number);
+    five.cut = it -> stale.contains(it.from().number) || stale.contains(it.to().number);
+    five.write();
+    Position stored = five.disk(third).last();
+
+    // Only this message is made up: with the entry that it names, D or E would not be stale.
+    var compacted = Append.newBuilder().setCompacted(true).setTermStart(1);
+    compacted.setPrevious(stored.toBuilder().setIndex(stored.getIndex() + 1));
+    five.drops = _ -> true;
+    five.deliver(
+        new Packet(
+            leader,
+            rest.get(1),
+            Message.newBuilder().setTerm(leader.raft.term()).setAppend(compacted).build()));
+    assertThat(five.seen).contains("renewal");
+    five.crash(leader.number);
+    five.crash(rest.getFirst().number);
+    five.heal();
+    five.pass(LONG);
+    assertThat(five.hasLeader()).isFalse();
+  }
+
+  @Test
+  void aReplicaThatWasRemovedWithAnEmptyDiskFindsOut() {
+    world.wipe(c.number);
+    world.start(4);
+    world.retired = Set.of(c.self);
+    change(World.members(IntStream.of(a.number, b.number, 4)));
+    Run removed = world.start(c.number);
+    world.await("it finds out", () -> removed.knowsItIsRemoved);
+  }
+
+  @Test
+  @KnownBug("K23")
+  void aRemovedReplicaFindsOutThoughAllThatItKnewHaveGone() {
+    world.crash(c.number);
+    Set<Member> heirs = World.members(IntStream.of(4, 5, 6));
+    IntStream.of(4, 5, 6).forEach(world::start);
+    for (int i = 0;
+        i < LONG && !heirs.equals(Set.copyOf(world.membership().getVotersList()));
+        i++) {
+      world.awaitLeader().raft.changeMembers(heirs, new CompletableFuture<>());
+      world.pass(ELECTION_TICKS);
+    }
+    checkState(heirs.equals(Set.copyOf(world.membership().getVotersList())));
+    world.crash(a.number);
+    world.crash(b.number);
+    world.listed = heirs;
+    world.retired = Set.of(a.self, b.self, c.self);
+
+    Run removed = world.start(c.number);
+    world.pass(LONG);
+    assertThat(removed.knowsItIsRemoved).isTrue();
+  }
+
+  @Test
+  void oneThatTheDescriptionOmitsStaysWhileItsGroupStillCountsIt() {
+    world.wipe(c.number);
+    world.retired = Set.of(c.self);
+    Run back = world.start(c.number);
+    world.pass(LONG);
+    assertThat(back.knowsItIsRemoved).isFalse();
+  }
+
+  @Test
+  void aNewerChangeTakesBackALearnerWhichThenFindsOut() {
+    world.write();
+    a.compact();
+    world.copiesFinish = false;
+    Run learner = world.start(4);
+    var adding = new CompletableFuture<Void>();
+    a.raft.changeMembers(World.members(IntStream.of(1, 2, 3, 4)), adding);
+    world.await("it learns", () -> world.membership().getLearnersCount() == 1);
+
+    world.retired = Set.of(learner.self);
+    change(World.members(IntStream.of(1, 2, 3)));
+    assertThat(adding).isCompletedExceptionally();
+    assertThat(world.membership().getLearnersList()).isEmpty();
+    world.await("it finds out", () -> learner.knowsItIsRemoved);
+  }
+
+  @Test
+  void theLeaderNamesAVoterUntilItHasCaughtUp() {
+    assertThat(a.raft.stragglers()).isEmpty();
+    leaveCBehind();
+    world.pass(LONG);
+    assertThat(a.raft.stragglers()).containsExactly(c.self);
+
+    world.crash(b.number);
+    world.start(b.number);
+    world.await("B is back", () -> world.run(b.number).raft.waitingFor().isEmpty());
+    a.raft.retire();
+    world.await("B leads", () -> world.run(b.number).leads());
+    assertThat(world.run(b.number).raft.stragglers()).contains(c.self);
+
+    world.copiesFinish = true;
+    world.await("none is behind", () -> world.awaitLeader().raft.stragglers().isEmpty());
+  }
+
+  /** C is back in touch, and needs a copy that does not finish. */
+  private void leaveCBehind() {
+    world.isolate(c.number);
+    world.write();
+    a.compact();
+    b.compact();
+    world.copiesFinish = false;
+    world.heal();
+  }
+
+  private void dropCsData() {
+    world.drops = _ -> true;
+    world.await("it drops its data", () -> world.seen.contains("renewal"));
+  }
+
+  private void change(Set<Member> target) {
+    var done = new CompletableFuture<Void>();
+    a.raft.changeMembers(target, done);
+    world.await("the change is over", done::isDone);
+    assertThat(done).isCompleted().isNotCompletedExceptionally();
+  }
+}
