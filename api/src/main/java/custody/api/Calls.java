@@ -19,4 +19,25 @@ public final class Calls {
   public static FieldDescriptor replyField(FieldDescriptor requestField) {
     return Reply.getDescriptor().findFieldByNumber(requestField.getNumber());
   }
+
+  /** Whether it is an operator's call that may change something. */
+  public static boolean changes(Request request) {
+    return switch (request.getCallCase()) {
+      case CREATE_JOB,
+          RETIRE_JOB,
+          RETRY_JOB,
+          MOVE,
+          ABORT,
+          START_DRAIN,
+          UPDATE_DRAIN,
+          REOPEN,
+          CLOSE,
+          SET_ROSTER,
+          SET_SITE,
+          ARCHIVE_PAYMENTS ->
+          true;
+      case SET_POLICY -> !request.getSetPolicy().getDryRun();
+      default -> false;
+    };
+  }
 }

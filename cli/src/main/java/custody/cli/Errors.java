@@ -1,6 +1,7 @@
 package custody.cli;
 
 import com.google.common.base.Throwables;
+import custody.client.CustodyException;
 import custody.core.Refused;
 import custody.drill.DrillException;
 import custody.keys.ChangeException;
@@ -53,6 +54,8 @@ public final class Errors {
     }
     return switch (error) {
       case Failure failure -> failure;
+      case CustodyException unanswered when !unanswered.isRefusal() ->
+          new Failure(Exit.NO_ANSWER, messageOf(unanswered));
       case StatusRuntimeException refused -> explain(refused.getStatus());
       case TimeoutException _ -> explain(Status.DEADLINE_EXCEEDED.withDescription("no answer"));
       case NoSuchFileException e -> Failure.badInput("%s does not exist", messageOf(e));

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -58,6 +59,7 @@ public final class CustodyClient implements AutoCloseable {
   private final Duration timeout;
   private final Map<Way, Dialer> dialers = new ConcurrentHashMap<>();
   private final Map<String, Session> sessions = new ConcurrentHashMap<>();
+  private final Set<String> lostBySinksWord = ConcurrentHashMap.newKeySet();
   private final Replicas replicas = new Replicas();
   private final Locator locator = new Locator(this);
   private final Mover mover = new Mover(this, locator);
@@ -180,7 +182,8 @@ public final class CustodyClient implements AutoCloseable {
   /**
    * Fills in the epoch, request id and patience that the request leaves out. A request that has an
    * id can be repeated, by any client: it hears its first outcome, wherever the job has gone since.
-   * If it has no epoch, every zone that has had the job must answer, to show that the id is new.
+   * If it has no epoch, every zone that has had the job must answer, to show that the id is new, so
+   * a job that has been in a written-off zone needs its epoch.
    */
   public CompletableFuture<MoveReply> move(MoveRequest request) {
     return inBackground(() -> mover.move(request));
@@ -195,7 +198,11 @@ public final class CustodyClient implements AutoCloseable {
   public CompletableFuture<RetryJobReply> retry(String job) {
     var request =
         Request.newBuilder().setRetryJob(RetryJobRequest.newBuilder().setJob(job)).build();
-    return locate(job).thenCompose(at -> call(at.getZone(), request)).thenApply(Reply::getRetryJob);
+    return locate(job)
+        .thenCompose(at ->
+            isWrittenOff(at.getZone())
+                ? CompletableFuture.completedFuture(RetryJobReply.getDefaultInstance())
+                : call(at.getZone(), request).thenApply(Reply::getRetryJob));
   }
 
   /** Asks one replica about itself, whether or not it leads. */
@@ -230,7 +237,12 @@ public final class CustodyClient implements AutoCloseable {
 
   boolean isWrittenOff(String zone) {
     Site site = directory.site(zone);
-    return site != null && site.getWrittenOff();
+    return (site != null && site.getWrittenOff()) || lostBySinksWord.contains(zone);
+  }
+
+  /** The federation file may be older than the write-off. */
+  void onWrittenOff(String zone) {
+    lostBySinksWord.add(zone);
   }
 
   void requireKnown(String site) {

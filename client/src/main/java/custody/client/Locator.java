@@ -40,7 +40,7 @@ final class Locator {
     // Only the sink knows of every write-off, and a job's last zone may since have been lost.
     Head head = atSink.getHead();
     if (!atSink.getStrandedBy().isEmpty()) {
-      JobInfo kept = keptOutside(job, atSink.getStrandedBy());
+      JobInfo kept = keptOutside(job);
       return stranded(kept == null ? describe(head) : kept.toBuilder(), atSink.getStrandedBy());
     } else if (head.getType() == RecordType.RETIRE) {
       return describe(head).setStatus(JobInfo.Status.RETIRED).build();
@@ -64,6 +64,9 @@ final class Locator {
         || (heads.getFirst().getReservedBy().isEmpty() && !heads.getFirst().hasHead())) {
       throw unknown(job);
     }
+    if (!heads.getFirst().getStrandedBy().isEmpty()) {
+      client.onWrittenOff(heads.getFirst().getStrandedBy());
+    }
     return heads.getFirst();
   }
 
@@ -71,7 +74,7 @@ final class Locator {
   JobInfo follow(String job, String zone) {
     for (int hop = 0; hop < MAX_HOPS && !zone.isEmpty(); hop++) {
       if (client.isWrittenOff(zone)) {
-        JobInfo kept = keptOutside(job, zone);
+        JobInfo kept = keptOutside(job);
         return kept != null ? kept : stranded(JobInfo.newBuilder().setJob(job).setZone(zone), zone);
       }
       var info = await(ask(zone, job));
@@ -83,9 +86,9 @@ final class Locator {
     return askEveryZone(job);
   }
 
-  /** The job as the zone that kept it last sees it, if one did. */
-  private @Nullable JobInfo keptOutside(String job, String lostZone) {
-    return askAll(job, lostZone).stream()
+  /** The job as the zone that kept it last sees it, if one that is not written off did. */
+  private @Nullable JobInfo keptOutside(String job) {
+    return askAll(job).stream()
         .map(CustodyClient::await)
         .filter(info -> info.getStatus() != JobInfo.Status.DEPARTED)
         .max(Comparator.comparingLong(JobInfo::getEpoch))
@@ -104,13 +107,17 @@ final class Locator {
   private static JobInfo stranded(JobInfo.Builder job, String lostZone) {
     return job.setStatus(JobInfo.Status.STRANDED)
         .clearWorker()
-        .setProblem(lostZone + " is written off, so the job never pays again")
+        .setProblem(whyStranded(lostZone))
         .build();
   }
 
-  private List<CompletableFuture<JobInfo>> askAll(String job, String except) {
+  static String whyStranded(String lostZone) {
+    return lostZone + " is written off, so the job never pays again";
+  }
+
+  private List<CompletableFuture<JobInfo>> askAll(String job) {
     return client.directory().zones().stream()
-        .filter(zone -> !zone.getWrittenOff() && !zone.getName().equals(except))
+        .filter(zone -> !client.isWrittenOff(zone.getName()))
         .map(zone -> ask(zone.getName(), job))
         .toList();
   }
@@ -118,7 +125,7 @@ final class Locator {
   private JobInfo askEveryZone(String job) {
     // Zones answer at different moments, so a job on the move can slip between them.
     for (int search = 0; search < MAX_SEARCHES; search++) {
-      var answers = askAll(job, "");
+      var answers = askAll(job);
       var holder = firstHolder(answers);
       if (holder != null) {
         return holder;
@@ -137,12 +144,14 @@ final class Locator {
       }
       answers.forEach(CustodyClient::await); // A zone that did not answer may hold it.
       if (heard.stream().allMatch(info -> info.getDestination().isEmpty())) {
-        throw unknown(job);
+        break;
       }
     }
+    // It may be in a zone that is written off, or that the federation file lacks.
     throw CustodyException.refused(
         Status.Code.UNAVAILABLE,
-        "the job \"" + job + "\" moves faster than it can be found: try again");
+        "no zone that was asked has the job \"%s\" just now, and the sink has not said where it is: see `custody status`, and try again"
+            .formatted(job));
   }
 
   /** Returns as soon as one zone has the job for certain, or null once all have answered. */
@@ -164,6 +173,12 @@ final class Locator {
   }
 
   private CompletableFuture<JobInfo> ask(String zone, String job) {
+    if (client.directory().site(zone) == null) {
+      throw CustodyException.refused(
+          Status.Code.UNAVAILABLE,
+          "the job \"%s\" has gone to %s, which the federation file lacks: get the newest file"
+              .formatted(job, zone));
+    }
     return client.zone(zone).job(job);
   }
 

@@ -2,9 +2,6 @@ package custody.client;
 
 import static custody.client.CustodyClient.await;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import custody.api.CustodyRecord;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
@@ -13,18 +10,16 @@ import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
 import custody.lineage.Succession;
 import io.grpc.Status;
-import org.jspecify.annotations.Nullable;
 
 /** Moves and retires jobs wherever they are. Its methods block. */
 final class Mover {
-  private static final int REMEMBERED_JOBS = 250_000;
   private static final int MAX_PINS = 16;
 
   /**
    * An epoch that is known to have been opened in this zone, never a guess. EPOCH_NOT_HELD can then
    * only mean that something else has ended it, so no stray copy of the request can ever move it.
    */
-  private record Pin(String zone, long epoch) {
+  record Pin(String zone, long epoch) {
     Pin(JobInfo job) {
       this(job.getZone(), job.getEpoch());
     }
@@ -33,8 +28,6 @@ final class Mover {
   private final CustodyClient client;
   private final Locator locator;
   private final PastMoves past;
-  private final Cache<String, Pin> lastSeen =
-      CacheBuilder.newBuilder().maximumSize(REMEMBERED_JOBS).build();
 
   Mover(CustodyClient client, Locator locator) {
     this.client = client;
@@ -44,37 +37,45 @@ final class Mover {
 
   MoveReply move(MoveRequest request) {
     client.requireKnown(request.getTo());
-    String job = request.getJob();
-    MoveRequest named =
-        request.toBuilder().setRequestId(CustodyClient.orNew(request.getRequestId())).build();
-    if (request.getEpoch() != 0) {
-      return send(named, pinOf(job, request.getEpoch()));
+    if (request.getRequestId().isEmpty()) {
+      var named = request.toBuilder().setRequestId(CustodyClient.orNew("")).build();
+      return carryOut(named, /* mayBeRepeat= */ false);
     }
     // A caller's own id may have been sent before, by any process, with a pin that is now lost.
-    boolean mayBeRepeat = !request.getRequestId().isEmpty();
-    Pin seen = lastSeen.getIfPresent(job);
-    return chase(
-        named, seen == null || seen.zone().equals(request.getTo()) ? pin(job) : seen, mayBeRepeat);
+    try {
+      return carryOut(request, /* mayBeRepeat= */ true);
+    } catch (CustodyException e) {
+      throw switch (e.code()) {
+        case UNAVAILABLE, RESOURCE_EXHAUSTED, CANCELLED ->
+            CustodyException.unanswered(e.code(), e.getMessage());
+        default -> e;
+      };
+    }
   }
 
-  /** The zone that holds the epoch, or that sealed it. */
+  private MoveReply carryOut(MoveRequest request, boolean mayBeRepeat) {
+    return request.getEpoch() == 0
+        ? chase(request, mayBeRepeat)
+        : send(request, pinOf(request.getJob(), request.getEpoch()));
+  }
+
+  /** The zone that holds the epoch, or that has ended it. */
   private Pin pinOf(String job, long epoch) {
     JobInfo now = locator.locate(job);
-    CustodyRecord seal =
-        now.getEpoch() > epoch ? past.find(job, now.getZone(), it -> it.getEpoch() == epoch) : null;
-    return new Pin(seal == null ? now.getZone() : seal.getZone(), epoch);
+    return now.getEpoch() <= epoch
+        ? new Pin(now.getZone(), epoch)
+        : past.holderOf(job, epoch, now.getZone());
   }
 
-  private MoveReply chase(MoveRequest request, Pin first, boolean mayBeRepeat) {
+  private MoveReply chase(MoveRequest request, boolean mayBeRepeat) {
     String job = request.getJob();
-    Pin pin = first;
+    Pin pin = pin(job);
     for (int pins = 1; ; pins++) {
-      CustodyRecord seal = mayBeRepeat ? sealOf(request, pin) : null;
-      if (seal != null) {
-        return send(request, new Pin(seal.getZone(), seal.getEpoch()));
-      }
-      MoveReply reply = send(request, pin);
-      if (reply.getOutcome() != MoveReply.Outcome.EPOCH_NOT_HELD || pins == MAX_PINS) {
+      PastMoves.Earlier earlier = mayBeRepeat ? past.earlier(request, pin) : null;
+      MoveReply reply = send(request, earlier == null ? pin : earlier.pin());
+      if (reply.getOutcome() != MoveReply.Outcome.EPOCH_NOT_HELD
+          || (earlier != null && earlier.isSealed())
+          || pins == MAX_PINS) {
         return reply;
       }
       // The sink knows best after many hops, but it may lag behind the one just made.
@@ -84,12 +85,16 @@ final class Mover {
   }
 
   RetireJobReply retire(String job, String reason) {
-    lastSeen.invalidate(job);
     var retire = RetireJobRequest.newBuilder().setJob(job).setReason(reason);
     var request = Request.newBuilder().setRetireJob(retire).build();
     RetireJobReply reply =
         Polling.until(
-            () -> await(client.call(locator.locate(job).getZone(), request)).getRetireJob(),
+            () -> {
+              JobInfo at = locator.locate(job);
+              return client.isWrittenOff(at.getZone())
+                  ? RetireJobReply.newBuilder().setJob(at).build()
+                  : await(client.call(at.getZone(), request)).getRetireJob();
+            },
             Mover::isSettled,
             client.timeout());
     if (isSettled(reply)) {
@@ -106,34 +111,29 @@ final class Mover {
         || (status != JobInfo.Status.SEALED && status != JobInfo.Status.DEPARTED);
   }
 
-  private @Nullable CustodyRecord sealOf(MoveRequest request, Pin now) {
-    return now.epoch() == 1
-        ? null
-        : past.find(
-            request.getJob(), now.zone(), it -> it.getRequestId().equals(request.getRequestId()));
-  }
-
   private Pin pin(String job) {
     var atSink = locator.askSink(job);
-    if (atSink != null && atSink.hasHead() && Succession.opensEpoch(atSink.getHead().getType())) {
+    if (atSink != null
+        && atSink.getStrandedBy().isEmpty()
+        && client.directory().site(atSink.getHead().getZone()) != null
+        && Succession.opensEpoch(atSink.getHead().getType())) {
       return new Pin(atSink.getHead().getZone(), atSink.getHead().getEpoch());
     }
     return new Pin(locator.locate(job, atSink));
   }
 
   private MoveReply send(MoveRequest request, Pin pin) {
+    if (client.isWrittenOff(pin.zone())) {
+      return MoveReply.newBuilder()
+          .setOutcome(MoveReply.Outcome.STRANDED)
+          .setDetail(Locator.whyStranded(pin.zone()))
+          .build();
+    }
     var move = request.toBuilder().setEpoch(pin.epoch());
     if (move.getPatienceMs() == 0) {
       // So that the zone gives up, and says so, before we stop listening.
       move.setPatienceMs(Math.clamp(client.timeout().toMillis() * 3 / 4, 1, Integer.MAX_VALUE));
     }
-    lastSeen.invalidate(request.getJob());
-    var reply =
-        await(client.call(pin.zone(), Request.newBuilder().setMove(move).build())).getMove();
-    if (reply.getOutcome() == MoveReply.Outcome.DONE
-        || reply.getOutcome() == MoveReply.Outcome.RETURNED) {
-      lastSeen.put(request.getJob(), new Pin(reply.getZone(), reply.getEpoch()));
-    }
-    return reply;
+    return await(client.call(pin.zone(), Request.newBuilder().setMove(move).build())).getMove();
   }
 }

@@ -1,38 +1,149 @@
 package custody.client;
 
+import static custody.client.CustodyClient.await;
+
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
+import custody.api.GetJobRequest;
 import custody.api.GetRecordsRequest;
+import custody.api.JobInfo;
+import custody.api.MoveRequest;
 import custody.api.RecordType;
 import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Site;
+import custody.client.Mover.Pin;
 import custody.lineage.HashedRecord;
+import custody.lineage.Succession;
+import io.grpc.Status;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the Seal of an earlier move, since only the zone that wrote it knows how it ended. */
+/**
+ * Finds where an earlier request went, since only the zone that it went to knows how it ended. Its
+ * methods block, and throw {@link CustodyException} if a zone that may know cannot be asked.
+ */
 record PastMoves(CustodyClient client) {
+  /** Where a request was sealed, or else where it was refused or is still unanswered. */
+  record Earlier(Pin pin, boolean isSealed) {}
+
   /**
-   * Walks back from a zone that has had the job, through those that sent it there. Blocks.
+   * What a walk back through a job's zones came upon.
    *
-   * @throws CustodyException if the Seal is not found, and a zone that may have it does not answer
+   * @param zones those that were read, which are all that are not lost unless the record was found
+   * @param lost a written-off zone that has had the job, or ""
    */
-  @Nullable CustodyRecord find(String job, String start, Predicate<CustodyRecord> wanted) {
+  private record Walk(@Nullable CustodyRecord found, List<String> zones, String lost) {}
+
+  /** Null if a request that has an id is new. */
+  @Nullable Earlier earlier(MoveRequest request, Pin now) {
+    if (now.epoch() == 1) {
+      return null;
+    }
+    Walk walk =
+        walk(
+            request.getJob(),
+            now.zone(),
+            it ->
+                it.getType() == RecordType.SEAL
+                    && it.getRequestId().equals(request.getRequestId()));
+    if (walk.found() != null) {
+      return new Earlier(pinOf(walk.found()), true);
+    }
+    Pin met =
+        walk.zones().stream()
+            .map(zone -> new Pin(zone, firstEpochAt(zone, request, now)))
+            .filter(pin -> pin.epoch() != 0)
+            .min(Comparator.comparingLong(Pin::epoch))
+            .orElse(null);
+    // A job that is in a lost zone can go nowhere, whatever that zone once said.
+    if (met == null && !walk.lost().isEmpty() && !client.isWrittenOff(now.zone())) {
+      throw lostWith(walk.lost());
+    }
+    return met == null ? null : new Earlier(met, false);
+  }
+
+  /** The zone that held an epoch which has ended. */
+  Pin holderOf(String job, long epoch, String presentZone) {
+    Walk walk =
+        walk(
+            job,
+            presentZone,
+            it ->
+                it.getEpoch() == epoch
+                    && (it.getType() == RecordType.SEAL || Succession.opensEpoch(it.getType())));
+    if (walk.found() != null) {
+      return pinOf(walk.found());
+    } else if (!walk.lost().isEmpty()) {
+      throw lostWith(walk.lost());
+    }
+    return new Pin(presentZone, epoch);
+  }
+
+  private Pin pinOf(CustodyRecord record) {
+    if (client.isWrittenOff(record.getZone())) {
+      throw lostWith(record.getZone());
+    }
+    return new Pin(record.getZone(), record.getEpoch());
+  }
+
+  private static CustodyException lostWith(String zone) {
+    return CustodyException.unanswered(
+        Status.Code.FAILED_PRECONDITION,
+        "whether this request was made before cannot be learnt, since the job has been in %s, which is written off:"
+                .formatted(zone)
+            + " see its lineage, and give its present epoch to move it now");
+  }
+
+  /** A zone that has yet to hear that the job has left could still refuse another copy. */
+  private long firstEpochAt(String zone, MoveRequest request, Pin now) {
+    var get = GetJobRequest.newBuilder().setJob(request.getJob()).setMove(request);
+    Request call = Request.newBuilder().setGetJob(get).build();
+    Predicate<JobInfo> isFinal =
+        job ->
+            job.getMoveEpoch() != 0
+                || job.getStatus() != JobInfo.Status.SEALED
+                || job.getEpoch() >= now.epoch();
+    JobInfo job =
+        Polling.until(() -> await(client.call(zone, call)).getGetJob(), isFinal, client.timeout());
+    if (!isFinal.test(job)) {
+      throw CustodyException.unanswered(
+          Status.Code.UNAVAILABLE, zone + " has not heard how the job's move ended: try again");
+    }
+    return job.getMoveEpoch();
+  }
+
+  /** Goes from a zone that has had the job, through those that sent it there. */
+  private Walk walk(String job, String start, Predicate<CustodyRecord> wanted) {
     var zones = new ArrayList<>(List.of(start));
+    var read = new ArrayList<String>();
+    String lost = "";
     CustodyException unanswered = null;
     for (int next = 0; next < zones.size(); next++) {
+      String zone = zones.get(next);
+      if (client.isWrittenOff(zone)) {
+        // Any zone may have sent it there.
+        lost = zone;
+        client.directory().zones().stream()
+            .map(Site::getName)
+            .filter(other -> !zones.contains(other) && !client.isWrittenOff(other))
+            .forEach(zones::add);
+        continue;
+      }
       try {
-        for (CustodyRecord record : recordsAt(zones.get(next), job)) {
-          if (record.getType() == RecordType.SEAL && wanted.test(record)) {
-            return record;
+        for (CustodyRecord record : recordsAt(zone, job, !lost.isEmpty())) {
+          if (wanted.test(record)) {
+            return new Walk(record, read, lost);
           }
           if (record.getType() == RecordType.ADMIT && !zones.contains(record.getPeer())) {
             zones.add(record.getPeer());
           }
         }
+        read.add(zone);
       } catch (CustodyException e) {
         unanswered = e;
       }
@@ -40,14 +151,11 @@ record PastMoves(CustodyClient client) {
     if (unanswered != null) {
       throw unanswered;
     }
-    return null;
+    return new Walk(null, read, lost);
   }
 
-  private List<CustodyRecord> recordsAt(String zone, String job) {
-    if (client.isWrittenOff(zone)) {
-      return List.of();
-    }
-    var get = GetRecordsRequest.newBuilder().addJobs(job);
+  private List<CustodyRecord> recordsAt(String zone, String job, boolean withCopies) {
+    var get = GetRecordsRequest.newBuilder().addJobs(job).setWithCopies(withCopies);
     return Pages.of(
             ByteString.EMPTY,
             after ->

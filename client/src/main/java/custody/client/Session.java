@@ -2,6 +2,7 @@ package custody.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import custody.api.Calls;
 import custody.api.Limits;
 import custody.api.Refusal;
 import custody.api.Replies;
@@ -13,6 +14,7 @@ import custody.transport.Dialer;
 import custody.transport.Intake;
 import custody.transport.LeaderStream;
 import io.grpc.Status;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls to one site, on one stream to its leader. Any thread may submit a call; everything else
@@ -36,7 +39,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>A stream loses nothing, so a call goes again only after a refusal, or on a new stream. A
  * second copy would add to an overload, and could take effect after the first was answered with a
- * no.
+ * no. Each message names its stream, so that the leader drops what arrives late on an earlier one.
  *
  * <p>Every limit is for each destination, so that moves to a dark zone hold up no others.
  */
@@ -66,7 +69,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     final long deadlineNanos;
     final boolean waitOutOverload;
     Place place = Place.QUEUED;
-    // A copy went on an earlier stream, and may take effect whatever this one's is told.
+    // A copy went on an earlier stream, and may have taken effect whatever this one's is told.
     boolean hasStrayCopy;
     int overloads;
     String whyRefused = "";
@@ -96,6 +99,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   private final Dialer dialer;
   private final LeaderStream<Requests, Replies> stream;
   private final CompletableFuture<Boolean> firstConnected = new CompletableFuture<>();
+  private final long client = new SecureRandom().nextLong() | 1;
   private final AtomicLong lastId = new AtomicLong();
   private final Intake<String> room = new Intake<>(MAX_PENDING_BYTES);
   private final Queue<Call> submitted = new ConcurrentLinkedQueue<>();
@@ -105,6 +109,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   private final Map<String, Deque<Call>> unsent = new HashMap<>();
   private final FailedDials failedDials = new FailedDials();
   private Unread unread = new Unread();
+  private long streams;
   private boolean sweeping;
   private volatile boolean closed;
 
@@ -153,6 +158,7 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   @Override
   public void onConnected() {
+    streams++;
     failedDials.clear();
     unread = new Unread();
     for (Call call : pending.values()) {
@@ -172,10 +178,36 @@ final class Session implements LeaderStream.Handler<Replies> {
         unread.onMarkRead(now);
       } else if (call != null && !backOff(call, reply, now)) {
         pending.remove(reply.getId());
-        answer(call, reply);
+        String denial = call.hasStrayCopy ? denialIn(call.request, reply) : null;
+        if (denial == null) {
+          answer(call, reply);
+        } else {
+          fail(
+              call,
+              Status.Code.UNAVAILABLE,
+              "the call may have taken effect: its first answer was lost, and %s told its repeat: %s"
+                  .formatted(site, denial));
+        }
       }
     }
     flush();
+  }
+
+  /** A reply's word that the call changed nothing, if an earlier copy could be the reason. */
+  private static @Nullable String denialIn(Request request, Reply reply) {
+    return switch (reply.getResultCase()) {
+      // A create or a move that has taken effect is known by its repeat.
+      case REFUSAL ->
+          Calls.changes(request) && !request.hasCreateJob() && !request.hasMove()
+              ? reply.getRefusal().getMessage()
+              : null;
+      case ABORT ->
+          reply.getAbort().getCalledOff() || reply.getAbort().getReclaiming()
+              ? null
+              : "the job has no move to abort";
+      case RETRY_JOB -> reply.getRetryJob().getRetried() ? null : "the job is not failed";
+      default -> null;
+    };
   }
 
   @Override
@@ -235,7 +267,7 @@ final class Session implements LeaderStream.Handler<Replies> {
       if (batch.isEmpty()) {
         return;
       }
-      var requests = Requests.newBuilder();
+      var requests = Requests.newBuilder().setClient(client).setStream(streams);
       batch.forEach(call -> requests.addRequests(call.request));
       Requests message = unread.marked(requests);
       if (!stream.send(message)) {

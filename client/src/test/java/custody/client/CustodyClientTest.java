@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
+import custody.api.AbortReply;
+import custody.api.AbortRequest;
 import custody.api.Bundle;
 import custody.api.CreateJobReply;
 import custody.api.CustodyRecord;
@@ -21,7 +23,11 @@ import custody.api.RecordsReply;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Requests;
+import custody.api.RetryJobReply;
+import custody.api.RetryJobRequest;
 import custody.api.SinkJob;
+import custody.api.UpdateDrainRequest;
 import custody.keys.SiteKeys;
 import io.grpc.Status;
 import java.nio.file.Path;
@@ -168,6 +174,50 @@ class CustodyClientTest {
     assertThat(failure(answer).isRefusal()).isFalse();
   }
 
+  @Test
+  void aNoToTheRepeatOfAnUnansweredChangeIsNoRefusal() {
+    var resume = Request.newBuilder().setUpdateDrain(UpdateDrainRequest.getDefaultInstance());
+    var abort = Request.newBuilder().setAbort(AbortRequest.getDefaultInstance());
+    var retry = Request.newBuilder().setRetryJob(RetryJobRequest.getDefaultInstance());
+    List<Request> requests = List.of(resume.build(), abort.build(), retry.build(), INFO);
+    var heard = new Semaphore(0);
+    sites.serve(
+        "z01",
+        _ -> {
+          heard.release();
+          return null;
+        });
+    var calls = requests.stream().map(request -> client.call("z01", request)).toList();
+    heard.acquireUninterruptibly(requests.size());
+
+    sites.serve(
+        "z01",
+        request ->
+            switch (request.getCallCase()) {
+              case ABORT -> Reply.newBuilder().setAbort(AbortReply.getDefaultInstance());
+              case RETRY_JOB -> Reply.newBuilder().setRetryJob(RetryJobReply.getDefaultInstance());
+              default -> refusal(Refusal.Code.FAILED_PRECONDITION);
+            });
+
+    assertThat(calls)
+        .extracting(call -> failure(call).isRefusal())
+        .containsExactly(false, false, false, true);
+    assertThat(failure(client.call("z01", resume.build())).isRefusal()).isTrue();
+    assertThat(await(client.call("z01", abort.build())).hasAbort()).isTrue();
+  }
+
+  @Test
+  void eachMessageNamesItsClientAndStream() {
+    sites.serve("z01", _ -> Reply.newBuilder());
+    await(client.call("z01", INFO));
+    Requests first = sites.lastBatch.get();
+    sites.serve("z01", _ -> Reply.newBuilder());
+    await(client.call("z01", INFO));
+
+    assertThat(sites.lastBatch.get().getClient()).isEqualTo(first.getClient()).isNotZero();
+    assertThat(sites.lastBatch.get().getStream()).isGreaterThan(first.getStream());
+  }
+
   private CompletableFuture<Reply> exchangeLeftUnanswered(Duration timeout) {
     var heard = new CompletableFuture<Request>();
     sites.serve(
@@ -280,10 +330,11 @@ class CustodyClientTest {
   }
 
   @Test
-  void aMovePinsAgainOnlyAfterEpochNotHeldAndThenRemembersThePlace() {
+  void aMovePinsAgainOnlyAfterEpochNotHeld() {
     var asked = new AtomicInteger();
     var moves = new CopyOnWriteArrayList<MoveRequest>();
-    sites.serve("sink", _ -> head("z01", asked.incrementAndGet() == 1 ? 1 : 3));
+    var heads = List.of(head("z01", 1), head("z01", 3), head("z02", 4));
+    sites.serve("sink", _ -> heads.get(asked.getAndIncrement()));
     ScriptedSites.Script zone =
         request -> {
           var move = request.getMove();
@@ -305,7 +356,7 @@ class CustodyClientTest {
     assertThat(moves.get(0).getRequestId())
         .isEqualTo(moves.get(1).getRequestId())
         .isNotEqualTo(moves.get(2).getRequestId());
-    assertThat(asked).hasValue(2);
+    assertThat(asked).hasValue(3);
   }
 
   @Test

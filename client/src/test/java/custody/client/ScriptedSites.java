@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Two zones and a sink of one replica each, over real TLS, that answer as a test tells them. */
@@ -39,6 +40,7 @@ final class ScriptedSites implements AutoCloseable {
 
   final Directory directory;
   final AtomicInteger batches = new AtomicInteger();
+  final AtomicReference<Requests> lastBatch = new AtomicReference<>(Requests.getDefaultInstance());
   final Map<String, Caller> callers = new ConcurrentHashMap<>();
 
   private final Path home;
@@ -105,6 +107,7 @@ final class ScriptedSites implements AutoCloseable {
         @Override
         public void onNext(Requests requests) {
           batches.addAndGet(Math.min(1, requests.getRequestsCount()));
+          lastBatch.updateAndGet(last -> requests.getRequestsCount() > 0 ? requests : last);
           var replies = Replies.newBuilder();
           for (Request request : requests.getRequestsList()) {
             var reply = script.answer(request);

@@ -27,7 +27,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     void onMessage(I message);
 
     /** Why the message ends the stream, unread. */
-    default @Nullable String objection(I message) {
+    default @Nullable Status objection(I message) {
       return null;
     }
 
@@ -124,9 +124,9 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
           if (handler == null) {
             return;
           }
-          String objection = handler.objection(message);
+          Status objection = handler.objection(message);
           if (objection != null) {
-            close(Status.INVALID_ARGUMENT.withDescription(objection).asException());
+            close(objection.asException());
           } else if (isHeartbeat) {
             accept(heartbeat);
           } else {

@@ -30,6 +30,7 @@ final class Reign implements Host, Loop.Chores {
   private final Leader leader;
   private final Set<Consumer<Throwable>> calls = new HashSet<>();
   private final List<Runnable> afterFlush = new ArrayList<>();
+  private final ClientStreams clientStreams = new ClientStreams();
   private boolean over;
 
   Reign(long term, Replica replica, Machine machine, Membership membership, Loop loop) {
@@ -56,6 +57,10 @@ final class Reign implements Host, Loop.Chores {
 
   Leader leader() {
     return leader;
+  }
+
+  ClientStreams clientStreams() {
+    return clientStreams;
   }
 
   boolean isOver() {

@@ -5,6 +5,7 @@ import custody.api.Limits;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Requests;
+import io.grpc.Status;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private final Reign reign;
   private final Consumer<Replies> stream;
   private final Replies.Builder waiting = Replies.newBuilder();
+  private final long acceptedAt;
   private int waitingBytes;
   private long unanswered;
   private Runnable onAllAnswered = () -> {};
@@ -24,15 +26,21 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
     this.caller = caller;
     this.reign = reign;
     this.stream = stream;
+    this.acceptedAt = reign.clientStreams().now();
   }
 
-  /** A message is handled in one go, and millions of small requests would fit in it. */
   @Override
-  public @Nullable String objection(Requests requests) {
-    return requests.getRequestsCount() <= Limits.REQUESTS_PER_MESSAGE
-        ? null
-        : "a message has %d requests; send at most %d in each"
-            .formatted(requests.getRequestsCount(), Limits.REQUESTS_PER_MESSAGE);
+  public @Nullable Status objection(Requests requests) {
+    // A message is handled in one go, and millions of small requests would fit in it.
+    if (requests.getRequestsCount() > Limits.REQUESTS_PER_MESSAGE) {
+      return Status.INVALID_ARGUMENT.withDescription(
+          "a message has %d requests; send at most %d in each"
+              .formatted(requests.getRequestsCount(), Limits.REQUESTS_PER_MESSAGE));
+    }
+    return reign.clientStreams().isAbandoned(requests, acceptedAt)
+        ? Status.UNAVAILABLE.withDescription(
+            "a newer stream may have replaced this one: dial again")
+        : null;
   }
 
   @Override

@@ -7,6 +7,7 @@ import custody.api.JobInfo.Status;
 import custody.api.RecordType;
 import custody.api.Shards;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.cli.Sites;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
@@ -58,7 +59,7 @@ final class JobList {
           this::sightings,
           ORDER,
           sighting -> {
-            add(sighting, sites);
+            add(sighting, zone);
             passOn(LOOKUPS_AHEAD, each);
           });
     } finally {
@@ -93,7 +94,7 @@ final class JobList {
     return sighting.getStatus() == Status.STATUS_UNSPECIFIED;
   }
 
-  private void add(JobInfo sighting, List<String> sites) {
+  private void add(JobInfo sighting, @Nullable String onlyZone) {
     if (sighting.getJob().equals(last)) {
       return;
     }
@@ -101,9 +102,16 @@ final class JobList {
     String zone = sighting.getZone();
     if (!isOnlyAHead(sighting)) {
       coming.add(new Coming(zone, true, CompletableFuture.completedFuture(sighting)));
-    } else if (sites.contains(zone) && !silentZones.containsKey(zone)) {
+    } else if ((onlyZone == null || onlyZone.equals(zone))
+        && !isWrittenOff(zone)
+        && !silentZones.containsKey(zone)) {
       coming.add(new Coming(zone, false, client.locate(last)));
     }
+  }
+
+  private boolean isWrittenOff(String zone) {
+    Site site = client.directory().site(zone);
+    return site != null && site.getWrittenOff();
   }
 
   private void passOn(int kept, Consumer<JobInfo> each) {

@@ -3,6 +3,7 @@ package custody.cli.zone;
 import static custody.client.CustodyClient.await;
 
 import custody.api.AbortReply;
+import custody.api.JobInfo;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -37,8 +38,7 @@ public final class AbortCommand implements Runnable {
   @Override
   public void run() {
     try (CustodyClient client = connection.open()) {
-      String sender =
-          from == null ? await(client.locate(job)).getZone() : Sites.zone(client.directory(), from);
+      String sender = from == null ? holder(client) : Sites.zone(client.directory(), from);
       AbortReply reply = await(client.zone(sender).abort(job));
       if (reply.getCalledOff() && !reply.getReclaiming()) {
         output.say(reply, "The move of %s has ended. It stays in %s.".formatted(job, sender));
@@ -53,5 +53,13 @@ public final class AbortCommand implements Runnable {
           "%s is asking for %s back. `custody transfers` lists it until its destination answers."
               .formatted(sender, job));
     }
+  }
+
+  private String holder(CustodyClient client) {
+    JobInfo found = await(client.locate(job));
+    if (found.getStatus() == JobInfo.Status.STRANDED) {
+      throw Failure.failed("%s is stranded: %s", job, found.getProblem());
+    }
+    return found.getZone();
   }
 }

@@ -6,6 +6,7 @@ import custody.api.Certificate;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.JobInfo.Status;
+import custody.api.MoveRequest;
 import custody.api.Policy;
 import custody.api.TransferInfo;
 import custody.api.ZoneInfo;
@@ -66,6 +67,11 @@ record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers,
           case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED);
         })
         .build();
+  }
+
+  @Override
+  public long firstEpochOf(MoveRequest move) {
+    return requests.firstEpochOf(move);
   }
 
   @Override

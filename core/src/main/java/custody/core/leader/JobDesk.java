@@ -18,6 +18,7 @@ import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.RetireJob;
+import custody.core.moves.Arrivals;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
 import custody.core.rows.Episode;
@@ -36,12 +37,14 @@ final class JobDesk {
   private final Shards shards;
   private final List<Reservations> reservations;
   private final LeaderView leader;
+  private final Arrivals arrivals;
 
   /** By shard, so that a dead one holds up only its own jobs. */
   private final Allowance<Integer> creating =
       new Allowance<>(CREATING_BYTES, "jobs are being created");
 
-  JobDesk(Term term, SinkLinks sink, LeaderView leader) {
+  JobDesk(Term term, SinkLinks sink, LeaderView leader, Arrivals arrivals) {
+    this.arrivals = arrivals;
     this.term = term;
     this.shards = sink.shards();
     this.reservations = sink.all().stream().map(link -> new Reservations(term, link)).toList();
@@ -63,23 +66,25 @@ final class JobDesk {
                     ? ""
                     : Inputs.name("the request id", request.getRequestId()))
             .build();
-    Answer counted =
-        creating.take(shards.indexOf(command.getJob()), command.getSerializedSize(), answer);
+    decide(
+        command,
+        creating.take(shards.indexOf(command.getJob()), command.getSerializedSize(), answer));
+  }
+
+  private void decide(CreateJob command, Answer answer) {
     if (refusal(command) == null) {
-      reserve(command, counted);
-    } else {
-      term.barriers()
-          .after(
-              counted,
-              () -> {
-                Refused refused = refusal(command);
-                if (refused == null) {
-                  reserve(command, counted);
-                } else {
-                  refuse(command, counted, refused);
-                }
-              });
+      reserve(command, answer);
+      return;
     }
+    term.barriers()
+        .after(() -> {
+          Refused refused = refusal(command);
+          if (refused == null) {
+            reserve(command, answer);
+          } else {
+            refuse(command, answer, refused);
+          }
+        });
   }
 
   private @Nullable Refused refusal(CreateJob command) {
@@ -93,23 +98,23 @@ final class JobDesk {
     }
   }
 
-  /** This attempt or an earlier one may have reserved the id, and a refusal must leave it free. */
+  /**
+   * This attempt or an earlier one may have reserved the id, and a refusal must leave it free. It
+   * must not go out while an earlier one may still make the job.
+   */
   private void refuse(CreateJob command, Answer answer, Refused refused) {
-    reservationsOf(command.getJob()).release(command.getJob(), () -> answer.send(refused.reply()));
+    String job = command.getJob();
+    reservationsOf(job)
+        .release(job, () -> answer.send(refused.reply()), () -> decide(command, answer));
   }
 
-  /** Call at the moment when the policy is seen to allow the job. */
   private void reserve(CreateJob command, Answer answer) {
-    long policyVersion = term.state().policy().getVersion();
     reservationsOf(command.getJob())
         .reserve(
             command.getJob(),
             owner -> {
               if (owner.zone().equals(term.state().name())) {
-                term.proposals()
-                    .submitBulk(
-                        term.decide().create(command, policyVersion),
-                        applied -> onApplied(command, answer, applied, owner));
+                arrivals.betweenPolicies(() -> propose(command, answer, owner));
               } else {
                 reservationsOf(command.getJob()).onUsed(command.getJob());
                 answer.send(
@@ -118,6 +123,23 @@ final class JobDesk {
                         : unfinishedIn(owner.zone()).reply());
               }
             });
+  }
+
+  /** The state enters the log only for a new job, and only if the policy now in force allows it. */
+  private void propose(CreateJob command, Answer answer, Reservations.Owner owner) {
+    String job = command.getJob();
+    if (term.state().jobs().find(job).hasHead()) {
+      reservationsOf(job).onUsed(job);
+      answerOnceConfirmed(job, answer, repeated(command, owner));
+    } else if (refusal(command) != null) {
+      reservationsOf(job).onUsed(job);
+      decide(command, answer);
+    } else {
+      term.proposals()
+          .submitBulk(
+              term.decide().create(command, term.state().policy().getVersion()),
+              applied -> onApplied(command, answer, applied, owner));
+    }
   }
 
   private static Refused unfinishedIn(String zone) {
@@ -130,19 +152,18 @@ final class JobDesk {
       CreateJob command, Answer answer, Applied applied, Reservations.Owner owner) {
     String job = command.getJob();
     reservationsOf(job).onUsed(job);
-    if (applied.refusal() != null) {
-      Refused refused = applied.isOutdated() ? refusal(command) : applied.refusal();
-      if (refused == null) {
-        reserve(command, answer);
-      } else {
-        refuse(command, answer, refused);
-      }
-      return;
+    if (applied.isOutdated()) {
+      decide(command, answer);
+    } else if (applied.refusal() != null) {
+      refuse(command, answer, applied.refusal());
+    } else if (applied.leaves().length == 0) {
+      answerOnceConfirmed(job, answer, repeated(command, owner));
+    } else {
+      answerOnceConfirmed(job, answer, ownedBy(owner).setCreated(true).setSame(true));
     }
-    CreateJobReply.Builder reply =
-        applied.leaves().length == 0
-            ? repeated(command, owner)
-            : ownedBy(owner).setCreated(true).setSame(true);
+  }
+
+  private void answerOnceConfirmed(String job, Answer answer, CreateJobReply.Builder reply) {
     term.jobs()
         .watch(
             job,
@@ -198,16 +219,28 @@ final class JobDesk {
             .setJob(job)
             .setRequestedBy(caller.toString())
             .setReason(Inputs.reason(request.getReason()));
-    if (term.proposals().isBacklogged() || term.jobs().isCrowded()) {
+    if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }
+    retire(retire.build(), answer);
+  }
+
+  /** A later command of the entry may bring the job here, after the Retire has passed it over. */
+  private void retire(RetireJob retire, Answer answer) {
+    String job = retire.getJob();
     boolean already = isRetired(term.state().jobs().get(job));
     term.proposals()
         .submit(
             Command.newBuilder().setRetire(retire),
-            _ -> {
-              if (term.state().jobs().get(job).getStanding() == JobRow.Standing.RETIRED) {
+            applied -> {
+              JobRow row = term.state().jobs().get(job);
+              if (applied.refusal() != null) {
+                answer.send(applied.refusal().reply());
+              } else if (row.getStanding() == JobRow.Standing.RETIRED) {
                 term.jobs().awaitEnd(job, _ -> answer.send(retired(job, already)));
+              } else if (row.getStanding() == JobRow.Standing.HELD
+                  || (row.getStanding() == JobRow.Standing.STRANDED && row.hasStay())) {
+                retire(retire, answer);
               } else {
                 answer.send(retired(job, already));
               }

@@ -1,5 +1,7 @@
 package custody.core.leader;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
@@ -33,6 +35,8 @@ final class Reservations {
   /** How many Creates of each id may yet be logged. */
   private final Map<String, Integer> inUse = new HashMap<>();
 
+  private final ListMultimap<String, Runnable> awaitingUse = ArrayListMultimap.create();
+
   private long serial;
 
   Reservations(Term term, SinkLink sink) {
@@ -51,11 +55,27 @@ final class Reservations {
   /** The Create has been applied or refused, or will not be proposed. */
   void onUsed(String job) {
     inUse.computeIfPresent(job, (_, count) -> count == 1 ? null : count - 1);
+    if (!inUse.containsKey(job)) {
+      awaitingUse.removeAll(job).forEach(Runnable::run);
+    }
   }
 
-  /** Runs the action once the id is free for other zones, or is in another Create's hands. */
-  void release(String job, Runnable released) {
-    outbox.add(new Ask(job, true, term.nowMs(), _ -> released.run()));
+  /**
+   * Runs the first action once the id is free for other zones. If another Create has it in hand, or
+   * has used it, runs the second once that is over.
+   */
+  void release(String job, Runnable released, Runnable overtaken) {
+    Consumer<Owner> next =
+        _ -> {
+          if (inUse.containsKey(job)) {
+            awaitingUse.put(job, overtaken);
+          } else if (term.state().jobs().find(job).hasHead()) {
+            overtaken.run();
+          } else {
+            released.run();
+          }
+        };
+    outbox.add(new Ask(job, true, term.nowMs(), next));
   }
 
   void flush() {

@@ -16,6 +16,7 @@ import custody.core.Answer;
 import custody.core.Committed;
 import custody.core.Inputs;
 import custody.core.Leader;
+import custody.core.OpenCalls;
 import custody.core.Refused;
 import custody.core.Setting;
 import custody.core.drains.DrainDesk;
@@ -62,6 +63,7 @@ public final class ZoneLeader implements Leader {
   private final DrainDesk drains;
   private final Evictor evictor;
   private final GovernanceDesk governance;
+  private final OpenCalls calls = new OpenCalls();
   private boolean open;
 
   /**
@@ -93,12 +95,12 @@ public final class ZoneLeader implements Leader {
             .toList();
     var destinations = new Destinations(term, neighbours, sink);
     moves = new Moves(term, neighbours, destinations, workers);
-    requests = new MoveRequests(term, moves);
+    requests = new MoveRequests(term, moves, calls);
     evictor = new Evictor(term, destinations);
     var catalogue = new Catalogue(term, moves, requests, workers, evictor);
     queries = new Queries(state, host, term.barriers(), catalogue);
     reception = new Reception(term, sink, queries);
-    jobs = new JobDesk(term, sink, catalogue);
+    jobs = new JobDesk(term, sink, catalogue, reception.arrivals());
     drains = new DrainDesk(term, moves, queries);
     governance = new GovernanceDesk(term, queries, reception.arrivals());
     governance.found(
@@ -116,12 +118,29 @@ public final class ZoneLeader implements Leader {
     answer.attempt(() -> {
       Access.check(term.state().name(), caller, request.getCallCase());
       Inputs.atMost("the request", request.getSerializedSize(), Limits.REQUEST_BYTES, "bytes");
-      if (open) {
-        route(caller, request, answer);
-      } else {
-        term.barriers().after(answer, () -> route(caller, request, answer));
+      Consumer<Answer> start = to -> routeOnceOpen(caller, request, to);
+      switch (request.getCallCase()) {
+        case CREATE_JOB, RETIRE_JOB, RETRY_JOB, ABORT, START_DRAIN, SET_POLICY ->
+            calls.joinOrStart(request, answer, start);
+        case CLOSE, REOPEN, UPDATE_DRAIN, SET_ROSTER, SET_SITE -> {
+          // The log keeps these in order, so a copy need join only where it would be refused.
+          if (term.proposals().isBacklogged()) {
+            calls.joinOrStart(request, answer, start);
+          } else {
+            calls.start(request, answer, start);
+          }
+        }
+        default -> start.accept(answer);
       }
     });
+  }
+
+  private void routeOnceOpen(Caller caller, Request request, Answer answer) {
+    if (open) {
+      route(caller, request, answer);
+    } else {
+      term.barriers().after(answer, () -> route(caller, request, answer));
+    }
   }
 
   private void route(Caller caller, Request request, Answer answer) {
@@ -129,7 +148,8 @@ public final class ZoneLeader implements Leader {
       case MOVE -> requests.move(caller, request.getMove(), answer);
       case CREATE_JOB -> jobs.create(caller, request.getCreateJob(), answer);
       case RETIRE_JOB -> jobs.retire(caller, request.getRetireJob(), answer);
-      case RETRY_JOB -> workers.retry(request.getRetryJob(), answer);
+      case RETRY_JOB ->
+          term.barriers().after(answer, () -> workers.retry(request.getRetryJob(), answer));
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
       case UPDATE_DRAIN -> drains.update(request.getUpdateDrain(), answer);
       case WATCH_DRAIN -> drains.watch(caller, request.getWatchDrain(), answer);

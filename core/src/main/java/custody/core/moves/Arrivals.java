@@ -108,6 +108,15 @@ public final class Arrivals {
     }
   }
 
+  /** Runs an action that logs a state, but not during such a change. Its caller bounds these. */
+  public void betweenPolicies(Runnable action) {
+    if (holding) {
+      held.add(new Held(0, action));
+    } else {
+      action.run();
+    }
+  }
+
   private void resume() {
     holding = false;
     while (!holding && !held.isEmpty()) {

@@ -1,5 +1,7 @@
 package custody.core.moves;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import custody.api.AbortReply;
 import custody.api.AbortRequest;
 import custody.api.Caller;
@@ -13,6 +15,7 @@ import custody.api.Reply;
 import custody.api.TransferInfo;
 import custody.core.Answer;
 import custody.core.Inputs;
+import custody.core.OpenCalls;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.RefuseMove;
@@ -21,7 +24,6 @@ import custody.core.rows.JobRow;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import custody.core.zone.Obstacle;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -34,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 public final class MoveRequests {
   private static final int DEFAULT_PATIENCE_MS = 120_000;
   private static final int MAX_OPEN = 250_000;
-  private static final int MAX_COPIES = 1000;
   private static final String CALLED_OFF = "an operator aborted the move; the job has not moved";
 
   private record Identity(String job, long epoch, String to, String requestId, String reason) {
@@ -44,6 +45,11 @@ public final class MoveRequests {
             .thenComparing(Identity::to)
             .thenComparing(Identity::requestId)
             .thenComparing(Identity::reason);
+
+    static Identity of(MoveRequest move, long epoch) {
+      return new Identity(
+          move.getJob(), epoch, move.getTo(), move.getRequestId(), move.getReason());
+    }
 
     /** Comes before every move of the job. */
     static Identity before(String job) {
@@ -67,7 +73,7 @@ public final class MoveRequests {
     final Caller caller;
     final long askedMs = term.nowMs();
     final long deadlineMs;
-    final List<Answer> answers = new ArrayList<>(1);
+    final OpenCalls.Callers answers;
 
     /** Its place in a run, from when it has one. */
     @Nullable Move move;
@@ -75,17 +81,22 @@ public final class MoveRequests {
     /** Whether it waits for the destination to say if its policy or its closure still stands. */
     boolean refreshing;
 
+    /** Whether it has lost its place unsealed, and is about to be decided again. */
+    boolean displaced;
+
     /** Whether its refusal is on its way through the log. */
     boolean refused;
 
-    Call(Identity identity, Caller caller, long patienceMs) {
+    Call(Identity identity, Caller caller, long patienceMs, Answer answer) {
+      this.answers = openCalls.new Callers(answer);
       this.identity = identity;
       this.caller = caller;
       this.deadlineMs = askedMs + patienceMs;
     }
 
     boolean isWaiting() {
-      return !refused && (refreshing || (move != null && move.run().phase() == Run.Phase.WAITING));
+      return !refused
+          && (refreshing || displaced || (move != null && move.run().phase() == Run.Phase.WAITING));
     }
 
     @Override
@@ -107,9 +118,14 @@ public final class MoveRequests {
   private final Moves moves;
   private final Destinations destinations;
   private final Outcomes outcomes;
+  private final OpenCalls openCalls;
   private final NavigableMap<Identity, Call> open = new TreeMap<>(Identity.ORDER);
 
-  public MoveRequests(Term term, Moves moves) {
+  /** How many calls are refreshing, by destination. */
+  private final Multiset<String> refreshing = HashMultiset.create();
+
+  public MoveRequests(Term term, Moves moves, OpenCalls openCalls) {
+    this.openCalls = openCalls;
     this.term = term;
     this.moves = moves;
     this.destinations = moves.destinations();
@@ -223,26 +239,31 @@ public final class MoveRequests {
         .build();
   }
 
+  /** The epoch with which a repeat of the request would hear its first outcome here, or 0. */
+  public long firstEpochOf(MoveRequest request) {
+    String job = request.getJob();
+    long newest = term.state().jobs().find(job).epoch();
+    long refused = term.state().refusedMoves().firstEpochOf(request, newest);
+    return refused != 0
+        ? refused
+        : calls(job)
+            .map(call -> call.identity)
+            .filter(move -> move.equals(Identity.of(request, move.epoch())))
+            .mapToLong(Identity::epoch)
+            .findFirst()
+            .orElse(0);
+  }
+
   private Stream<Call> calls(String job) {
     return open.tailMap(Identity.before(job)).values().stream()
         .takeWhile(call -> call.identity.job().equals(job));
   }
 
   private void accept(Caller caller, MoveRequest request, Answer answer) {
-    var identity =
-        new Identity(
-            request.getJob(),
-            request.getEpoch(),
-            request.getTo(),
-            request.getRequestId(),
-            request.getReason());
+    var identity = Identity.of(request, request.getEpoch());
     Call first = open.get(identity);
     if (first != null) {
-      // The newest is refused, since the first did change something.
-      if (first.answers.size() >= MAX_COPIES) {
-        throw Refused.overloaded("copies of this move are waiting for its outcome, and it goes on");
-      }
-      first.answers.add(answer);
+      first.answers.join(request.getSerializedSize(), answer);
       return;
     }
     MoveReply refusal = term.state().refusedMoves().find(request);
@@ -250,22 +271,31 @@ public final class MoveRequests {
       answer.send(Reply.newBuilder().setMove(refusal));
       return;
     }
-    // A move that may be sealed already is never told that it changed nothing.
-    if (isOverloaded(identity.to()) && !hasSealed(identity)) {
-      throw Refused.overloaded("moves are waiting");
+    Answer counted = answer;
+    try {
+      if (isOverloaded(identity.to())) {
+        throw Refused.overloaded("moves are waiting");
+      }
+      counted = openCalls.count("to " + identity.to(), request.getSerializedSize(), answer);
+    } catch (Refused overloaded) {
+      // A move that may be sealed already is never told that it changed nothing.
+      if (!hasSealed(identity)) {
+        throw overloaded;
+      }
     }
     long patienceMs =
         request.getPatienceMs() == 0
             ? DEFAULT_PATIENCE_MS
             : Integer.toUnsignedLong(request.getPatienceMs());
-    var call = new Call(identity, caller, patienceMs);
-    call.answers.add(answer);
+    var call = new Call(identity, caller, patienceMs, counted);
     open.put(identity, call);
     decide(call, /* hasFreshAdvert= */ false);
   }
 
   private boolean isOverloaded(String to) {
-    return moves.isFull(to) || open.size() >= MAX_OPEN || term.proposals().isBacklogged();
+    return moves.isFull(to, refreshing.count(to))
+        || open.size() >= MAX_OPEN
+        || term.proposals().isBacklogged();
   }
 
   /** Looks in memory first, since a refusal must cost far less than a move. */
@@ -285,7 +315,7 @@ public final class MoveRequests {
     if (call.refused) {
       return;
     }
-    call.refreshing = false;
+    call.displaced = false;
     Identity move = call.identity;
     Job job = term.state().jobs().find(move.job());
     if (job.holds(move.epoch())) {
@@ -295,7 +325,7 @@ public final class MoveRequests {
     } else if (job.standing() == JobRow.Standing.RETIRED) {
       awaitRetirement(call, job);
     } else {
-      refuse(call, whyNotHeld(job));
+      refuse(call, whyNotHeld(job, move.epoch()));
     }
   }
 
@@ -323,6 +353,7 @@ public final class MoveRequests {
       refuse(call, move.reclaiming ? calledOff(call) : gaveUp(call.identity, job));
     } else {
       // Not at once, since its line is being looked over.
+      call.displaced = true;
       term.barriers().after(() -> decide(call, /* hasFreshAdvert= */ false));
     }
   }
@@ -337,9 +368,12 @@ public final class MoveRequests {
     Neighbour neighbour = moves.route(call.identity.to()).neighbour();
     long askedMs = term.nowMs();
     call.refreshing = true;
+    refreshing.add(call.identity.to());
     neighbour.afterRefresh(() ->
         term.barriers()
             .after(() -> {
+              call.refreshing = false;
+              refreshing.remove(call.identity.to());
               boolean isFresh = neighbour.isFreshSince(askedMs);
               Job job = term.state().jobs().find(call.identity.job());
               if (isFresh || term.nowMs() < call.deadlineMs || !job.holds(call.identity.epoch())) {
@@ -355,7 +389,7 @@ public final class MoveRequests {
             }));
   }
 
-  private MoveReply whyNotHeld(Job job) {
+  private MoveReply whyNotHeld(Job job, long epoch) {
     Head head = job.head();
     var elsewhere = MoveReply.newBuilder().setZone(head.getPeer()).setEpoch(head.getEpoch() + 1);
     return switch (job.standing()) {
@@ -363,7 +397,10 @@ public final class MoveRequests {
       case SEALED ->
           moves.isAdmitted(head)
               ? elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build()
-              : here(job, Outcome.IN_ANOTHER_MOVE, "the job is sealed to " + head.getPeer());
+              : here(
+                  job,
+                  epoch == head.getEpoch() ? Outcome.IN_ANOTHER_MOVE : Outcome.EPOCH_NOT_HELD,
+                  "the job is sealed to " + head.getPeer());
       case DEPARTED -> elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build();
       case DISPUTED -> Outcomes.disputed();
       case STRANDED -> Outcomes.stranded();
@@ -421,8 +458,8 @@ public final class MoveRequests {
   }
 
   private void answer(Call call, Reply.Builder reply) {
-    open.remove(call.identity, call);
-    call.answers.forEach(answer -> answer.send(reply));
-    call.answers.clear();
+    if (open.remove(call.identity, call)) {
+      call.answers.answer(reply);
+    }
   }
 }

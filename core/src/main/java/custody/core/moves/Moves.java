@@ -111,9 +111,12 @@ public final class Moves {
     return routes.computeIfAbsent(zone, _ -> new Route(term, this, neighbours.get(zone)));
   }
 
-  boolean isFull(String to) {
+  /** Takes the number of moves to that zone that wait outside its line. */
+  boolean isFull(String to, int alsoWaiting) {
     Route route = routes.get(to);
-    return route != null && route.waiting().isFull();
+    return route != null
+        && (route.waiting().isFull()
+            || route.waiting().count() + alsoWaiting >= Waiting.MAX_MOVES_AFTER_FAULT);
   }
 
   public Destinations destinations() {

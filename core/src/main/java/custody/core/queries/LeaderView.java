@@ -3,6 +3,7 @@ package custody.core.queries;
 import custody.api.Certificate;
 import custody.api.Head;
 import custody.api.JobInfo;
+import custody.api.MoveRequest;
 import custody.api.Policy;
 import custody.api.TransferInfo;
 import custody.api.ZoneInfo;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface LeaderView {
   /** R16: why a job failed may quote its state, so other sites are told less. */
   JobInfo describe(String job, boolean ownSite);
+
+  /** See {@code JobInfo.move_epoch}. */
+  long firstEpochOf(MoveRequest move);
 
   TransferInfo describe(Transfer transfer);
 

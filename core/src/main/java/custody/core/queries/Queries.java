@@ -5,6 +5,8 @@ import custody.api.Certificate;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
 import custody.api.GetDrainRequest;
+import custody.api.GetJobRequest;
+import custody.api.JobInfo;
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
@@ -27,6 +29,9 @@ import java.util.function.Function;
 public final class Queries {
   /** A scan of the whole zone counts as this much, so that a line takes only a few. */
   private static final int SCAN_BYTES = Turns.WAITING_BYTES / 32;
+
+  /** Room for a move with the longest names and reason. */
+  private static final int GET_JOB_BYTES = 6 << 10;
 
   private final ZoneState state;
   private final Barriers barriers;
@@ -55,8 +60,10 @@ public final class Queries {
     switch (request.getCallCase()) {
       case GET_JOB -> {
         // A move begins with this call, so it waits for no turn.
-        String job = Inputs.name("the job's id", request.getGetJob().getJob());
-        barriers.read(answer, () -> reply.setGetJob(leader.describe(job, ownSite)));
+        GetJobRequest asked = request.getGetJob();
+        Inputs.name("the job's id", asked.getJob());
+        Inputs.atMost("the request", bytes, GET_JOB_BYTES, "bytes");
+        barriers.read(answer, () -> reply.setGetJob(describe(asked, ownSite)));
       }
       case GET_ZONE -> turns.read(caller, request, answer, () -> reply.setGetZone(leader.zone()));
       case GET_POLICY ->
@@ -129,6 +136,15 @@ public final class Queries {
       }
       default -> throw Refused.invalid(state.name() + " does not serve " + request.getCallCase());
     }
+  }
+
+  private JobInfo describe(GetJobRequest asked, boolean ownSite) {
+    JobInfo job = leader.describe(asked.getJob(), ownSite);
+    if (!asked.hasMove()) {
+      return job;
+    }
+    long epoch = leader.firstEpochOf(asked.getMove().toBuilder().setJob(asked.getJob()).build());
+    return job.toBuilder().setMoveEpoch(epoch).build();
   }
 
   /** Answers with where the plan's jobs would go if the zone had that policy. */

@@ -16,8 +16,6 @@ import java.util.function.LongSupplier;
 
 /** Jobs as the log has them, plus what the sink has confirmed since, and a way to wait on them. */
 public final class JobView {
-  private static final int MAX_WATCHED = 250_000;
-
   /** The sink's word that it has a job's record, and so all before it. */
   public record Taken(Job job, long position, ByteString hash, long endedEpoch, long lastStep) {}
 
@@ -100,10 +98,6 @@ public final class JobView {
           }
           return over;
         });
-  }
-
-  public boolean isCrowded() {
-    return watches.size() > MAX_WATCHED;
   }
 
   /** How long some record has waited for the sink. */

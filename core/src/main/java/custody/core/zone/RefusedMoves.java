@@ -50,9 +50,45 @@ public final class RefusedMoves {
   }
 
   public @Nullable MoveReply find(MoveRequest request) {
-    return read == MOST_READ || jobs.mightContain(request.getJob())
-        ? store.get(key(request), MoveReply.parser())
-        : null;
+    return mayHaveAny(request.getJob()) ? store.get(key(request), MoveReply.parser()) : null;
+  }
+
+  /**
+   * The first epoch, up to the newest, with which the request was refused, or 0. EPOCH_NOT_HELD
+   * does not count, since a client that has been left to choose the epoch goes on after that.
+   */
+  public long firstEpochOf(MoveRequest request, long newest) {
+    String job = request.getJob();
+    for (long epoch = nextEpoch(job, 0);
+        epoch > 0 && epoch <= newest;
+        epoch = nextEpoch(job, epoch)) {
+      MoveReply refusal = find(request.toBuilder().setEpoch(epoch).build());
+      if (refusal != null && refusal.getOutcome() != MoveReply.Outcome.EPOCH_NOT_HELD) {
+        return epoch;
+      }
+    }
+    return 0;
+  }
+
+  /** The job's next epoch that has any refusal, or 0. */
+  private long nextEpoch(String job, long after) {
+    var next = new long[1];
+    if (mayHaveAny(job)) {
+      ByteString prefix = Key.of(Keys.REFUSED_MOVES, job);
+      store.scan(
+          prefix,
+          Key.of(Keys.REFUSED_MOVES, job, after + 1),
+          MoveReply.parser(),
+          (key, _) -> {
+            next[0] = key.substring(prefix.size()).asReadOnlyByteBuffer().getLong();
+            return false;
+          });
+    }
+    return next[0];
+  }
+
+  private boolean mayHaveAny(String job) {
+    return read == MOST_READ || jobs.mightContain(job);
   }
 
   /** Without room the request gets no outcome, so it is promised nothing. */

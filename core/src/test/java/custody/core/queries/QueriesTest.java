@@ -11,6 +11,7 @@ import custody.api.GetRecordsRequest;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.ListJobsRequest;
+import custody.api.MoveRequest;
 import custody.api.Policy;
 import custody.api.PreviewDrainRequest;
 import custody.api.Refusal;
@@ -238,6 +239,11 @@ class QueriesTest {
     @Override
     public JobInfo describe(String job, boolean ownSite) {
       return JobInfo.newBuilder().setJob(job).putAllLabels(labelsOf(job)).build();
+    }
+
+    @Override
+    public long firstEpochOf(MoveRequest move) {
+      return 0;
     }
 
     @Override

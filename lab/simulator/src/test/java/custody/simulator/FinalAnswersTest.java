@@ -1,0 +1,232 @@
+package custody.simulator;
+
+import static custody.api.MoveReply.Outcome.ALREADY_THERE;
+import static custody.api.MoveReply.Outcome.DONE;
+import static custody.api.MoveReply.Outcome.EPOCH_NOT_HELD;
+import static custody.api.MoveReply.Outcome.GAVE_UP;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Caller;
+import custody.api.CloseRequest;
+import custody.api.CreateJobRequest;
+import custody.api.GetJobRequest;
+import custody.api.Limits;
+import custody.api.MoveRequest;
+import custody.api.Policy;
+import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.RetireJobRequest;
+import custody.api.RetryJobRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a caller hears stays true, whatever other copies of its call are about. */
+class FinalAnswersTest extends Script {
+  private static final Caller ADA = new Caller("z1", Caller.Role.OPERATOR, "ada");
+  private static final ByteString STATE =
+      PayingJob.firstState("secret", 1000, PayingJob.FOR_EVER, PayingJob.SMALL);
+
+  /** Gives the leader one copy, and collects its reply. */
+  private List<Reply> once(Request.Builder request) {
+    var replies = new ArrayList<Reply>();
+    z1.deliver(term -> term.leader().onRequest(ADA, request.build(), replies::add));
+    return replies;
+  }
+
+  private Reply await(List<Reply> replies) {
+    until(() -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
+  private Request.Builder create(String requestId) {
+    world.books.expectCreate(STATE);
+    var create = CreateJobRequest.newBuilder().setJob("loan").setKind(PayingJob.KIND);
+    return Request.newBuilder()
+        .setCreateJob(create.putLabels("region", "us").setState(STATE).setRequestId(requestId));
+  }
+
+  private static void close(SimulatedZone zone) {
+    zone.operator.call(Request.newBuilder().setClose(CloseRequest.getDefaultInstance())).await();
+  }
+
+  private long entriesWithTheState() {
+    return z1.backUp().log().stream()
+        .filter(
+            entry -> entry.toByteString().toString(ISO_8859_1).contains(STATE.toString(ISO_8859_1)))
+        .count();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "drawn-afresh"})
+  void aRepeatedCreateIsNotRefusedWhileTheFirstMakesTheJob(String repeatsId) {
+    network.cut("z1", SINK);
+    List<Reply> first = once(create("first"));
+    close(z1);
+    List<Reply> repeat = once(create(repeatsId));
+    seconds(1);
+    z1.operator.reopen().await();
+    network.heal();
+
+    assertThat(await(first).getCreateJob().getCreated()).isTrue();
+    assertThat(await(repeat).getCreateJob().getSame()).isTrue();
+    assertThat(await(repeat).getCreateJob().getCreated()).isEqualTo(repeatsId.equals("first"));
+  }
+
+  @Test
+  void aLateCopyOfACreateSharesTheRefusalOfItsRepeat() {
+    close(z1);
+    network.cut("z1", SINK);
+    List<Reply> repeat = once(create("first"));
+    seconds(1);
+    z1.operator.reopen().await();
+    List<Reply> late = once(create("first"));
+    network.heal();
+
+    assertThat(await(late).hasRefusal()).isEqualTo(await(repeat).hasRefusal());
+    assertThat(z1.view().holds("loan")).isNotEqualTo(await(repeat).hasRefusal());
+  }
+
+  @Test
+  void aCreateOfATakenIdLogsNoState() {
+    await(once(create("first")));
+    z1.operator.setPolicy(Policy.newBuilder().setStay("labels.region == 'eu'")).await();
+    awaitEnd(z1, "policy-1");
+    long before = entriesWithTheState();
+
+    assertThat(await(once(create("second"))).getCreateJob().getSame()).isTrue();
+    assertThat(entriesWithTheState()).isEqualTo(before).isPositive();
+  }
+
+  @Test
+  void norDoesOneThatARuleForbidsWhileItsIdIsBeingReserved() {
+    network.cut("z1", SINK);
+    List<Reply> create = once(create("first"));
+    z1.operator.setPolicy(Policy.newBuilder().setStay("labels.region == 'eu'")).await();
+    network.heal();
+
+    assertThat(await(create).hasRefusal()).isTrue();
+    assertThat(entriesWithTheState()).isZero();
+  }
+
+  @Test
+  void aRetireThatSharesAnEntryWithTheJobsReturnRetiresIt() {
+    Network.Tap envelopes = network.hold(packet -> packet.isEnvelope() && !packet.isReclaim());
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    z1.operator.abort(JOB).await();
+    awaitPacket(verdicts);
+
+    List<Reply> retire =
+        once(Request.newBuilder().setRetireJob(RetireJobRequest.newBuilder().setJob(JOB)));
+    verdicts.packets().getFirst().arrival().run();
+
+    assertThat(await(retire).getRetireJob().getRetired()).isTrue();
+    assertThat(lineage()).endsWith("z1 RETURN, z1 RETIRE");
+  }
+
+  @Test
+  void anAbortFindsAMoveThatIsAboutToBeDecidedAgain() {
+    network.cut("z1", "z2");
+    seconds(5);
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(1);
+    // A rule that is set and lifted takes the move from its line, and leaves it free to go.
+    z1.setQuorumDelay(300);
+    z1.operator.setPolicy(Policy.newBuilder().setLeave("false"));
+    until(() -> z1.view().policy().getVersion() == 1);
+    z1.setQuorumDelay(20_000);
+    world.time.runFor(300);
+    z1.setQuorumDelay(2);
+    z1.operator.setPolicy(Policy.newBuilder());
+
+    assertThat(z1.operator.abort(JOB).await().getAbort().getCalledOff()).isTrue();
+    network.heal();
+    assertThat(move.outcome()).isEqualTo(GAVE_UP);
+  }
+
+  @Test
+  void aDeposedLeaderAnswersNoRetry() {
+    var replies = new ArrayList<Reply>();
+    var retry = Request.newBuilder().setRetryJob(RetryJobRequest.newBuilder().setJob(JOB)).build();
+    ZoneTerm old = z1.depose();
+    z1.elect();
+
+    old.loop().run(() -> old.leader().onRequest(ADA, retry, replies::add));
+    seconds(2);
+
+    assertThat(replies).isEmpty();
+  }
+
+  private long firstEpochOf(MoveRequest.Builder move) {
+    var get = GetJobRequest.newBuilder().setJob(JOB).setMove(move.clone().clearEpoch());
+    return z1.operator.call(Request.newBuilder().setGetJob(get)).await().getGetJob().getMoveEpoch();
+  }
+
+  @Test
+  void aZoneTellsWithWhichEpochItHasMetAMove() {
+    var move = MoveRequest.newBuilder().setJob(JOB).setTo("z1").setRequestId("night");
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+    assertThat(z1.operator.call(Request.newBuilder().setMove(move.setEpoch(1))).outcome())
+        .isEqualTo(EPOCH_NOT_HELD);
+    assertThat(firstEpochOf(move)).isZero();
+    assertThat(z1.operator.call(Request.newBuilder().setMove(move.setEpoch(3))).outcome())
+        .isEqualTo(ALREADY_THERE);
+    network.cut("z1", "z3");
+    seconds(5);
+    var waiting = move.clone().setTo("z3").setRequestId("day");
+    z1.operator.call(Request.newBuilder().setMove(waiting));
+    seconds(1);
+    assertThat(firstEpochOf(waiting)).isEqualTo(3);
+    z1.operator.abort(JOB).await();
+
+    moveAndWait(z1, z2);
+    z1.replaceLeader();
+
+    assertThat(firstEpochOf(move)).isEqualTo(3);
+    assertThat(firstEpochOf(waiting)).isEqualTo(3);
+    assertThat(firstEpochOf(move.setRequestId("new"))).isZero();
+  }
+
+  @Test
+  void movesThatWaitForAClosedAndSilentZoneFillOnlyItsLine() {
+    close(z2);
+    seconds(2);
+    network.cut("z1", "z2");
+    seconds(5);
+    var move = MoveRequest.newBuilder().setJob(JOB).setEpoch(1).setTo("z2").setPatienceMs(1000);
+    for (int i = 0; i < 50_000; i++) {
+      assertThat(once(Request.newBuilder().setMove(move.setRequestId("back-" + i)))).isEmpty();
+    }
+
+    assertThat(once(Request.newBuilder().setMove(move.setRequestId("one-more"))))
+        .extracting(reply -> reply.getRefusal().getCode())
+        .containsExactly(Refusal.Code.RESOURCE_EXHAUSTED);
+    assertThat(z1.operator.move(JOB, "z3").outcome()).isEqualTo(DONE);
+  }
+
+  @Test
+  void retirementsThatWaitForTheSinkAreBounded() {
+    List.of("z1", "z2", "z3").forEach(zone -> network.cut(zone, SINK));
+    var retire = RetireJobRequest.newBuilder().setJob(JOB);
+    String padding = "x".repeat(Limits.REASON_CHARS - 10);
+    List<Reply> refused = List.of();
+    for (int i = 0; i < 100_000 && refused.isEmpty(); i++) {
+      if (i % 5000 == 0) {
+        seconds(1);
+      }
+      refused = once(Request.newBuilder().setRetireJob(retire.setReason(padding + i)));
+    }
+
+    assertThat(refused)
+        .extracting(reply -> reply.getRefusal().getCode())
+        .containsExactly(Refusal.Code.RESOURCE_EXHAUSTED);
+  }
+}
