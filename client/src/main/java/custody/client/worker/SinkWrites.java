@@ -20,10 +20,17 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
-/** Batches writes for one shard of the sink, and sends each batch again until it is answered. */
+/**
+ * Batches writes for one shard of the sink. A batch goes again after a refusal, on a new stream, or
+ * once a later request has been answered before it. Lateness alone causes no copy, since on a
+ * narrow link each would make the next batch late.
+ */
 final class SinkWrites {
   static final long FIRST_RESEND_MS = 750;
   static final long LONGEST_RESEND_MS = 3000;
+
+  /** On a carrier that loses nothing, where small messages overtake big ones for this long. */
+  static final long BACKSTOP_MS = 60_000;
 
   /** Small batches keep the sink's log entries short, so that advances can pass between them. */
   static final int BATCH_WRITES = Limits.WRITES_PER_REQUEST / 5;
@@ -54,8 +61,23 @@ final class SinkWrites {
     }
   }
 
+  /**
+   * @param sentMs when it was first sent under this id
+   * @param latestId the highest id when it was last sent, or 0 if that copy was refused
+   */
   private record Batch(
-      Line line, long id, List<Unconfirmed> steps, int bytes, long waitMs, long resendAtMs) {
+      Line line,
+      long id,
+      List<Unconfirmed> steps,
+      int bytes,
+      long sentMs,
+      long latestId,
+      long waitMs,
+      long resendAtMs) {
+    Batch refused(long nowMs) {
+      return new Batch(line, id, steps, bytes, sentMs, 0, waitMs, nowMs + waitMs);
+    }
+
     int countWrites() {
       return steps.stream().mapToInt(step -> step.writes().size()).sum();
     }
@@ -81,11 +103,15 @@ final class SinkWrites {
   private final Line periodic = new Line();
   private final SequencedMap<Long, Batch> unanswered = new LinkedHashMap<>();
   private final TreeSet<Batch> awaited = new TreeSet<>(BY_DUE);
+  private final ReplyAges ages = new ReplyAges();
   private int unansweredBytes;
   private long lastId;
+  private long answeredId;
+  private boolean isLossless;
   private boolean connected;
   private boolean reconnected;
   private long sentMs;
+  private long askAtMs;
 
   /** When it sent the first request since the last answer. */
   private long unheardSinceMs = Long.MAX_VALUE;
@@ -108,7 +134,8 @@ final class SinkWrites {
     mark.hear(ofZone);
   }
 
-  void onConnected() {
+  void onConnected(boolean losesNothing) {
+    isLossless = losesNothing;
     connected = true;
     reconnected = true;
     unheardSinceMs = Long.MAX_VALUE;
@@ -118,18 +145,26 @@ final class SinkWrites {
     connected = false;
   }
 
-  /** Passes on each result that is still wanted. A refusal counts as silence: the batch waits. */
-  void onReply(Reply reply, BiConsumer<Computed.Stepped, List<Written>> onWritten) {
+  /**
+   * Passes on each result that is still wanted. A batch that is refused goes again a little later.
+   */
+  void onReply(Reply reply, long nowMs, BiConsumer<Computed.Stepped, List<Written>> onWritten) {
     mark.hear(reply.getMark());
     if (reply.hasWrite() || reply.getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED) {
       unheardSinceMs = Long.MAX_VALUE;
     }
+    answeredId = Math.max(answeredId, reply.getId());
     Batch batch = unanswered.get(reply.getId());
-    List<Written> results = reply.getWrite().getResultsList();
-    if (batch == null || results.size() != batch.countWrites()) {
+    if (batch == null) {
       return;
     }
     forget(batch);
+    if (reply.getWrite().getResultsCount() != batch.countWrites()) {
+      await(batch.refused(nowMs));
+      return;
+    }
+    List<Written> results =
+        ages.corrected(reply.getWrite().getResultsList(), batch.sentMs(), nowMs);
     int from = 0;
     for (Unconfirmed step : batch.steps()) {
       int to = from + step.writes().size();
@@ -150,7 +185,7 @@ final class SinkWrites {
       List.copyOf(unanswered.values()).forEach(batch -> resend(batch, FIRST_RESEND_MS, nowMs, out));
     }
     sendQueued(arrivals, WINDOW_BYTES, nowMs, out);
-    while (nextResendMs() <= nowMs) {
+    while (!awaited.isEmpty() && awaited.first().resendAtMs() <= nowMs) {
       Batch batch = awaited.removeFirst();
       batch.line().copiesBytes -= batch.copyBytes();
       batch.line().late.add(batch);
@@ -160,7 +195,9 @@ final class SinkWrites {
     // Again, since a resend makes room when it leaves out the steps of stopped jobs.
     sendQueued(arrivals, WINDOW_BYTES, nowMs, out);
     sendQueued(periodic, WINDOW_BYTES / 4, nowMs, out);
-    if (out.isEmpty() && unanswered.isEmpty() && nowMs - sentMs >= PROBE_EVERY_MS) {
+    boolean isIdle = out.isEmpty() && unanswered.isEmpty() && nowMs - sentMs >= PROBE_EVERY_MS;
+    if (isIdle || (nowMs >= askAtMs && hasDoubt())) {
+      askAtMs = nowMs + FIRST_RESEND_MS;
       out.add(message(++lastId, WriteRequest.newBuilder()));
     }
     if (!out.isEmpty()) {
@@ -186,7 +223,21 @@ final class SinkWrites {
   }
 
   long nextResendMs() {
-    return connected && !awaited.isEmpty() ? awaited.first().resendAtMs() : Long.MAX_VALUE;
+    if (!connected) {
+      return Long.MAX_VALUE;
+    }
+    long dueMs = awaited.isEmpty() ? Long.MAX_VALUE : awaited.first().resendAtMs();
+    return hasDoubt() ? Math.min(dueMs, askAtMs) : dueMs;
+  }
+
+  /** Whether a late batch may be lost or only slow. The answer to an empty request will tell. */
+  private boolean hasDoubt() {
+    return Stream.of(arrivals, periodic)
+        .anyMatch(line -> !line.late.isEmpty() && !isOvertaken(line.late.getFirst()));
+  }
+
+  private boolean isOvertaken(Batch batch) {
+    return answeredId > batch.latestId();
   }
 
   private Line lineOf(Run run) {
@@ -206,12 +257,14 @@ final class SinkWrites {
           bytes += write.getSerializedSize();
         }
       }
-      send(++lastId, steps, FIRST_RESEND_MS, nowMs, out);
+      send(++lastId, steps, nowMs, FIRST_RESEND_MS, nowMs, out);
     }
   }
 
   private void sendLate(Line line, long nowMs, List<Requests> out) {
-    while (!line.late.isEmpty() && line.copiesBytes < COPIES_BYTES) {
+    while (!line.late.isEmpty()
+        && isOvertaken(line.late.getFirst())
+        && line.copiesBytes < COPIES_BYTES) {
       Batch batch = line.late.getFirst();
       resend(batch, Math.min(2 * batch.waitMs(), LONGEST_RESEND_MS), nowMs, out);
     }
@@ -221,10 +274,20 @@ final class SinkWrites {
   private void resend(Batch batch, long waitMs, long nowMs, List<Requests> out) {
     forget(batch);
     List<Unconfirmed> steps = batch.steps().stream().filter(Unconfirmed::wanted).toList();
-    send(steps.size() == batch.steps().size() ? batch.id() : ++lastId, steps, waitMs, nowMs, out);
+    if (steps.size() == batch.steps().size()) {
+      send(batch.id(), steps, batch.sentMs(), waitMs, nowMs, out);
+    } else {
+      send(++lastId, steps, nowMs, waitMs, nowMs, out);
+    }
   }
 
-  private void send(long id, List<Unconfirmed> steps, long waitMs, long nowMs, List<Requests> out) {
+  private void send(
+      long id,
+      List<Unconfirmed> steps,
+      long firstSentMs,
+      long waitMs,
+      long nowMs,
+      List<Requests> out) {
     if (steps.isEmpty()) {
       return;
     }
@@ -232,12 +295,18 @@ final class SinkWrites {
     var writes = WriteRequest.newBuilder().setArrivals(line == arrivals);
     steps.forEach(step -> writes.addAllWrites(step.writes()));
     Requests message = message(id, writes);
-    var batch = new Batch(line, id, steps, message.getSerializedSize(), waitMs, nowMs + waitMs);
-    unanswered.put(id, batch);
-    awaited.add(batch);
-    line.copiesBytes += batch.copyBytes();
-    unansweredBytes += batch.bytes();
+    long lateMs = nowMs + (isLossless ? BACKSTOP_MS : waitMs);
+    await(
+        new Batch(
+            line, id, steps, message.getSerializedSize(), firstSentMs, lastId, waitMs, lateMs));
     out.add(message);
+  }
+
+  private void await(Batch batch) {
+    unanswered.put(batch.id(), batch);
+    awaited.add(batch);
+    batch.line().copiesBytes += batch.copyBytes();
+    unansweredBytes += batch.bytes();
   }
 
   private Requests message(long id, WriteRequest.Builder writes) {

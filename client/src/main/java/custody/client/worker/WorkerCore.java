@@ -118,7 +118,12 @@ public final class WorkerCore {
   }
 
   public void onSinkConnected(int shard) {
-    sinks.get(shard).onConnected();
+    onSinkConnected(shard, /* isLossless= */ false);
+  }
+
+  /** A lossless stream delivers each message for as long as it lasts, though in any order. */
+  public void onSinkConnected(int shard, boolean isLossless) {
+    sinks.get(shard).onConnected(isLossless);
   }
 
   public void onSinkDisconnected(int shard) {
@@ -181,7 +186,9 @@ public final class WorkerCore {
 
   public void onReplies(int shard, Replies replies, long nowMs) {
     for (Reply reply : replies.getRepliesList()) {
-      sinks.get(shard).onReply(reply, (stepped, results) -> onWritten(stepped, results, nowMs));
+      sinks
+          .get(shard)
+          .onReply(reply, nowMs, (stepped, results) -> onWritten(stepped, results, nowMs));
     }
   }
 

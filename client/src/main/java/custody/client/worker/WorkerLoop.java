@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import custody.api.Encodings;
 import custody.api.JobReport;
+import custody.api.Refusal;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Requests;
@@ -65,6 +66,7 @@ final class WorkerLoop {
   private long alarmMs;
   private long statusAtMs;
   private long warnAtMs;
+  private long warnOfSinkAtMs;
 
   /** Once it is leaving: when it stops waiting for the zone. */
   private long endAtMs = Long.MAX_VALUE;
@@ -97,7 +99,7 @@ final class WorkerLoop {
     var post =
         new Post<Replies>(
             site,
-            () -> core.onSinkConnected(shard),
+            () -> core.onSinkConnected(shard, shards.get(shard).isOverQuic()),
             replies -> onReplies(shard, replies),
             () -> core.onSinkDisconnected(shard));
     return new LeaderStream<>(dialer, site, SessionGrpc.getOpenMethod(), config.timing(), post);
@@ -212,8 +214,7 @@ final class WorkerLoop {
     while (!unsent.isEmpty() && zone.send(unsent.element())) {
       logFailures(unsent.remove());
     }
-    // A write that finds no room is as good as lost on the way, and the core sends it again.
-    output.toSink().forEach(out -> shards.get(out.shard()).send(out.requests()));
+    output.toSink().forEach(out -> write(out, nowMs));
     output.tasks().forEach(task -> Objects.requireNonNull(runners.get(task.kind())).add(task));
     long nextMs = unsent.isEmpty() ? core.nextPollMs() : nowMs + RETRY_FULL_STREAM_MS;
     nextMs = Math.min(nextMs, nowMs + 2 * STATUS_EVERY_MS);
@@ -221,6 +222,17 @@ final class WorkerLoop {
       nextMs = Math.min(nextMs, runner.supervise(nowMs));
     }
     return nextMs;
+  }
+
+  /** A write that finds no room counts as refused, so the core sends it again. */
+  private void write(WorkerCore.ToShard out, long nowMs) {
+    if (!shards.get(out.shard()).send(out.requests())) {
+      var refusal =
+          Reply.newBuilder()
+              .setId(out.requests().getRequests(0).getId())
+              .setRefusal(Refusal.getDefaultInstance());
+      core.onReplies(out.shard(), Replies.newBuilder().addReplies(refusal).build(), nowMs);
+    }
   }
 
   private void onOrders(WorkerOrders orders) {
@@ -238,7 +250,8 @@ final class WorkerLoop {
 
   private void onReplies(int shard, Replies replies) {
     for (Reply reply : replies.getRepliesList()) {
-      if (reply.hasRefusal()) {
+      if (reply.hasRefusal() && nowMs() >= warnOfSinkAtMs) {
+        warnOfSinkAtMs = nowMs() + WARN_EVERY_MS;
         LOG.warn("The sink refused payments, which will wait: {}", reply.getRefusal().getMessage());
       }
     }

@@ -58,15 +58,20 @@ final class Bench {
   void poll() {
     WorkerCore.Output output = core.poll(nowMs);
     toZone.addAll(output.toZone());
+    boolean hasHeard = false;
     for (WorkerCore.ToShard out : output.toSink()) {
       if (out.requests().getRequests(0).getWrite().getWritesCount() > 0) {
         toSink.add(out.requests());
       } else if (answersProbes) {
         core.onReplies(0, sink.answer(out.requests()), nowMs);
+        hasHeard = true;
       }
     }
     tasks.addAll(output.tasks());
     ready.addAll(output.ready());
+    if (hasHeard) {
+      poll();
+    }
   }
 
   void compute() {

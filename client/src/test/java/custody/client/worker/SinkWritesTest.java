@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Payments over a link that loses messages and goes dark. */
 class SinkWritesTest {
@@ -65,7 +67,54 @@ class SinkWritesTest {
   }
 
   @Test
-  void aRefusedBatchIsSentAgain() {
+  void nothingIsCopiedUntilALaterRequestIsAnswered() {
+    bench.create("j");
+    bench.computeAll();
+    bench.toSink.clear();
+    bench.answersProbes = false;
+    for (int second = 0; second < 100; second++) {
+      bench.skip(1000);
+    }
+    assertThat(bench.toSink).isEmpty();
+
+    bench.answersProbes = true;
+    bench.runFor(1000);
+    assertThat(bench.sink.lastStep("j")).isPositive();
+  }
+
+  @Test
+  void aCarrierThatLosesNothingGetsNoCopyOfWhatSmallMessagesOvertake() {
+    bench.core.onSinkConnected(0, /* isLossless= */ true);
+    bench.create("j");
+    bench.computeAll();
+    bench.toSink.clear();
+    bench.runFor(50_000);
+
+    assertThat(bench.sink.lastStep("j")).isZero();
+  }
+
+  @Test
+  void aReplyThatWasHeldUpDoesNotDelayTheNextStep() {
+    var slow = new Bench(Counter.every(40_000));
+    slow.create("j");
+    slow.runFor(39_000);
+    slow.skip(1000);
+    slow.computeAll();
+    Replies heldUp = slow.sink.answer(Bench.take(slow.toSink).getFirst());
+    slow.nowMs += 20_000;
+    slow.core.onReplies(0, heldUp, slow.nowMs);
+
+    slow.runFor(19_000);
+    assertThat(slow.sink.lastStep("j")).isEqualTo(2);
+    slow.runFor(1250);
+    assertThat(slow.sink.lastStep("j")).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusedBatchIsSentAgain(boolean isLossless) {
+    bench.core.onSinkConnected(0, isLossless);
+    bench.answersProbes = false;
     bench.create("j");
     bench.computeAll();
     long id = Bench.take(bench.toSink).getFirst().getRequests(0).getId();
