@@ -110,6 +110,10 @@ final class Piece {
     return cut.bytes();
   }
 
+  int shardBytes() {
+    return cut.sizeOf(0);
+  }
+
   /** The message's next piece, if it has more. */
   @Nullable Piece next() {
     return cut.part() + 1 < Cut.parts(cut.messageBytes())

@@ -39,6 +39,7 @@ final class Sender {
   private final Receiver receiver;
   private final Consumer<Datagram> out;
   private final Waiting waiting = new Waiting();
+  private final Blockage blockage = new Blockage();
   private final Queue<Resting> resting =
       new PriorityQueue<>(Comparator.comparingLong(Resting::until));
   private final TreeMap<Long, Piece> unconfirmed = new TreeMap<>();
@@ -80,7 +81,7 @@ final class Sender {
     if (now >= probeAt) {
       probe(now);
     } else if (now >= receiver.reportAt()) {
-      out.accept(withReport(Datagram.newBuilder(), now).build());
+      out.accept(blockage.finish(withReport(Datagram.newBuilder(), now)));
     }
     return Math.min(Math.min(dueAt, probeAt), Math.min(restedAt(), receiver.reportAt()));
   }
@@ -125,6 +126,7 @@ final class Sender {
     }
     var datagram = Datagram.newBuilder().setShard(piece.nextShard()).setReply(!isAsking());
     long restUs = piece.onSent(path.nextSequence(), path.losses, isUrgent && path.backlogs() > 0);
+    blockage.onSent(piece);
     boolean hasRider = receiver.canRideWith(datagram.getShard().getData().size());
     write(hasRider ? withReport(datagram, now) : datagram, !isUrgent, now);
     if (piece.isRoundOver() || restUs > 0) {
@@ -180,7 +182,7 @@ final class Sender {
 
   private void write(Datagram.Builder content, boolean isPaced, long now) {
     Datagram datagram =
-        content.setSequence(path.nextSequence()).setBacklog(hasBacklog(now)).build();
+        blockage.finish(content.setSequence(path.nextSequence()).setBacklog(hasBacklog(now)));
     path.onSent(CodedLink.wireBytes(datagram), isPaced, now);
     out.accept(datagram);
   }
@@ -206,7 +208,9 @@ final class Sender {
     CodedLink.require(
         report.getShortPiecesAgoCount() == report.getShardsHeldCount(), "a report is uneven");
     // Reports also ride on what the peer sends unasked, so only news shows that it hears us.
-    if (path.onReport(report, isSilent(now), now)) {
+    boolean wasCut = isSilent(now);
+    boolean isNews = path.onReport(report, wasCut, now);
+    if (isNews) {
       isProbeUnanswered = false;
       if (isAsking()) {
         askingSince = now;
@@ -224,11 +228,17 @@ final class Sender {
       Piece piece = entry.getValue();
       if (listed == report.getShardsHeldCount() || report.getShortPiecesAgo(listed) != ago) {
         piece.confirm();
+        blockage.onConfirmed(piece);
         entries.remove();
       } else if (piece.isRoundOver() && piece.lastSequence() <= report.getSequence()) {
         piece.topUp(report.getShardsHeld(listed));
         waiting.add(piece, now);
       }
+    }
+    if (isNews) {
+      Piece oldest = unconfirmed.isEmpty() ? null : unconfirmed.firstEntry().getValue();
+      int held = report.getShardsHeldCount() == 0 ? 0 : report.getShardsHeld(0);
+      blockage.onReport(oldest, held, wasCut, now);
     }
   }
 

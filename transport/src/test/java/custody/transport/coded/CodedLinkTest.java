@@ -336,6 +336,25 @@ class CodedLinkTest {
     assertThat(flow.percentileMs(100)).isLessThan(3000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1100,20", "140000,20", "4000000,20", "1100,340", "140000,340", "4000000,340"})
+  void aPathThatDropsOnlyBigDatagramsFallsSilentUntilItIsMended(int size, int tripMs) {
+    End end = wan.connect(new Crowd(), out, new Crowd(), back, tripMs * MS);
+    end.peer().replyWith(50);
+    end.sendFor(30 * SECOND, 10, () -> 50);
+    wan.run(2 * SECOND);
+    out.loses = datagram -> datagram.getSerializedSize() > 1000;
+    var big = new Flow();
+    end.send(big, size);
+    wan.run(10 * SECOND);
+    assertThat(end.link.isSilent(wan.now)).isTrue();
+
+    out.loses = _ -> false;
+    wan.run(20 * SECOND);
+    assertThat(end.link.isSilent(wan.now)).isFalse();
+    assertThat(big.tookUs).hasSize(1);
+  }
+
   @Test
   void aReaderThatStopsHoldsTheSenderBack() {
     near.peer().reads = false;
