@@ -63,7 +63,8 @@ public interface Replica extends AutoCloseable {
   void vouch();
 
   /**
-   * A replica of another site has got through. A leader gives way to a follower that hears more.
+   * A replica of another site is in touch, or a group of other callers, whose name has spaces. A
+   * leader gives way to a follower that hears more.
    */
   void onHeardFrom(String site);
 

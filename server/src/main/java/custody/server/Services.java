@@ -22,6 +22,7 @@ import custody.api.ZoneGrpc;
 import custody.core.Access;
 import custody.core.leader.ZoneLeader;
 import custody.transport.Denials;
+import custody.transport.Hearing;
 import custody.transport.Listener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;

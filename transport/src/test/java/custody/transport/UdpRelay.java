@@ -23,6 +23,7 @@ final class UdpRelay implements AutoCloseable {
   volatile Function<byte[], List<byte[]>> tamper = List::of;
 
   volatile long delayMs;
+  volatile boolean losesAnswers;
 
   private final ScheduledExecutorService delays = Executors.newSingleThreadScheduledExecutor();
   private final DatagramSocket near;
@@ -52,7 +53,7 @@ final class UdpRelay implements AutoCloseable {
 
   /** Passes a datagram to the client, as coming from that address. */
   void fromServer(SocketAddress from, byte[] datagram) throws IOException {
-    for (byte[] bytes : tamper.apply(datagram)) {
+    for (byte[] bytes : losesAnswers ? List.<byte[]>of() : tamper.apply(datagram)) {
       ByteBuf headed = Unpooled.buffer().writeZero(RelayedDatagrams.HEADER_BYTES).writeBytes(bytes);
       RelayedDatagrams.setFarEnd(headed, (InetSocketAddress) from);
       send(near, new DatagramPacket(headed.array(), headed.readableBytes(), client));

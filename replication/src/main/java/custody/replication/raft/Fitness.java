@@ -155,8 +155,10 @@ final class Fitness {
     return now - heardAt.getOrDefault(site, 0L);
   }
 
+  /** Callers other than a site's replicas, whose names have spaces, do not count. */
   boolean hearsAnySiteWithin(long ticks) {
-    return heardAt.values().stream().anyMatch(at -> now - at < ticks);
+    return heardAt.entrySet().stream()
+        .anyMatch(it -> !it.getKey().contains(" ") && now - it.getValue() < ticks);
   }
 
   /** For the leader. Each site that was heard is reported once. */

@@ -170,6 +170,14 @@ class IllLeaderTest {
   }
 
   @Test
+  void aNewLeaderThatOnlyItsOwnWorkersHaveFoundGetsNoTimeToSettle() {
+    first.hears = Set.of("the workers of z04");
+    world.followers().forEach(run -> run.hears = SITES);
+    world.pass(6 * SECOND);
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
   void onAStarvedMachineALeaderGetsLongerToHearASiteButNotForEver() {
     world.runs().forEach(run -> run.slowdown = 100);
     first.hears = SITES;

@@ -3,6 +3,7 @@ package custody.transport.quic;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.grpc.Attributes;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -20,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -31,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 /** Serves the services' two-way streams on a UDP port. Their handlers run on the UDP thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for a connection to close.
 public final class QuicListener implements AutoCloseable {
+  /**
+   * An attribute of a served call: whether its caller has long confirmed nothing that was sent to
+   * it. To be asked on the UDP thread.
+   */
+  public static final Attributes.Key<BooleanSupplier> IS_SILENT = Attributes.Key.create("silent");
+
   /** Anybody can begin one. Past this many the oldest makes way. */
   private static final int MOST_HANDSHAKES = 1024;
 

@@ -125,7 +125,10 @@ final class ServedCalls {
 
     @Override
     public Attributes getAttributes() {
-      return Attributes.newBuilder().set(Grpc.TRANSPORT_ATTR_SSL_SESSION, session.get()).build();
+      return Attributes.newBuilder()
+          .set(Grpc.TRANSPORT_ATTR_SSL_SESSION, session.get())
+          .set(QuicListener.IS_SILENT, connection.wire::isSilent)
+          .build();
     }
 
     @Override

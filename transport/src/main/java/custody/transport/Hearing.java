@@ -1,44 +1,67 @@
-package custody.server;
+package custody.transport;
+
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
-import custody.transport.Listener;
+import custody.transport.quic.QuicListener;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reports which other sites' replicas get through to this one. A follower hears those that cannot
- * hear its leader: they ask it for the leader, or send heartbeats on their standbys.
+ * Reports which callers are in touch with this replica, both ways: each other site's replicas, and
+ * each site's workers and operators. A follower hears those that cannot hear its leader: they ask
+ * it for the leader, or send heartbeats on their standbys.
  */
-record Hearing(String ownSite, Consumer<String> onHeard) implements ServerInterceptor {
+public record Hearing(String ownSite, Consumer<String> onHeard) implements ServerInterceptor {
   @Override
   public <I, O> ServerCall.Listener<I> interceptCall(
       ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
-    Caller caller = Listener.caller();
-    if (caller.role() != Caller.Role.PEER || caller.site().equals(ownSite)) {
+    String party = partyOf(Listener.caller());
+    if (party == null) {
       return next.startCall(call, headers);
     }
+    // TCP soon stops sending to an end that it cannot hear. Datagrams keep coming.
+    BooleanSupplier isDeaf =
+        requireNonNullElse(call.getAttributes().get(QuicListener.IS_SILENT), () -> false);
+    Runnable hear =
+        () -> {
+          if (!isDeaf.getAsBoolean()) {
+            onHeard.accept(party);
+          }
+        };
     var watched = new Watched<>(call);
     if (headers.containsKey(Listener.STANDBY)) {
       call.request(1);
     } else {
-      onHeard.accept(caller.site());
+      hear.run();
     }
     return new SimpleForwardingServerCallListener<>(next.startCall(watched, headers)) {
       @Override
       public void onMessage(I message) {
-        onHeard.accept(caller.site());
+        hear.run();
         if (!watched.isRead && ((MessageLite) message).getSerializedSize() == 0) {
           call.request(1);
         } else {
           super.onMessage(message);
         }
       }
+    };
+  }
+
+  /** Null for callers that have no bearing on who leads. */
+  private @Nullable String partyOf(Caller caller) {
+    return switch (caller.role()) {
+      case PEER -> caller.site().equals(ownSite) ? null : caller.site();
+      case WORKER, OPERATOR -> "the " + caller.role() + "s of " + caller.site();
+      case AUDITOR -> null;
     };
   }
 
