@@ -16,6 +16,7 @@ public final class FederationWatch {
   private final Directory directory;
   private final Predicate<String> isWatched;
   private long readModifiedMs;
+  private String lastComplaint = "";
 
   public FederationWatch(Path file, Directory directory, Predicate<String> isWatched) {
     this.file = file;
@@ -37,19 +38,26 @@ public final class FederationWatch {
     });
   }
 
-  /** Learns the watched sites' newer versions, if the file has changed. */
+  /**
+   * Learns the watched sites' newer versions, if the file has changed since it was last read whole.
+   */
   public void refresh() {
     long modifiedMs = file.toFile().lastModified();
     if (modifiedMs == readModifiedMs) {
       return;
     }
-    readModifiedMs = modifiedMs;
     try {
       Shards.sitesIn(FederationFile.read(file)).stream()
           .filter(site -> isWatched.test(site.getName()))
           .forEach(directory::learn);
+      readModifiedMs = modifiedMs;
+      lastComplaint = "";
     } catch (IllegalArgumentException | UncheckedIOException e) {
-      LOG.warn("Keeping the federation as it was: {}", e.getMessage());
+      String complaint = String.valueOf(e.getMessage());
+      if (!complaint.equals(lastComplaint)) {
+        LOG.warn("Keeping the federation as it was: {}", complaint);
+      }
+      lastComplaint = complaint;
     }
   }
 }

@@ -27,10 +27,11 @@ import picocli.CommandLine.Option;
 final class JobDefaults {
   private static final int SETTLEMENT_STATE_BYTES = 256;
 
-  /** Joiners are part of the spelling of some scripts, but never beside ASCII. */
+  /** Joiners belong to the spelling of some scripts, but not beside ASCII. U+202E can be seen. */
   private static final Pattern INVISIBLE =
       Pattern.compile(
-          "[\\p{Cf}&&[^\\u200c\\u200d]]|(^|\\p{ASCII})\\p{Cf}|\\p{Cf}($|\\p{ASCII})|^\\h|\\h$");
+          "[\\p{Cf}&&[^\\u200c\\u200d\\u202e]]|^\\h|\\h$"
+              + "|(^|\\p{ASCII})[\\u200c\\u200d]|[\\u200c\\u200d]($|\\p{ASCII})");
 
   /** A zone has no worker for a moment after it, its leader or its only worker starts. */
   private static final Duration WAIT_FOR_A_WORKER = Duration.ofSeconds(10);

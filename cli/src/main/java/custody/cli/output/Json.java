@@ -29,7 +29,7 @@ public final class Json {
 
   /** Prints one value on one line. */
   public static void print(Object value) {
-    System.out.println(text(value));
+    StandardOutput.printForPrograms(text(value) + "\n");
   }
 
   public static String text(Object value) {

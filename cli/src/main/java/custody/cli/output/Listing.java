@@ -75,7 +75,7 @@ public final class Listing {
     try {
       var line = new StringBuilder();
       CSVFormat.RFC4180.printRecord(line, Arrays.stream(cells).map(Listing::inert).toArray());
-      System.out.print(line);
+      StandardOutput.printForPrograms(line.toString());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,7 @@
 package custody.cli.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import custody.cli.Exit;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +16,11 @@ public final class StandardOutput {
   private static final int FIFO = 0010000;
 
   private StandardOutput() {}
+
+  /** In UTF-8, since the locale's encoding would turn what it lacks into question marks. */
+  static void printForPrograms(String text) {
+    System.out.writeBytes(text.getBytes(UTF_8));
+  }
 
   /** Ends the process if any of it was lost: quietly if its reader has had enough. */
   public static void exitIfBroken() {

@@ -1,0 +1,13 @@
+# federation-file-read-only-once
+
+**Found by** the second tester of clients and connectors (a model), from a lead of the first. Rank 2.
+
+**How it showed.** After `keys rotate-tls sink`, the new federation file was put in place with mode 600, and made readable 2 s later. The worker never read it, and stopped paying once the sink's replicas had restarted.
+
+**Cause.** `FederationWatch` noted the file's time before it read the file, and `chmod` leaves that time alone.
+
+**Fix.** It notes the time only after a good read, so it tries again every second, and logs each complaint once.
+
+**Test.** `FederationWatchTest`, which failed before the fix.
+
+**Cost.** None.
