@@ -209,7 +209,8 @@ function reportInventory(complete) {
   }
   const unreachableShards = shards.filter((shard) => !shard.isConnected).length;
   const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, unreachableShards };
-  zone.send({ inventory: { ...self, ...newest, count: runs.size, complete, jobs } });
+  const held = { count: runs.size, complete, jobs, marks: Array.from(marks, (mark) => mark ?? {}) };
+  zone.send({ inventory: { ...self, ...newest, ...held } });
 }
 
 /** @returns {{ zones: T.Site[], sinks: T.Site[] }} */

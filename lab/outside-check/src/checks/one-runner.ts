@@ -48,13 +48,13 @@ export const oneRunner: Check[] = [
       for (const [job, paid] of view.payments) {
         if (view.chain(job)[0]?.kind === 'paid-by-the-check') continue;
         const isEarly = ({ step, timeMs }: Payment) =>
-          timeMs < paid[0].timeMs + (step - 1) * STEP_MS;
+          step > 1 && timeMs < paid[0].nextDueMs + (step - 2) * STEP_MS;
         yield* paid.filter(isEarly).map(quote);
       }
     },
     doctor(view) {
       const last = lastPayment(view);
-      last.timeMs = must(view.payments.get(last.job))[0].timeMs + (last.step - 1) * STEP_MS - 1;
+      last.timeMs = must(view.payments.get(last.job))[0].nextDueMs + (last.step - 2) * STEP_MS - 1;
     },
   },
   {
@@ -77,12 +77,17 @@ export const oneRunner: Check[] = [
   {
     name: 'DUE_TIMES_NEVER_SHIFT',
     *run(view) {
+      const creates = groupBy(view.answered('createJob'), ({ asked }) => must(asked.job));
+      const skews = Object.entries(view.history.skewsMs).filter(([name]) => name.includes('sink'));
+      const behindMs = Math.min(0, ...skews.map(([, skewMs]) => skewMs));
       for (const [job, paid] of view.payments) {
         if (view.chain(job)[0]?.kind === 'paid-by-the-check') continue;
         for (const [index, payment] of paid.entries()) {
           const due = paid[index - 1]?.nextDueMs;
-          // The first delay counts from the highest of some clocks that agree within a second.
-          const [least, most] = index ? [due, due] : [payment.timeMs, payment.timeMs + 1000];
+          // The first delay counts from the job's creation, by the highest of some clocks that
+          // agree within a second.
+          const [{ sentAt }] = must(creates.get(job));
+          const [least, most] = index ? [due, due] : [sentAt + behindMs, payment.timeMs + 1000];
           const from = payment.nextDueMs - STEP_MS;
           const isKept = payment.finishes || (least <= from && from <= most);
           if (!isKept || payment.timeMs < due) yield quote(payment);

@@ -4,6 +4,7 @@ import custody.core.log.ClockReading;
 import custody.core.log.SinkMessage;
 import custody.core.sink.Clocks;
 import custody.core.sink.SinkLeader;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,6 +21,8 @@ final class ClockExchange implements Clocks {
 
   /** Long enough that a pause or a slow answer is not taken for a wrong clock. */
   private static final Duration WARN_AFTER = Duration.ofSeconds(30);
+
+  private static final long PROCESS = new SecureRandom().nextLong() | 1;
 
   private final Siblings siblings;
 
@@ -49,6 +52,11 @@ final class ClockExchange implements Clocks {
   }
 
   @Override
+  public long process() {
+    return PROCESS;
+  }
+
+  @Override
   public void ask(long round) {
     var question = ClockReading.newBuilder().setTerm(term).setRound(round).build();
     replicas().forEach(replica -> tell(replica, question));
@@ -57,9 +65,15 @@ final class ClockExchange implements Clocks {
   void onMessage(int from, ClockReading reading) {
     long nowMs = System.currentTimeMillis();
     if (!reading.hasTimeMs()) {
-      tell(from, reading.toBuilder().setTimeMs(nowMs).build());
+      tell(
+          from,
+          reading.toBuilder()
+              .setTimeMs(nowMs)
+              .setProcess(PROCESS)
+              .setMonotonicMs(Math.floorDiv(System.nanoTime(), 1_000_000))
+              .build());
     } else if (leader != null && reading.getTerm() == term) {
-      leader.onClock(from, reading.getRound(), reading.getTimeMs());
+      leader.onClock(from, reading);
       warnIfApart(from, reading.getTimeMs() - nowMs);
     }
   }

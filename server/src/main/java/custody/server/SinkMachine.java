@@ -25,12 +25,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The sink, with its ledger in its own replicated rows. Its leader may feed a database too. */
 public final class SinkMachine implements Machine {
+  /** As the setting ledger, it says that a shard which had a database no longer has one. */
+  private static final String NO_DATABASE = "none";
+
   private final Shard shard;
   private final Federation federation;
   private final long cacheBytes;
   private final ClockExchange clocks;
   private final SharedArchive archive;
   private final @Nullable Connector database;
+  private final boolean forgetsDatabase;
   private @Nullable SinkState state;
 
   public SinkMachine(
@@ -40,7 +44,8 @@ public final class SinkMachine implements Machine {
       @Nullable String databaseUrl,
       @Nullable Path archive,
       Siblings siblings) {
-    this.database = databaseUrl == null ? null : new Connector(databaseUrl);
+    this.forgetsDatabase = NO_DATABASE.equals(databaseUrl);
+    this.database = databaseUrl == null || forgetsDatabase ? null : new Connector(databaseUrl);
     this.clocks = new ClockExchange(siblings);
     this.archive = new SharedArchive(archive, shard.site(), siblings);
     this.shard = shard;
@@ -93,6 +98,9 @@ public final class SinkMachine implements Machine {
             archive.filesFor(loop),
             ByteString.copyFrom(secret));
     clocks.onLeading(term, leader);
+    if (forgetsDatabase) {
+      leader.forgetDatabase();
+    }
     return database == null ? leader : new FeedingLeader(leader, database, loop);
   }
 

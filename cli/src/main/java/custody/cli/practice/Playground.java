@@ -168,6 +168,11 @@ final class Playground {
     }
 
     @Override
+    public long process() {
+      return 1;
+    }
+
+    @Override
     public void ask(long round) {}
   }
 

@@ -130,6 +130,10 @@ final class SinkWrites {
     }
   }
 
+  Mark mark() {
+    return mark.get();
+  }
+
   void hear(Mark ofZone) {
     mark.hear(ofZone);
   }

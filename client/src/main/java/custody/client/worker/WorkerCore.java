@@ -537,6 +537,7 @@ public final class WorkerCore {
         .setWorker(worker)
         .setProtocol(PROTOCOL)
         .addAllKinds(kinds)
+        .addAllMarks(sinks.stream().map(SinkWrites::mark).toList())
         .setTerm(term)
         .setSequence(sequence);
   }

@@ -214,6 +214,9 @@ public final class ZoneLeader implements Leader {
 
   /** Pass the same {@code stream} with every report that came on it. It must be reliable. */
   public void onWorkerReport(Consumer<WorkerOrders> stream, WorkerReport report) {
+    if (report.hasInventory()) {
+      sink.onInventory(report.getInventory());
+    }
     workers.onReport(stream, report);
   }
 

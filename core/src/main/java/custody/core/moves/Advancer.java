@@ -222,13 +222,16 @@ public final class Advancer {
     /** The sink may take only some of a job's records. */
     boolean onReply(SinkLink.Said said) {
       take(said, !lacksSeals);
+      boolean done = true;
+      boolean judged = said.reply().hasAdvance() && !said.relayed() && !lacksSeals;
       for (Due due : jobs) {
         List<Unconfirmed> left = term.jobs().unconfirmed(due.job());
-        if (!left.isEmpty() && Archive.covers(certificate, left.getFirst())) {
-          return false;
+        done &= left.isEmpty() || !Archive.covers(certificate, left.getFirst());
+        if (left.isEmpty() || (judged && Archive.covers(certificate, left.getLast()))) {
+          sink.onOffered(due.job());
         }
       }
-      return true;
+      return done;
     }
   }
 

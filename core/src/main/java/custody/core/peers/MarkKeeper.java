@@ -7,16 +7,54 @@ import custody.api.Request;
 import custody.core.log.Command;
 import custody.core.log.KeepMark;
 import custody.core.term.Term;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Keeps one shard's newest mark in the zone's log, and shows it with every request (R14). */
 final class MarkKeeper {
   /** How often a mark that only a probe brought is worth an entry of its own. */
   private static final int IDLE_MS = 1000;
 
+  /**
+   * The newest mark that the zone has from others of one kind. They may have made it up, so it
+   * never stands for the zone's own, and is dropped once the shard has seen it.
+   */
+  private final class Hearsay {
+    /** Its place among the zone's logged marks, after those of the 64 shards. */
+    final int slot;
+
+    Mark mark;
+    Mark logged;
+
+    Hearsay(int kind) {
+      slot = 64 * kind + shard;
+      mark = logged = term.state().sinkMarks().of(slot);
+    }
+
+    void hear(Mark heard) {
+      if (heard.getPosition() > Math.max(mark.getPosition(), newest.get().getPosition())
+          && heard.getSerializedSize() <= MAX_BYTES) {
+        mark = heard;
+      }
+    }
+
+    void log() {
+      if (!mark.equals(logged)) {
+        logged = mark;
+        keep(slot, mark);
+      }
+    }
+  }
+
+  private static final int MAX_BYTES = 128;
+
   private final Term term;
   private final int shard;
   private final NewestMark newest = new NewestMark();
+  private final Hearsay ofWorkers;
+  private final Hearsay ofRelays;
   private long loggedPosition;
+  private long hearsayLoggedMs;
   private long loggedMs;
 
   MarkKeeper(Term term, int shard) {
@@ -25,6 +63,38 @@ final class MarkKeeper {
     newest.hear(term.state().sinkMarks().of(shard));
     loggedPosition = newest.get().getPosition();
     loggedMs = term.nowMs();
+    hearsayLoggedMs = loggedMs - IDLE_MS;
+    ofWorkers = new Hearsay(1);
+    ofRelays = new Hearsay(2);
+  }
+
+  List<Mark> hearsay() {
+    return Stream.of(ofWorkers.mark, ofRelays.mark).filter(it -> it.getPosition() > 0).toList();
+  }
+
+  /** The shard has answered a probe that showed these. */
+  void onShown(List<Mark> shown) {
+    for (Hearsay hearsay : List.of(ofWorkers, ofRelays)) {
+      if (shown.contains(hearsay.mark)
+          || hearsay.mark.getPosition() <= newest.get().getPosition()) {
+        hearsay.mark = Mark.getDefaultInstance();
+      }
+    }
+  }
+
+  /** While the shard answers, the zone's own mark is as new within a second, and is logged. */
+  void onWorkersMark(Mark mark, boolean isReachable) {
+    ofWorkers.hear(mark);
+    if (!isReachable && term.nowMs() - hearsayLoggedMs >= IDLE_MS) {
+      hearsayLoggedMs = term.nowMs();
+      ofWorkers.log();
+    }
+  }
+
+  /** Call before acting on the reply, which may confirm records that are then never sent again. */
+  void onRelayed(Reply reply) {
+    ofRelays.hear(reply.getMark());
+    ofRelays.log();
   }
 
   Mark newest() {
@@ -50,10 +120,12 @@ final class MarkKeeper {
         && (causesEntry || term.nowMs() - loggedMs >= IDLE_MS)) {
       loggedPosition = mark.getPosition();
       loggedMs = term.nowMs();
-      term.proposals()
-          .submitUnhurried(
-              Command.newBuilder().setKeepMark(KeepMark.newBuilder().setShard(shard).setMark(mark)),
-              _ -> {});
+      keep(shard, mark);
     }
+  }
+
+  private void keep(int slot, Mark mark) {
+    var keep = KeepMark.newBuilder().setShard(slot).setMark(mark);
+    term.proposals().submitUnhurried(Command.newBuilder().setKeepMark(keep), _ -> {});
   }
 }

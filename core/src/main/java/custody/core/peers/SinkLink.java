@@ -1,14 +1,17 @@
 package custody.core.peers;
 
 import custody.api.AdvanceRequest;
+import custody.api.Inventory;
 import custody.api.Mark;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
+import custody.api.Shards;
 import custody.core.Lru;
 import custody.core.term.Lane;
 import custody.core.term.Term;
+import custody.core.zone.Job;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,14 +28,18 @@ public final class SinkLink {
   /** The shard's reply, or what a peer says that it was. */
   public record Said(Reply reply, boolean relayed) {}
 
+  private record Probe(long sentMs, List<Mark> hearsay) {}
+
   private final Term term;
   private final Neighbours neighbours;
+  private final Shards shards;
   private final int shard;
+  private final Testimony testimony;
   private final MarkKeeper marks;
   private final Pulse pulse;
   private final Channel<Request, Said> direct;
   private final Channel<Request, Said> relayed;
-  private final Lru<Long, Long> probesSentMs = new Lru<>(64);
+  private final Lru<Long, Probe> probes = new Lru<>(64);
 
   /** No channel has ids like these. */
   private long lastProbeId = Channel.ID_STEP - 2;
@@ -45,7 +52,9 @@ public final class SinkLink {
   private long calendarMs;
   private long calendarHeardMs;
 
-  SinkLink(Term term, Neighbours neighbours, int shard) {
+  SinkLink(Term term, Neighbours neighbours, Shards shards, int shard) {
+    this.shards = shards;
+    this.testimony = new Testimony(term);
     this.shard = shard;
     this.term = term;
     this.neighbours = neighbours;
@@ -139,7 +148,8 @@ public final class SinkLink {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
         .setRoster(term.state().roster().note())
-        .setViewVersion(view.getVersion());
+        .setViewVersion(view.getVersion())
+        .setTestimony(0);
   }
 
   public Channel<Request, Said> direct() {
@@ -182,22 +192,39 @@ public final class SinkLink {
     pulse.onHeard();
     marks.onReply(reply);
     hearCalendar(reply);
-    Long probeMs = probesSentMs.get(reply.getId());
-    if (probeMs == null) {
+    Probe probe = probes.get(reply.getId());
+    if (probe == null) {
       answer(direct, new Said(reply, false));
       return;
     }
-    pulse.onEcho(probeMs);
+    pulse.onEcho(probe.sentMs());
+    if (reply.hasAdvance()) {
+      marks.onShown(probe.hearsay());
+      testimony.onInquiry(reply.getAdvance().getInquiry(), job -> shards.indexOf(job) == shard);
+    }
     if (reply.getAdvance().getView().getVersion() > view.getVersion()) {
       view = reply.getAdvance().getView();
     }
     if (reply.hasAdvance() && view.getVersion() > 0) {
-      viewedMs = Math.max(viewedMs, probeMs);
+      viewedMs = Math.max(viewedMs, probe.sentMs());
     }
+  }
+
+  void onInventory(Inventory inventory) {
+    if (shard < inventory.getMarksCount()) {
+      marks.onWorkersMark(inventory.getMarks(shard), isReachable());
+    }
+    testimony.onHeard(inventory.getWorker());
+  }
+
+  /** The shard has judged all of the job's records. */
+  public void onOffered(Job job) {
+    testimony.onOffered(job);
   }
 
   public void onRelayed(Reply reply) {
     if (!isReachable()) {
+      marks.onRelayed(reply);
       hearCalendar(reply);
       answer(relayed, new Said(reply, true));
     }
@@ -220,12 +247,14 @@ public final class SinkLink {
   public void tick() {
     (isReachable() ? relayed : direct).abandon();
     forAdvances().tick(pulse.roundTripMs());
-    if (term.nowMs() - probedMs >= IDLE_PROBE_MS) {
+    if (testimony.tick() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
       probedMs = term.nowMs();
       pulse.onAsked();
       lastProbeId += Channel.ID_STEP;
-      probesSentMs.put(lastProbeId, probedMs);
-      send(Request.newBuilder().setId(lastProbeId).setAdvance(emptyAdvance()));
+      List<Mark> hearsay = marks.hearsay();
+      probes.put(lastProbeId, new Probe(probedMs, hearsay));
+      var probe = emptyAdvance().addAllHearsay(hearsay).setTestimony(testimony.given());
+      send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));
     }
   }
 

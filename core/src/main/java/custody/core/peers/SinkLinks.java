@@ -1,5 +1,6 @@
 package custody.core.peers;
 
+import custody.api.Inventory;
 import custody.api.Shards;
 import custody.core.term.Term;
 import java.util.List;
@@ -11,7 +12,7 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     this(
         shards,
         IntStream.range(0, shards.count())
-            .mapToObj(i -> new SinkLink(term, neighbours, i))
+            .mapToObj(i -> new SinkLink(term, neighbours, shards, i))
             .toList());
   }
 
@@ -25,6 +26,11 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
 
   public long waitMs(String job, long dueMs) {
     return get(shards.indexOf(job)).waitMs(dueMs);
+  }
+
+  /** R14: takes the marks of a worker. */
+  public void onInventory(Inventory inventory) {
+    all.forEach(link -> link.onInventory(inventory));
   }
 
   /** A peer may name any number. */

@@ -11,6 +11,7 @@ import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.core.Committed;
 import custody.core.Trust;
+import custody.core.log.SinkCall;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
@@ -48,7 +49,8 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     return view.getVersion() == request.getViewVersion() ? reply : reply.setView(view);
   }
 
-  AdvanceReply.Builder apply(AdvanceRequest request, Committed entry) {
+  AdvanceReply.Builder apply(SinkCall call, Committed entry) {
+    AdvanceRequest request = call.getRequest().getAdvance();
     trust.learn(request.getZone(), request.getRoster());
     if (request.getBundlesCount() == 0) {
       return emptyReply(request);
@@ -68,7 +70,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     }
     ledger.expect(new ArrayList<>(byJob.keySet()));
     var reply = AdvanceReply.newBuilder();
-    byJob.forEach((id, records) -> extend(id, records, reply));
+    byJob.forEach((id, records) -> extend(id, records, call, reply));
     return reply;
   }
 
@@ -80,7 +82,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     }
   }
 
-  private void extend(String id, List<Sent> records, AdvanceReply.Builder reply) {
+  private void extend(String id, List<Sent> records, SinkCall call, AdvanceReply.Builder reply) {
     if (records.size() > 1) {
       records.sort(BY_POSITION);
     }
@@ -93,6 +95,9 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       HashedRecord record = last.record();
       result = judge(job, record);
       if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
+        if (!job.hasHead() && call.getAnchorMs() != 0) {
+          job.beginSchedule(call.getAnchorMs(), call.getLeaptMs());
+        }
         job.extend(
             record, ledger.addRecordHash(id, last.position(), record.hash(), job.headNumber()));
       }
@@ -122,7 +127,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
               .setHeadPosition(job.position())
               .setEndedEpoch(endedEpoch)
               .setLastStep(job.lastStep())
-              .setDueMs(job.dueMs()));
+              .setDueMs(Steps.nextDueMs(job, ledger.leaptMs())));
     }
   }
 

@@ -50,10 +50,16 @@ final class Archiver {
   private final ArchiveFiles files;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
-  private LongSupplier delivered = () -> Long.MAX_VALUE;
+  private LongSupplier delivered;
   private @Nullable Call call;
 
-  Archiver(Ledger ledger, ArchiveFiles files, Proposals<Reply.Builder> proposals, Host host) {
+  Archiver(
+      Ledger ledger,
+      ArchiveFiles files,
+      Proposals<Reply.Builder> proposals,
+      Host host,
+      LongSupplier delivered) {
+    this.delivered = delivered;
     this.ledger = ledger;
     this.files = files;
     this.proposals = proposals;

@@ -1,17 +1,20 @@
 package custody.core.sink;
 
 import custody.core.Host;
+import custody.core.log.ClockReading;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * R12: the time as the sink's leader knows it, from rounds in which every replica reads its clock.
  * Any majority has a right clock in it, so its lowest reading is not ahead of the true time, and
  * its highest is not behind.
  *
- * <p>No decision extrapolates, since that would trust the pace of one clock. Nothing outlives a
- * term either, so a wrong clock that has been mended leaves no trace.
+ * <p>No step is paid by extrapolating, since that would trust the pace of one clock. Nothing here
+ * outlives a term either, so one wrong clock that has been mended leaves no trace.
  */
 final class Calendar {
   /** How long a round may go unanswered before the next begins. */
@@ -25,11 +28,21 @@ final class Calendar {
 
   private static final int LEADER = -1;
 
-  private record Reading(long round, long timeMs, long heardMs) {}
+  private static final int REMEMBERED_ROUNDS = 4096;
+
+  /** It was taken between the last two times, which are by the leader's monotonic clock. */
+  record Reading(
+      long round, long timeMs, long process, long monotonicMs, long askedMs, long heardMs) {
+    boolean isOfOldBuild() {
+      return process == 0;
+    }
+  }
 
   private final Host host;
   private final Clocks clocks;
   private final Map<Integer, Reading> readings = new HashMap<>();
+  private final Runnable onChange;
+  private final long[] roundsAskedMs = new long[REMEMBERED_ROUNDS];
   private int replicas = 1;
   private long round;
   private long askedMs;
@@ -39,7 +52,9 @@ final class Calendar {
   private long reachedAtMs;
   private boolean agreed;
 
-  Calendar(Host host, Clocks clocks) {
+  /** The listener hears of each reading, once a majority has been heard. */
+  Calendar(Host host, Clocks clocks, Runnable onChange) {
+    this.onChange = onChange;
     this.host = host;
     this.clocks = clocks;
   }
@@ -71,7 +86,38 @@ final class Calendar {
    * in this round or later. Returns 0 if there is no such majority.
    */
   long anchorMs(long since) {
-    long[] times = timesSince(since);
+    return highestAgreed(timesSince(since));
+  }
+
+  /**
+   * The same for what cannot wait for a round. Each reading is brought forward by as long as it may
+   * have aged, so the result is still not behind.
+   */
+  long anchorNowMs() {
+    long nowMs = host.monotonicMs();
+    return highestAgreed(
+        readings.values().stream()
+            .filter(it -> nowMs - it.askedMs() <= KEEP_MS && nowMs >= it.heardMs())
+            .mapToLong(it -> it.timeMs() + nowMs - it.askedMs())
+            .sorted()
+            .toArray());
+  }
+
+  Collection<Reading> readings() {
+    return readings.values();
+  }
+
+  int replicas() {
+    return replicas;
+  }
+
+  /** The highest value that a majority of the readings has reached. */
+  long ofMajority(ToLongFunction<Reading> value) {
+    long[] values = readings.values().stream().mapToLong(value).sorted().toArray();
+    return values[values.length - majority()];
+  }
+
+  private long highestAgreed(long[] times) {
     for (int highest = majority() - 1; highest < times.length; highest++) {
       if (times[highest] - times[highest - majority() + 1] <= Clocks.TOLERANCE_MS) {
         return times[highest];
@@ -85,8 +131,16 @@ final class Calendar {
     return reachedMs + host.monotonicMs() - reachedAtMs;
   }
 
+  /** While the clocks disagree it goes by the fastest, since a worker never asks again sooner. */
   long waitMs(long dueMs) {
-    return Math.max(0, dueMs - estimateMs());
+    long fastestMs =
+        agreed
+            ? 0
+            : readings.values().stream()
+                .mapToLong(it -> it.timeMs() + host.monotonicMs() - it.heardMs())
+                .max()
+                .orElse(0);
+    return Math.max(0, dueMs - Math.max(estimateMs(), fastestMs));
   }
 
   /** If no majority agrees, the calendar may be far behind, and leap when a clock is mended. */
@@ -101,10 +155,21 @@ final class Calendar {
     return reachedMs > 0 && !agreed;
   }
 
-  void onReading(int replica, long ofRound, long timeMs) {
+  void onReading(int replica, ClockReading answer) {
     Reading known = readings.get(replica);
-    if (timeMs > 0 && ofRound <= round && (known == null || known.round() < ofRound)) {
-      readings.put(replica, new Reading(ofRound, timeMs, host.monotonicMs()));
+    long ofRound = answer.getRound();
+    if (answer.getTimeMs() > 0
+        && ofRound <= round
+        && ofRound > Math.max(round - REMEMBERED_ROUNDS, known == null ? 0 : known.round())) {
+      readings.put(
+          replica,
+          new Reading(
+              ofRound,
+              answer.getTimeMs(),
+              answer.getProcess(),
+              answer.getMonotonicMs(),
+              roundsAskedMs[(int) (ofRound % REMEMBERED_ROUNDS)],
+              host.monotonicMs()));
       update();
     }
   }
@@ -116,8 +181,16 @@ final class Calendar {
       wanted = false;
       answered = false;
       askedMs = host.monotonicMs();
-      clocks.ask(++round);
-      onReading(LEADER, round, host.wallMs());
+      roundsAskedMs[(int) (++round % REMEMBERED_ROUNDS)] = askedMs;
+      clocks.ask(round);
+      onReading(
+          LEADER,
+          ClockReading.newBuilder()
+              .setRound(round)
+              .setTimeMs(host.wallMs())
+              .setProcess(clocks.process())
+              .setMonotonicMs(host.monotonicMs())
+              .build());
     }
   }
 
@@ -127,8 +200,7 @@ final class Calendar {
     replicas = others.size() + 1;
     readings.keySet().removeIf(replica -> replica != LEADER && !others.contains(replica));
     readings.values().removeIf(reading -> nowMs - reading.heardMs() > KEEP_MS);
-    long[] times = timesSince(0);
-    long timeMs = times.length < majority() ? 0 : times[times.length - majority()];
+    long timeMs = readings.size() < majority() ? 0 : ofMajority(Reading::timeMs);
     reachedMs = timeMs;
     reachedAtMs =
         readings.values().stream()
@@ -138,6 +210,9 @@ final class Calendar {
             .orElse(nowMs);
     agreed = anchorMs(0) > 0;
     answered = isOver(round);
+    if (timeMs > 0) {
+      onChange.run();
+    }
   }
 
   private long[] timesSince(long since) {

@@ -10,6 +10,9 @@ public interface Clocks {
   /** The numbers of the voting replicas, less the leader. */
   Set<Integer> replicas();
 
+  /** A number, not 0, that the leader's process drew when it started. */
+  long process();
+
   /** Asks each to read its clock. Answers, which may be lost, go to {@link SinkLeader#onClock}. */
   void ask(long round);
 }

@@ -18,9 +18,11 @@ public final class Feed {
 
   private final Ledger ledger;
   private final MarkDesk marks;
+  private final Witnesses witnesses;
   private final ArchiveReader archive;
 
-  Feed(Ledger ledger, MarkDesk marks, ArchiveReader archive) {
+  Feed(Ledger ledger, MarkDesk marks, Witnesses witnesses, ArchiveReader archive) {
+    this.witnesses = witnesses;
     this.archive = archive;
     this.ledger = ledger;
     this.marks = marks;
@@ -53,6 +55,11 @@ public final class Feed {
                 && own.getTimeMs() == last.getTimeMs())) {
       throw ofAnotherSink();
     }
+  }
+
+  /** Call it once the database's cursor and rows have passed: it shows nothing to be lost. */
+  public void onCompared() {
+    witnesses.onDatabaseCompared();
   }
 
   private List<Payment> payments(long after, int limit) {

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** One page of a shard's heads. It can be long, since an audit waits a round trip for each. */
-record HeadPage(ListHeadsRequest request, Set<String> writtenOff) {
+record HeadPage(ListHeadsRequest request, Set<String> writtenOff, long leaptMs) {
   /** On any thread. */
   Reply.Builder read(Store rows) {
     int limit =
@@ -29,7 +29,7 @@ record HeadPage(ListHeadsRequest request, Set<String> writtenOff) {
               page.setNext(page.getJobs(page.getJobsCount() - 1).getJob());
               return false;
             }
-            page.addJobs(Listings.shown(job, writtenOff));
+            page.addJobs(Listings.shown(job, writtenOff, leaptMs));
             bytes += job.getSerializedSize();
             return true;
           }

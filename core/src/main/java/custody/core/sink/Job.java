@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Job implements ChainEnd {
   private static final Interner<String> NAMES = Interners.newWeakInterner();
-  private static final int OBJECT_BYTES = 136;
+  private static final int OBJECT_BYTES = 144;
 
   private static final int ID = Hashes.BYTES;
 
@@ -57,6 +57,7 @@ public final class Job implements ChainEnd {
   private long lastStep;
   private long lastSequence;
   private long dueMs;
+  private long leaptMs;
   private boolean finished;
 
   // These three are the table's.
@@ -84,6 +85,7 @@ public final class Job implements ChainEnd {
     lastStep = row.getLastStep();
     lastSequence = row.getLastSequence();
     dueMs = row.getDueMs();
+    leaptMs = row.getLeaptMs();
     finished = row.getFinished();
   }
 
@@ -115,7 +117,8 @@ public final class Job implements ChainEnd {
         .number(SinkJob.RELEASED_FIELD_NUMBER, released ? 1 : 0)
         .number(SinkJob.FINISHED_FIELD_NUMBER, finished ? 1 : 0)
         .number(SinkJob.DUE_MS_FIELD_NUMBER, dueMs)
-        .number(SinkJob.HEAD_NUMBER_FIELD_NUMBER, type == null ? 0 : headNumber);
+        .number(SinkJob.HEAD_NUMBER_FIELD_NUMBER, type == null ? 0 : headNumber)
+        .number(SinkJob.LEAPT_MS_FIELD_NUMBER, leaptMs);
   }
 
   /** Reads from each end of its two objects. The result means nothing. */
@@ -263,6 +266,7 @@ public final class Job implements ChainEnd {
     lastStep = payment.getStep();
     lastSequence = payment.getSequence();
     dueMs = payment.getNextDueMs();
+    leaptMs = payment.getLeaptMs();
     finished = payment.getFinishes();
   }
 
@@ -274,9 +278,34 @@ public final class Job implements ChainEnd {
     return lastSequence;
   }
 
-  /** When the next step falls due, or 0 if the last did not say. */
-  long dueMs() {
-    return dueMs;
+  /** Takes a time, and how far the calendar that gave it had leapt. */
+  void beginSchedule(long timeMs, long leaptByThenMs) {
+    dueMs = timeMs;
+    leaptMs = leaptByThenMs;
+  }
+
+  boolean hasSchedule() {
+    return dueMs != 0;
+  }
+
+  long leaptMs() {
+    return leaptMs;
+  }
+
+  /**
+   * When the next step falls due by a calendar that has leapt so far, or 0 if that is not known.
+   */
+  long dueMs(long leaptByNowMs) {
+    return hasSchedule() ? dueMs + shiftMs(leaptMs, leaptByNowMs) : 0;
+  }
+
+  /**
+   * R12: a schedule moves by as much as the calendar has been set forward since it began. It never
+   * moves to before where it began, so a calendar that is set back makes steps late, and none
+   * early.
+   */
+  static long shiftMs(long leaptAtFirstMs, long leaptByNowMs) {
+    return Math.max(0, leaptByNowMs - leaptAtFirstMs);
   }
 
   boolean isFinished() {

@@ -155,12 +155,15 @@ final class JobTable {
     }
   }
 
-  void savePayment(Job job, Payment payment) {
+  /** The stored due time leaves out the calendar's leaps, so that none has to rewrite it. */
+  void savePayment(Job job, Payment payment, long leaptMs) {
+    long dueMs = payment.getNextDueMs();
     var paid =
         LastPayment.newBuilder()
             .setStep(payment.getStep())
             .setSequence(payment.getSequence())
-            .setNextDueMs(payment.getNextDueMs())
+            .setNextDueMs(dueMs == 0 ? 0 : dueMs - Job.shiftMs(job.leaptMs(), leaptMs))
+            .setLeaptMs(job.leaptMs())
             .setFinishes(payment.getFinishes())
             .build();
     job.setLastPayment(paid);
@@ -227,6 +230,7 @@ final class JobTable {
             .setLastStep(paid.getStep())
             .setLastSequence(paid.getSequence())
             .setDueMs(paid.getNextDueMs())
+            .setLeaptMs(paid.getLeaptMs())
             .setFinished(paid.getFinishes())
             .build();
   }

@@ -6,6 +6,7 @@ import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.core.Key;
 import custody.core.Store;
+import custody.core.log.ShardNote;
 import custody.core.rows.TrustRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,14 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
- * answered. It has the tables a, c, e, f, i, j, k, l, n, o, q, r and z. 0.2.0 also had h, m, p and
- * s.
+ * answered. It has the tables a, c, e, f, i, j, k, l, n, o, q, r, w and z. 0.2.0 also had h, m, p
+ * and s.
  */
 public class Ledger {
   /** So small that any test makes it forget. */
   public static final long TINY_CACHE_BYTES = 1 << 10;
 
   private static final char TRUST = 'f';
+  private static final ByteString NOTE = Key.of('w');
   private static final ByteString TOTALS = Key.of('z');
 
   private final Store store;
@@ -29,6 +31,7 @@ public class Ledger {
   private final Payments payments;
   private final History history;
   private final HeldRow<SinkInfo> storedTotals;
+  private @Nullable ShardNote note;
   private long changes;
   private SinkInfo totals = SinkInfo.getDefaultInstance();
 
@@ -45,6 +48,7 @@ public class Ledger {
     hashes = new RecordHashes(store);
     payments = new Payments(store, totals.getPayments());
     history = new History(store);
+    note = store.get(NOTE, ShardNote.parser());
   }
 
   Store store() {
@@ -63,6 +67,20 @@ public class Ledger {
 
   public void putTrust(TrustRow row) {
     store.put(Key.of(TRUST, row.getSite().getName()), row);
+  }
+
+  /** Null until every replica has run a build that keeps notes. */
+  @Nullable ShardNote note() {
+    return note;
+  }
+
+  void putNote(ShardNote newNote) {
+    note = newNote;
+    store.put(NOTE, newNote);
+  }
+
+  long leaptMs() {
+    return note == null ? 0 : note.getLeaptMs();
   }
 
   /** The counters of {@link SinkInfo}. */
@@ -120,8 +138,8 @@ public class Ledger {
     return payments;
   }
 
-  void pay(Job job, Payment payment) {
-    jobs.savePayment(job, payment);
+  void pay(Job job, Payment payment, long leaptMs) {
+    jobs.savePayment(job, payment, leaptMs);
     changes++;
     addPayment(payment);
   }

@@ -25,7 +25,9 @@ final class Listings {
     for (String id : request.getJobsList()) {
       SinkJob job = ledger.job(id);
       reply.addJobs(
-          job == null ? SinkJob.newBuilder().setJob(id).build() : shown(job, trust.writtenOff()));
+          job == null
+              ? SinkJob.newBuilder().setJob(id).build()
+              : shown(job, trust.writtenOff(), ledger.leaptMs()));
     }
     return reply;
   }
@@ -47,7 +49,9 @@ final class Listings {
     return reply;
   }
 
-  static SinkJob shown(SinkJob job, Set<String> writtenOff) {
+  static SinkJob shown(SinkJob row, Set<String> writtenOff, long leaptMs) {
+    long shiftMs = row.getDueMs() == 0 ? 0 : Job.shiftMs(row.getLeaptMs(), leaptMs);
+    SinkJob job = shiftMs == 0 ? row : row.toBuilder().setDueMs(row.getDueMs() + shiftMs).build();
     Head head = job.getHead();
     if (writtenOff.isEmpty() || !Succession.involves(head, writtenOff)) {
       return job;

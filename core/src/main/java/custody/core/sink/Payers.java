@@ -38,6 +38,8 @@ final class Payers {
 
   private final Steps steps;
   private final Calendar calendar;
+  private final Leaps leaps;
+  private final Witnesses witnesses;
   private final ArchiveReader archive;
   private final Proposals<Reply.Builder> proposals;
   private final Barriers barriers;
@@ -50,11 +52,15 @@ final class Payers {
   Payers(
       Steps steps,
       Calendar calendar,
+      Leaps leaps,
+      Witnesses witnesses,
       ArchiveReader archive,
       Proposals<Reply.Builder> proposals,
       Barriers barriers) {
     this.steps = steps;
     this.calendar = calendar;
+    this.leaps = leaps;
+    this.witnesses = witnesses;
     this.archive = archive;
     this.proposals = proposals;
     this.barriers = barriers;
@@ -80,7 +86,7 @@ final class Payers {
       periodic.takeTurn();
     }
     calendar.flush();
-    while (!awaitingClocks.isEmpty() && awaitingClocks.element().screening().isReady()) {
+    while (!awaitingClocks.isEmpty() && isReady(awaitingClocks.element())) {
       decide(awaitingClocks.remove());
     }
   }
@@ -89,15 +95,25 @@ final class Payers {
     submittedBytes += next.request().getSerializedSize();
     var screened =
         new Screened(
-            next, new Screening(steps, calendar, archive, next.label().zone(), next.request()));
-    if (screened.screening().isReady()) {
+            next,
+            new Screening(steps, calendar, leaps, archive, next.label().zone(), next.request()));
+    if (isReady(screened)) {
       decide(screened);
     } else {
       awaitingClocks.add(screened);
     }
   }
 
+  private boolean isReady(Screened screened) {
+    return witnesses.areNamed() && screened.screening().isReady();
+  }
+
   private void decide(Screened screened) {
+    Refused obstacle = witnesses.obstacle(screened.waiting().label().zone());
+    if (obstacle != null) {
+      answer(screened, obstacle.reply());
+      return;
+    }
     Command.Builder command = screened.screening().decide();
     if (command == null) {
       // A deposed leader would confirm a repeat in an epoch that has ended.

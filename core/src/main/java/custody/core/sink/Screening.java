@@ -43,15 +43,23 @@ final class Screening {
 
   private final Steps steps;
   private final Calendar calendar;
+  private final Leaps leaps;
   private final String zone;
   private final Request request;
   private final List<Item> items = new ArrayList<>();
   private final long round;
   private final Map<Long, Long> dueAfter = new HashMap<>();
 
-  Screening(Steps steps, Calendar calendar, ArchiveReader archive, String zone, Request request) {
+  Screening(
+      Steps steps,
+      Calendar calendar,
+      Leaps leaps,
+      ArchiveReader archive,
+      String zone,
+      Request request) {
     this.steps = steps;
     this.calendar = calendar;
+    this.leaps = leaps;
     this.zone = zone;
     this.request = request;
     boolean needsClocks = calendar.isOld();
@@ -100,6 +108,7 @@ final class Screening {
         .getSinkCallBuilder()
         .setCalendarMs(calendar.reachedMs())
         .setAnchorMs(anchorMs)
+        .setLeaptMs(leaps.leaptMs())
         .putAllDueAfter(dueAfter);
     return command;
   }
@@ -141,9 +150,9 @@ final class Screening {
       if (objection != null) {
         item.answer = verdict.setResult(Result.INVALID).setProblem(objection);
       } else if (write.getStep() == job.lastStep() + 1 && job.hasHead()) {
-        item.dueMs = job.dueMs();
+        item.dueMs = Steps.nextDueMs(job, leaps.leaptMs());
         if (Steps.followsUnhashed(job, write)) {
-          item.dueMs = steps.dueAfterUnhashedMs(job, write);
+          item.dueMs = steps.dueAfterUnhashedMs(job, write) + Job.shiftMs(0, leaps.leaptMs());
           dueAfter.merge(job.lastSequence(), item.dueMs, Math::max);
         }
         item.needsAnchor = Steps.needsAnchor(job, write);
@@ -163,8 +172,7 @@ final class Screening {
       long waitMs = Math.max(1, calendar.waitMs(written.getDueMs()));
       written.setWaitMs(calendar.isAgreed() ? waitMs : RETRY_IN_DOUBT_MS);
     } else if (written.getDueMs() > 0) {
-      long waitMs = calendar.waitMs(written.getDueMs());
-      written.setWaitMs(calendar.isAgreed() ? waitMs : Math.min(waitMs, Steps.delayMs(write)));
+      written.setWaitMs(calendar.waitMs(written.getDueMs()));
       if (written.getResult() == Result.PAID) {
         written.setReceipt(Steps.receipt(write, written.getDueMs()));
       }

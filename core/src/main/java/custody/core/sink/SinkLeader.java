@@ -1,6 +1,8 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
+import custody.api.AdvanceReply;
+import custody.api.AdvanceRequest;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.Reply;
@@ -15,6 +17,7 @@ import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Proposals;
 import custody.core.Refused;
+import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.queries.Turns;
 import custody.lineage.Roster;
@@ -24,8 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders the sink's calls into its log, with advances ahead of queued payments. */
 public final class SinkLeader implements Leader {
+  private static final int MAX_HEARSAY = 8;
+  private static final String NO_SETTING =
+      "its leader lacks the setting ledger. Start every replica with it, or with ledger=none to give the database up";
+
   private final SinkState state;
   private final Proposals<Reply.Builder> proposals;
+  private final Notebook notebook;
+  private final Witnesses witnesses;
+  private final Leaps leaps;
   private final Calendar calendar;
   private final Payers payers;
   private final EarlyWrites early;
@@ -48,10 +58,20 @@ public final class SinkLeader implements Leader {
     this.barriers = new Barriers(host);
     this.turns = new Turns(host, barriers, state.ledger().store());
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret);
-    this.calendar = new Calendar(host, clocks);
+    this.notebook = new Notebook(state.ledger().note(), proposals);
+    this.witnesses = new Witnesses(notebook, state, federation, host, secret);
+    this.leaps = new Leaps(notebook);
+    this.calendar = new Calendar(host, clocks, this::onClocksRead);
     this.archive = new ArchiveReader(state.ledger(), files, host);
-    this.archiver = new Archiver(state.ledger(), files, proposals, host);
-    this.payers = new Payers(state.steps(), calendar, archive, proposals, barriers);
+    this.archiver =
+        new Archiver(
+            state.ledger(),
+            files,
+            proposals,
+            host,
+            () -> witnesses.lacksDatabase() ? 0 : Long.MAX_VALUE);
+    this.payers =
+        new Payers(state.steps(), calendar, leaps, witnesses, archive, proposals, barriers);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     proposals.submit(learn(Shards.sinksIn(federation).getFirst()), _ -> barriers.release());
@@ -60,7 +80,26 @@ public final class SinkLeader implements Leader {
   /** From now on, nothing is archived past the last payment that the database is known to have. */
   public Feed feed(LongSupplier delivered) {
     archiver.awaitDelivery(delivered);
-    return new Feed(state.ledger(), marks, archive);
+    witnesses.onFeeding();
+    return new Feed(state.ledger(), marks, witnesses, archive);
+  }
+
+  /** The operator says that the shard no longer has a database. */
+  public void forgetDatabase() {
+    witnesses.forgetDatabase();
+  }
+
+  private void onClocksRead() {
+    if (!witnesses.areNamed()) {
+      witnesses.name(calendar.readings(), calendar.replicas());
+    }
+    if (witnesses.areNamed()) {
+      notebook.enter(calendar.readings(), calendar.replicas());
+      if (notebook.isOpen()) {
+        leaps.onReadings(calendar);
+      }
+      notebook.flush();
+    }
   }
 
   private Command.Builder learn(Site site) {
@@ -80,7 +119,12 @@ public final class SinkLeader implements Leader {
             caller,
             request,
             answer,
-            () -> new HeadPage(request.getListHeads(), state.trust().writtenOff())::read);
+            () ->
+                new HeadPage(
+                        request.getListHeads(),
+                        state.trust().writtenOff(),
+                        state.ledger().leaptMs())
+                    ::read);
       } else if (request.hasArchivePayments()) {
         archiver.start(request.getArchivePayments().getBeforeMs(), answer);
       } else if (request.hasListPayments()) {
@@ -100,20 +144,41 @@ public final class SinkLeader implements Leader {
             request.getWrite(),
             () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
       } else if (SinkRequests.isProbe(request, this::rosterNote)) {
-        answer.send(
-            dated(
-                Reply.newBuilder().setAdvance(state.advances().emptyReply(request.getAdvance()))));
+        answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
       } else if (proposals.isBacklogged()) {
         throw Refused.overloaded("calls are waiting at the sink");
       } else {
         proposals.submit(
-            SinkRequests.command(caller.site(), request),
+            anchored(SinkRequests.command(caller.site(), request)),
             applied -> {
               early.onAdvanced();
               answer.send(dated(applied));
             });
       }
     });
+  }
+
+  private AdvanceReply.Builder probe(Caller caller, AdvanceRequest probe) {
+    AdvanceReply.Builder reply = state.advances().emptyReply(probe);
+    if (caller.site().equals(probe.getZone())) {
+      probe.getHearsayList().stream()
+          .limit(MAX_HEARSAY)
+          .forEach(mark -> {
+            var _ = marks.isKnown("a worker or relay of " + probe.getZone(), mark);
+          });
+      reply.setInquiry(witnesses.onProbe(probe));
+    }
+    return reply;
+  }
+
+  /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
+  private Command.Builder anchored(Command.Builder command) {
+    if (command.getSinkCall().getRequest().hasAdvance()
+        && witnesses.areNamed()
+        && notebook.isOpen()) {
+      command.getSinkCallBuilder().setAnchorMs(calendar.anchorNowMs()).setLeaptMs(leaps.leaptMs());
+    }
+    return command;
   }
 
   private void read(Caller caller, Request request, Answer answer) {
@@ -130,7 +195,11 @@ public final class SinkLeader implements Leader {
       reply
           .getGetSinkBuilder()
           .setClocksDisagree(calendar.isInDispute())
+          .setAwaiting(witnesses.describe())
           .setArchiveProblem(archive.problem());
+      if (witnesses.lacksDatabase()) {
+        reply.getGetSinkBuilder().getDatabaseBuilder().setProblem(NO_SETTING);
+      }
     }
     return reply;
   }
@@ -146,8 +215,8 @@ public final class SinkLeader implements Leader {
   }
 
   /** Takes another replica's answer to {@link Clocks#ask}. */
-  public void onClock(int replica, long round, long timeMs) {
-    calendar.onReading(replica, round, timeMs);
+  public void onClock(int replica, ClockReading answer) {
+    calendar.onReading(replica, answer);
   }
 
   private @Nullable String rosterNote(String zone) {
@@ -165,6 +234,8 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void flush() {
+    witnesses.flush();
+    notebook.flush();
     early.flush();
     payers.flush();
     archiver.flush();

@@ -79,6 +79,8 @@ public final class SinkState {
       ledger.payments().addFile(command.getAddArchiveFile());
     } else if (command.hasFreePayments()) {
       ledger.payments().free(command.getFreePayments());
+    } else if (command.hasNoteShard()) {
+      ledger.putNote(command.getNoteShard());
     } else if (!ledger.history().apply(command)) {
       return apply(command.getSinkCall(), entry);
     }
@@ -93,7 +95,7 @@ public final class SinkState {
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {
       case RESERVE -> reply.setReserve(reservations.apply(call.getSite(), request.getReserve()));
-      case ADVANCE -> reply.setAdvance(advances.apply(request.getAdvance(), entry));
+      case ADVANCE -> reply.setAdvance(advances.apply(call, entry));
       case WRITE ->
           reply.setWrite(
               steps.apply(Format1Writes.translate(call, entry.timeMs()), entry.timeMs()));

@@ -156,7 +156,7 @@ final class Steps {
 
   /** Whether the write's delay has no due time to count from. */
   static boolean needsAnchor(Job job, Write write) {
-    return isHashed(write) && job.dueMs() == 0;
+    return isHashed(write) && !job.hasSchedule();
   }
 
   static boolean followsUnhashed(Job job, Write write) {
@@ -208,7 +208,7 @@ final class Steps {
     long dueMs =
         followsUnhashed(job, write)
             ? call.getDueAfterOrDefault(job.lastSequence(), 0)
-            : job.dueMs();
+            : nextDueMs(job, call.getLeaptMs());
     // The leader supplies these unless the job changed after it looked.
     boolean unprepared =
         (needsAnchor(job, write) && call.getAnchorMs() == 0)
@@ -222,16 +222,22 @@ final class Steps {
     }
     long nextDueMs = 0;
     if (isHashed(write)) {
-      long fromMs = needsAnchor(job, write) ? Math.max(call.getAnchorMs(), timeMs) : dueMs;
-      nextDueMs = fromMs + delayMs(write);
+      if (needsAnchor(job, write)) {
+        job.beginSchedule(Math.max(call.getAnchorMs(), timeMs), call.getLeaptMs());
+      }
+      nextDueMs = job.dueMs(call.getLeaptMs()) + delayMs(write);
       written.setDueMs(nextDueMs);
     }
     written.setLastStep(write.getStep());
-    pay(call.getSite(), call.getRequest().getWrite(), job, write, timeMs, nextDueMs);
+    pay(call, job, write, timeMs, nextDueMs);
   }
 
-  private void pay(
-      String zone, WriteRequest request, Job job, Write write, long timeMs, long nextDueMs) {
+  /** What the next step waits for. A first one waits for nothing, however the clocks differ. */
+  static long nextDueMs(Job job, long leaptMs) {
+    return job.lastStep() == 0 ? 0 : job.dueMs(leaptMs);
+  }
+
+  private void pay(SinkCall call, Job job, Write write, long timeMs, long nextDueMs) {
     boolean finishes = isHashed(write) && write.getFinishes();
     totals.setPayments(totals.getPayments() + 1);
     Payment payment =
@@ -239,8 +245,8 @@ final class Steps {
             .setJob(write.getJob())
             .setStep(write.getStep())
             .setEpoch(write.getEpoch())
-            .setZone(zone)
-            .setWorker(request.getWorker())
+            .setZone(call.getSite())
+            .setWorker(call.getRequest().getWrite().getWorker())
             .setSequence(totals.getPayments())
             .setPreviousSequence(job.lastSequence())
             .setTimeMs(timeMs)
@@ -249,7 +255,7 @@ final class Steps {
             .setFinishes(finishes)
             .setNextDueMs(nextDueMs)
             .build();
-    ledger.pay(job, payment);
+    ledger.pay(job, payment, call.getLeaptMs());
   }
 
   private Payment payment(Job job, long step) {

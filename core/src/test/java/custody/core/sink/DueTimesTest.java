@@ -18,6 +18,8 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Write;
 import custody.api.Written;
+import custody.core.log.Command;
+import custody.core.log.Entry;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +44,7 @@ final class DueTimesTest {
     Written early = sink.write(step("a", 2, DAY_MS).setEpoch(2));
     assertThat(early.getResult()).isEqualTo(EARLY);
     assertThat(early.getWaitMs()).isEqualTo(7);
-    assertThat(sink.log).isEmpty();
+    assertThat(sink.log).flatMap(Entry::getCommandsList).noneMatch(Command::hasSinkCall);
     sink.pass(7);
     assertThat(sink.write(step("a", 2, DAY_MS).setEpoch(2)).getResult()).isEqualTo(PAID);
   }
@@ -117,6 +119,16 @@ final class DueTimesTest {
     sink.pass(5000);
     sink.skewMs[1] = 2 * DAY_MS;
     assertThat(sink.write(step("a", 2, DAY_MS)).getResult()).isEqualTo(EARLY);
+  }
+
+  @Test
+  void aRepeatThatMeetsADisputeDoesNotOversleep() {
+    sink.write(step("a", 1, 60_000));
+    sink.down.add(2);
+    sink.skewMs[1] = -DAY_MS;
+    sink.pass(20_000);
+    long waitMs = sink.write(step("a", 1, 60_000)).getWaitMs();
+    assertThat(sink.nowMs() + waitMs).isEqualTo(START_MS + 60_000);
   }
 
   @Test

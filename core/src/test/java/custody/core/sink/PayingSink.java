@@ -18,6 +18,7 @@ import custody.core.Committed;
 import custody.core.Host;
 import custody.core.MemoryStore;
 import custody.core.log.ArchiveFile;
+import custody.core.log.ClockReading;
 import custody.core.log.Entry;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
@@ -35,7 +36,12 @@ final class PayingSink implements Host, Clocks {
   static final long DAY_MS = 86_400_000;
   static final String ZONE = "z01";
 
-  final long[] skewMs = new long[3];
+  final long[] skewMs;
+  final long[] monotonicSkewMs = new long[3];
+
+  /** 0 stands for a process of 0.3.0. */
+  final long[] processes;
+
   final Set<Integer> down = new HashSet<>();
   final List<Entry> log = new ArrayList<>();
   final MemoryStore rows;
@@ -55,6 +61,17 @@ final class PayingSink implements Host, Clocks {
   }
 
   PayingSink(MemoryStore rows, Map<ArchiveFile, List<ByteString>> archived, long elapsedMs) {
+    this(rows, archived, elapsedMs, new long[3], 1, 2, 3);
+  }
+
+  PayingSink(
+      MemoryStore rows,
+      Map<ArchiveFile, List<ByteString>> archived,
+      long elapsedMs,
+      long[] skewMs,
+      long... processes) {
+    this.skewMs = skewMs;
+    this.processes = processes;
     this.rows = rows;
     this.archived = archived;
     this.elapsedMs = elapsedMs;
@@ -75,9 +92,13 @@ final class PayingSink implements Host, Clocks {
 
   /** A new leader, with a copy of the rows and the same archive. What was pending is lost. */
   PayingSink restarted() {
+    return restartedAs(processes);
+  }
+
+  PayingSink restartedAs(long... newProcesses) {
     var copy = new MemoryStore();
     copy.rows().putAll(rows.rows());
-    return new PayingSink(copy, archived, elapsedMs);
+    return new PayingSink(copy, archived, elapsedMs, skewMs.clone(), newProcesses.clone());
   }
 
   static Effect.Builder effect(long amount) {
@@ -182,18 +203,29 @@ final class PayingSink implements Host, Clocks {
   }
 
   @Override
+  public long process() {
+    return processes[0];
+  }
+
+  @Override
   public void ask(long round) {
     for (int replica : List.of(1, 2)) {
-      long timeMs = nowMs() + skewMs[replica];
+      ClockReading answer =
+          ClockReading.newBuilder()
+              .setRound(round)
+              .setTimeMs(nowMs() + skewMs[replica])
+              .setProcess(processes[replica])
+              .setMonotonicMs(elapsedMs + monotonicSkewMs[replica])
+              .build();
       if (!down.contains(replica)) {
-        pending.add(() -> leader.onClock(replica, round, timeMs));
+        pending.add(() -> leader.onClock(replica, answer));
       }
     }
   }
 
   @Override
   public long monotonicMs() {
-    return elapsedMs;
+    return elapsedMs + monotonicSkewMs[0];
   }
 
   @Override

@@ -155,6 +155,11 @@ final class SinkLeaderTest implements Host, Clocks {
   }
 
   @Override
+  public long process() {
+    return 1;
+  }
+
+  @Override
   public void ask(long round) {}
 
   @Override

@@ -90,7 +90,15 @@ final class Faults {
   private void killLeader() {
     SimulatedSite<?> site = anySite();
     // A leader is most often struck while it has work in hand.
-    site.onNextProposal(() -> depose(site, old -> old.loop().kill()));
+    site.onNextProposal(() -> depose(site, old -> kill(site, old)));
+  }
+
+  /** Every other time, the sink's followers die with it. */
+  private static void kill(SimulatedSite<?> site, Term leader) {
+    leader.loop().kill();
+    if (site instanceof SimulatedSink sink && leader.number % 2 == 0) {
+      sink.restartProcesses();
+    }
   }
 
   private void deposeLeader() {

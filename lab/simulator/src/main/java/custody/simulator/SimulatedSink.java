@@ -29,6 +29,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   private final Shard shard;
   private @Nullable SinkState state;
   private long payments;
+  private long coldStarts;
 
   SimulatedSink(World world, Shard shard) {
     super(world, shard.site());
@@ -75,6 +76,21 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   @Override
   SinkTerm newTerm(long number) {
     return new SinkTerm(world, this, number, requireNonNull(state), federation());
+  }
+
+  long process(int replica) {
+    return 1 + replica + 3 * coldStarts;
+  }
+
+  /** The next leader finds that every replica has restarted. */
+  void restartProcesses() {
+    coldStarts++;
+  }
+
+  @Override
+  void restore(Backup backup) {
+    restartProcesses();
+    super.restore(backup);
   }
 
   @Override

@@ -131,7 +131,7 @@ abstract class SimulatedSite<T extends Term> {
 
   private void serve(T term, Caller caller, Request request, Consumer<Reply> sendBack) {
     world.answers.onRequest(request);
-    world.timetable.onArrival(request.getWrite());
+    world.timetable.onArrival(request.getAdvance());
     term.leader()
         .onRequest(
             caller,

@@ -3,6 +3,7 @@ package custody.simulator;
 import com.google.protobuf.ByteString;
 import custody.api.Federation;
 import custody.core.Leader;
+import custody.core.log.ClockReading;
 import custody.core.sink.ArchiveFiles;
 import custody.core.sink.Clocks;
 import custody.core.sink.SinkLeader;
@@ -81,16 +82,28 @@ final class SinkTerm extends Term implements Clocks {
   }
 
   @Override
+  public long process() {
+    return site.process(LEADER);
+  }
+
+  @Override
   public void ask(long round) {
     for (int replica : FOLLOWERS) {
       if (replica != downReplica && !world.dice.percent(1)) {
-        world.time.after(oneWayMs(), () -> answer(replica, round, read(replica)));
+        world.time.after(oneWayMs(), () -> answer(replica, round));
       }
     }
   }
 
-  private void answer(int replica, long round, long timeMs) {
-    world.time.after(oneWayMs(), () -> loop().run(() -> leader.onClock(replica, round, timeMs)));
+  private void answer(int replica, long round) {
+    ClockReading answer =
+        ClockReading.newBuilder()
+            .setRound(round)
+            .setTimeMs(read(replica))
+            .setProcess(site.process(replica))
+            .setMonotonicMs(world.time.nowMs())
+            .build();
+    world.time.after(oneWayMs(), () -> loop().run(() -> leader.onClock(replica, answer)));
   }
 
   private int oneWayMs() {

@@ -1,7 +1,9 @@
 package custody.simulator;
 
-import custody.api.Write;
-import custody.api.WriteRequest;
+import custody.api.AdvanceRequest;
+import custody.api.Bundle;
+import custody.core.Committed;
+import custody.lineage.OpenBundle;
 import custody.promises.Promise;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,10 +18,13 @@ final class Timetable {
     this.time = time;
   }
 
-  /** A first step is due when the sink first hears of it. */
-  void onArrival(WriteRequest request) {
-    for (Write write : request.getWritesList()) {
-      dueMs.putIfAbsent(write.getJob(), time.nowMs());
+  /** A first step is due when the sink first hears of its job's Create. */
+  void onArrival(AdvanceRequest request) {
+    for (Bundle bundle : request.getBundlesList()) {
+      OpenBundle open = Committed.tryOpen(bundle);
+      if (open != null) {
+        open.records().forEach(it -> dueMs.putIfAbsent(it.record().getJob(), time.nowMs()));
+      }
     }
   }
 

@@ -51,6 +51,89 @@ final class RestoredSinkTest extends Script {
   }
 
   @Test
+  void aNewWorkerWaitsForItsZoneWhichHasTheMarkOfTheDeadOne() {
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    Network.Tap allButWrites =
+        network.hold(it ->
+            it.body() instanceof Request request
+                && it.to().equals(SINK)
+                && !request.hasWrite()
+                && !request.hasGetSink());
+    seconds(2);
+    SimulatedSite.Backup old = sink.backUp();
+    awaitPayment(JOB);
+    seconds(2);
+    SimulatedWorker payer = z1.workers().getFirst();
+    payer.pause();
+    seconds(2);
+    payer.kill();
+    SimulatedSite.Backup whole = sink.backUp();
+    z1.replaceLeader();
+
+    sink.restore(old);
+    z1.addWorker();
+    allButWrites.remove();
+
+    assertPaysNothingFor(30);
+    assertThat(info().getHalted()).contains("z1");
+    sink.restore(whole);
+  }
+
+  @Test
+  void aPausedWorkerCannotPayInAnEpochThatEndedThroughARelay() {
+    SimulatedWorker zombie = z1.workers().getFirst();
+    network.cut("z1", SINK);
+    zombie.cutOff();
+    zombie.pause();
+    seconds(3);
+    SimulatedSite.Backup old = sink.backUp();
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    z2.workers().getFirst().kill();
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    seconds(3);
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old);
+    network.heal("z1", SINK);
+    seconds(15);
+    zombie.resume();
+    zombie.cutOff();
+
+    assertPaysNothingFor(10);
+    assertThat(info().getHalted()).contains("z1");
+    sink.restore(whole);
+    z2.addWorker();
+  }
+
+  @Test
+  void afterAColdStartADeadZoneHoldsUpOthersForTenSecondsAndItsOwnJobsUntilItIsBack() {
+    String other = createJobs(z2, "eu", 1, 100).getFirst();
+    requireNonNull(z1.leader()).loop().pause();
+
+    sink.restore(sink.backUp());
+    long steps = world.books.steps(other);
+    seconds(9);
+    assertThat(world.books.steps(other)).isEqualTo(steps);
+    sink.replaceLeader();
+    awaitPayment(other);
+    sink.replaceLeader();
+    within(5000, () -> info().getAwaiting().matches(".*no job of these zones.* z1"));
+    assertPaysNothingFor(20);
+
+    requireNonNull(z1.leader()).loop().resume();
+    assertPaysIn(z1);
+    assertThat(info().getAwaiting()).isEmpty();
+  }
+
+  @Test
+  void anElectionWaitsForNoZone() {
+    List.of(z1, z2, z3).forEach(zone -> requireNonNull(zone.leader()).loop().pause());
+    sink.replaceLeader();
+    assertPaysIn(z1);
+  }
+
+  @Test
   void aRestoredSinkThatDecidedNothingGivesNoMarkThatHaltsTheTrueData() {
     z1.workers().getFirst().pause();
     seconds(1);

@@ -13,6 +13,7 @@ import static custody.server.health.Problem.Kind.NO_WORKER;
 import static custody.server.health.Problem.Kind.RECORDS_UNCONFIRMED;
 import static custody.server.health.Problem.Kind.SINK_HALTED;
 import static custody.server.health.Problem.Kind.SINK_UNREACHABLE;
+import static custody.server.health.Problem.Kind.SINK_WAITING;
 import static custody.server.health.Problem.Kind.TRANSFER_STUCK;
 import static custody.server.health.Problem.Kind.WORKER_NOT_PAYING;
 import static custody.server.health.Problem.Kind.ZONE_FULL;
@@ -139,6 +140,9 @@ public final class Health {
 
   private static void checkSink(SinkInfo sink, List<Problem> problems) {
     Losses.in(sink).ifPresent(loss -> problems.add(SINK_HALTED.saying("%s", loss)));
+    if (!sink.getAwaiting().isEmpty() && sink.getHalted().isEmpty()) {
+      problems.add(SINK_WAITING.saying("it %s. See the runbook", sink.getAwaiting()));
+    }
     if (sink.getClocksDisagree()) {
       problems.add(CLOCKS_DISAGREE.saying("no majority of its clocks agrees, so steps may wait"));
     }

@@ -17,6 +17,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     NO_LEADER(Severity.FAILING),
     NO_ANSWER(Severity.FAILING),
     SINK_HALTED(Severity.FAILING),
+    SINK_WAITING(Severity.FAILING),
     ALARM(Severity.FAILING),
     JOBS_DISPUTED(Severity.FAILING),
     CANNOT_SIGN(Severity.FAILING),

@@ -96,6 +96,10 @@ final class Feeder implements AutoCloseable {
     if (found.steps() > (cursor.mark().getPosition() == 0 ? 0 : cursor.sequence())) {
       checkLast(tables.paymentsAfter(found.steps() - 1, 1));
     }
+    errand.<Boolean>onLoop(done -> {
+      feed.onCompared();
+      done.accept(true);
+    });
   }
 
   /** Whatever made it fail, the next is half as big: only a single payment cannot be too much. */

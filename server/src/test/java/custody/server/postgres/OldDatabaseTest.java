@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import custody.api.AdvanceRequest;
+import custody.api.Caller;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.Head;
@@ -17,6 +19,7 @@ import custody.core.Committed;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.migration.LedgerCopy;
+import custody.core.rows.TrustRow;
 import custody.core.sink.Ledger;
 import custody.server.RevivedSite;
 import custody.transport.FederationFile;
@@ -99,6 +102,7 @@ final class OldDatabaseTest {
     assertThat(own).isEqualTo(old.stream().filter(it -> it.getJob().equals("still")).toList());
     var heads = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs("still"));
     Head head = calls.ask(heads).getGetHeads().getJobs(0).getHead();
+    probeAsEachZone(calls);
     var write =
         Write.newBuilder()
             .setJob("still")
@@ -172,6 +176,19 @@ final class OldDatabaseTest {
 
     await().atMost(Duration.ofMinutes(2)).until(() -> number(reads) >= rows);
     assertThat(number(reads)).isLessThan(2 * rows);
+  }
+
+  /** An upgrade is a cold start. */
+  private void probeAsEachZone(Calls calls) {
+    try (Sql sql = new Connector(url).connect()) {
+      for (TrustRow zone :
+          sql.query(
+              "SELECT trust FROM custody.sites", row -> TrustRow.parseFrom(row.getBytes(1)))) {
+        String name = zone.getSite().getName();
+        var probe = AdvanceRequest.newBuilder().setZone(name).setRoster(zone.getRoster());
+        calls.call(new Caller(name, Caller.Role.PEER, "1"), Request.newBuilder().setAdvance(probe));
+      }
+    }
   }
 
   private long number(String query) {

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import custody.api.ArchivePaymentsRequest;
 import custody.api.Effect;
+import custody.api.Request;
 import custody.drill.Signals;
 import custody.lineage.HashedRecord;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +31,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -214,6 +217,26 @@ final class PostgresFaultTest {
   }
 
   @Test
+  void aLeaderWithoutTheSettingSaysSoAndArchivesNothingUntilTheDatabaseIsGivenUp(
+      @TempDir Path archive) {
+    payAndCatchUp(1);
+    sink.archive = archive;
+    var all = ArchivePaymentsRequest.newBuilder().setBeforeMs(Long.MAX_VALUE);
+    var archiving = Request.newBuilder().setArchivePayments(all);
+
+    elect(null);
+    pay(1);
+    assertThat(problem()).contains("lacks the setting ledger");
+    assertThat(calls.ask(archiving).getArchivePayments().getArchived()).isZero();
+
+    elect("none");
+    pay(1);
+    elect(null);
+    assertThat(calls.info().hasDatabase()).isFalse();
+    assertThat(calls.ask(archiving).getArchivePayments().getArchived()).isEqualTo(3);
+  }
+
+  @Test
   void aSinkThatIsBehindItsDatabaseHaltsAndLeavesItAlone() {
     payAndCatchUp(1);
     Map<ByteString, ByteString> backup = Map.copyOf(sink.rows.rows());
@@ -319,7 +342,7 @@ final class PostgresFaultTest {
     }
   }
 
-  private void elect(String database) {
+  private void elect(@Nullable String database) {
     calls.term().depose();
     calls = new Calls(sink.elect(database));
   }

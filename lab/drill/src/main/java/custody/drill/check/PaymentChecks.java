@@ -47,7 +47,7 @@ record PaymentChecks(Timeline timeline, Findings findings) {
     long slackMs = timeline.sharedClock() ? 0 : CLOCKS_AGREE_MS;
     ToLongFunction<Payment> earlyMs =
         payment ->
-            payments.getFirst().getTimeMs()
+            firstDueMs(history)
                 + history.pace().sinceFirstMs(payment.getStep())
                 - payment.getTimeMs();
     List<Payment> early =
@@ -61,6 +61,18 @@ record PaymentChecks(Timeline timeline, Findings findings) {
           show(early.getFirst()),
           earlyMs.applyAsLong(early.getFirst()));
     }
+  }
+
+  /** By the sink's word, but not before the job was created. */
+  private long firstDueMs(History history) {
+    Payment first = history.ledger().payments().getFirst();
+    CustodyRecord create = history.chain().opening(1);
+    long saidMs =
+        first.getNextDueMs() == 0
+            ? first.getTimeMs()
+            : first.getNextDueMs() - history.pace().delayAfterMs(1);
+    long createdMs = timeline.sharedClock() && create != null ? create.getTimeMs() : 0;
+    return Math.min(first.getTimeMs(), Math.max(saidMs, createdMs));
   }
 
   /** Returns whether the steps run 1, 2, 3 and so on. */

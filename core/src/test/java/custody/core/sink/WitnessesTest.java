@@ -1,0 +1,103 @@
+package custody.core.sink;
+
+import static custody.api.Written.Result.PAID;
+import static custody.core.sink.PayingSink.ZONE;
+import static custody.core.sink.PayingSink.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.AdvanceRequest;
+import custody.api.Caller;
+import custody.api.Mark;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkInfo;
+import custody.api.Site;
+import custody.core.rows.TrustRow;
+import custody.lineage.Ed25519;
+import custody.lineage.NoteSigner;
+import custody.lineage.Roster;
+import java.security.KeyPair;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** R14: who is awaited after a cold start. {@code RestoredSinkTest} has the zones' side. */
+final class WitnessesTest {
+  private static final KeyPair KEYS = Ed25519.generate();
+  private static final NoteSigner ROOT = new NoteSigner(ZONE, KEYS.getPrivate(), KEYS.getPublic());
+  private static final String ROSTER = Roster.issue(ZONE, 1, List.of(ROOT.verifierKey()), ROOT);
+
+  private PayingSink sink = new PayingSink();
+
+  WitnessesTest() {
+    var zone = Site.newBuilder().setName(ZONE).setRootKey(ROOT.verifierKey());
+    sink.ledger.putTrust(TrustRow.newBuilder().setSite(zone).setRoster(ROSTER).build());
+    sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).build());
+    sink.open("a");
+    sink = sink.restarted();
+  }
+
+  @Test
+  void aRollingRestartIsNotCold() {
+    sink = sink.restartedAs(4, 2, 3).restartedAs(4, 5, 3).restartedAs(4, 5, 6);
+    assertPays();
+  }
+
+  @Test
+  void aZoneMustAnswerThisInquiry() {
+    sink = sink.restartedAs(1, 5, 6);
+    long inquiry = probe(ZONE, 0, Mark.getDefaultInstance()).getAdvance().getInquiry();
+    probe(ZONE, inquiry + 2, Mark.getDefaultInstance());
+    probe("relay", inquiry, Mark.getDefaultInstance());
+    assertAwaits(ZONE);
+
+    probe(ZONE, inquiry, Mark.getDefaultInstance());
+    assertPays();
+  }
+
+  @Test
+  void aZoneWhoseMarkIsFromAfterABackupWithNoKeyGetsNothingPaidEvenToAWorkerWithNoMark() {
+    long inquiry = coldStart();
+    probe(ZONE, inquiry, Mark.newBuilder().setPosition(99).build());
+    sink.pass(10 * Witnesses.GRACE_MS);
+    assertAwaits(ZONE);
+  }
+
+  @Test
+  void theDatabaseIsAwaitedEvenByALeaderThatLacksTheSetting() {
+    sink.leader.feed(() -> 0).onCompared();
+    sink.settle();
+    probe(ZONE, coldStart(), Mark.getDefaultInstance());
+    sink.pass(10 * Witnesses.GRACE_MS);
+    sink = sink.restarted();
+    assertAwaits("its database");
+
+    sink.leader.feed(() -> 0).onCompared();
+    sink.settle();
+    assertPays();
+  }
+
+  private long coldStart() {
+    sink = sink.restartedAs(4, 5, 6);
+    return probe(ZONE, 0, Mark.getDefaultInstance()).getAdvance().getInquiry();
+  }
+
+  private Reply probe(String caller, long testimony, Mark mark) {
+    var probe = AdvanceRequest.newBuilder().setZone(ZONE).setRoster(ROSTER).setTestimony(testimony);
+    var replies = new ArrayList<Reply>();
+    sink.leader.onRequest(
+        new Caller(caller, Caller.Role.PEER, "1"),
+        Request.newBuilder().setMark(mark).setAdvance(probe).build(),
+        replies::add);
+    sink.settle();
+    return replies.getFirst();
+  }
+
+  private void assertAwaits(String witness) {
+    assertThat(sink.call(step("a", 1, 0)).getRefusal().getMessage()).endsWith("from " + witness);
+  }
+
+  private void assertPays() {
+    assertThat(sink.write(step("a", 1, 0)).getResult()).isEqualTo(PAID);
+  }
+}

@@ -1,0 +1,11 @@
+# A dispute among clocks makes a job oversleep
+
+**Found by** the tester of payments (a model). A job was replayed in the few seconds for which no majority of the clocks agreed. Its next step was 24 s late, long after all was well.
+
+**Cause.** The wait was counted by a calendar that was an hour behind, and capped at the step's whole delay, as if it had just been paid. A worker never asks again sooner.
+
+**Fix.** In a dispute, a wait is counted by the fastest clock. If that is the right one, the wait is right. If not, the write comes early, and is told to try again each second. Telling every job to do that from the start would multiply the sink's load by the jobs' period in seconds.
+
+**Test.** `DueTimesTest.aRepeatThatMeetsADisputeDoesNotOversleep`.
+
+**Cost.** More early writes during a dispute in which a clock is ahead.
