@@ -10,6 +10,7 @@ final class Pace {
   /** It gets 1 MiB across in 45 ms. */
   private static final double FIRST_RATE = 200 * MBIT;
 
+  private static final double CROWDS_FIRST_RATE = 0.35 * FIRST_RATE;
   private static final double LEAST_RATE = 0.2 * MBIT;
   private static final double MOST_RATE = 2000 * MBIT;
 
@@ -36,9 +37,12 @@ final class Pace {
   private static final int SAMPLE_DATAGRAMS = 24;
   private static final long LEAST_TRUST_US = 2_000_000;
   private static final long MOST_TRUST_US = 600_000_000;
-  private static final long MOST_HOLD_US = 20_000_000;
+
+  /** With the climb that follows, a link that has widened must be in use within promise 4. */
+  private static final long MOST_HOLD_US = 10_000_000;
 
   private final LossModel losses;
+  private final Stalls stalls = new Stalls();
   private double rate = FIRST_RATE;
   private double step = 1;
   private double flightBytes = FIRST_FLIGHT_BYTES;
@@ -46,6 +50,11 @@ final class Pace {
   private double widestRate;
   private boolean wasRaised = true;
   private int warnings;
+  private boolean hasOverflowed;
+
+  /** Whether the rate was lowered for delay alone, before stalls were seen to be frequent. */
+  private boolean isUnproven;
+
   private long queuedUs;
   private long trustUs = LEAST_TRUST_US;
   private long holdUntil;
@@ -53,6 +62,7 @@ final class Pace {
   private long changedAt;
   private Progress sampleStart = Progress.NONE;
   private long sampleQueueUs = Long.MAX_VALUE;
+  private long sampleDelayUs = Long.MAX_VALUE;
 
   Pace(LossModel losses) {
     this.losses = losses;
@@ -68,6 +78,7 @@ final class Pace {
       flightBytes = FIRST_FLIGHT_BYTES;
       wasRaised = true;
       warnings = 0;
+      hasOverflowed = false;
     }
     return rate;
   }
@@ -75,7 +86,7 @@ final class Pace {
   /** Many backlogs that begin together would overshoot together, and hear of it late. */
   void onCrowd(int crowd) {
     if (crowd >= MANY && rate == FIRST_RATE) {
-      rate = 0.35 * FIRST_RATE;
+      rate = CROWDS_FIRST_RATE;
     }
   }
 
@@ -83,6 +94,7 @@ final class Pace {
   void onJoining(double peakIntake, long now) {
     setRate(0.8 * peakIntake, now);
     measuredRate = peakIntake;
+    isUnproven = !hasOverflowed;
     step = LEAST_STEP;
     forgetAt = now + trustUs;
   }
@@ -103,18 +115,28 @@ final class Pace {
   /**
    * Takes in a report.
    *
-   * @param queueUs by how much its round trip was over the least
+   * @param delayUs by how much its round trip was over the least
    * @param backlogs among how many the pace is divided now
    */
-  void onReport(Sample news, long queueUs, int backlogs, long now) {
+  void onReport(Sample news, long delayUs, int backlogs, long now) {
+    long queueUs = stalls.queueIn(delayUs, news.sentUs(), now);
+    sampleDelayUs = Math.min(sampleDelayUs, delayUs);
     int crowd = Math.max(1, backlogs);
     flightBytes += 3.0 * crowd * (news.end().bytes() - news.start().bytes());
     sampleQueueUs = Math.min(sampleQueueUs, queueUs);
+    if (isUnproven && stalls.areFrequent()) {
+      // What it took for a queue may have been the first of them.
+      isUnproven = false;
+      holdUntil = now;
+      step = 1;
+      setRate(Math.max(rate, CROWDS_FIRST_RATE), now);
+    }
     // Datagrams that were sent before we knew of a crowd overflowed for that reason.
     boolean isStale = sampleStart.sent().at() < changedAt || 2 * sampleStart.sent().crowd() < crowd;
     if (isStale || judge(new Sample(sampleStart, news.end()), queueUs, backlogs, now)) {
       sampleStart = news.end();
       sampleQueueUs = Long.MAX_VALUE;
+      sampleDelayUs = Long.MAX_VALUE;
     }
   }
 
@@ -122,9 +144,10 @@ final class Pace {
   private boolean judge(Sample sample, long queueUs, int backlogs, long now) {
     int crowd = Math.max(1, backlogs);
     boolean hasQueue = sampleQueueUs > QUEUE_US / 2;
+    boolean mayHaveQueue = sampleDelayUs > QUEUE_US / 2;
     // A trickle of small messages is not what fills a link, and must not yield to what does.
     boolean mayBeOurs = sample.isMostlyPaced();
-    if (sample.lost() > 0 && sample.gaps() <= 2 && backlogs == 0 && !mayBeOurs && !hasQueue) {
+    if (sample.lost() > 0 && sample.gaps() <= 2 && backlogs == 0 && !mayBeOurs && !mayHaveQueue) {
       // Nothing is filling the link, so this is its usual loss, and the next message needs to know.
       learn(sample, now);
       return true;
@@ -148,7 +171,7 @@ final class Pace {
       slowDown(sample, overflowed, crowd, now);
     } else if (!isLossy) {
       // Parity for what an overflow loses would only add to it.
-      if (!hasQueue) {
+      if (!mayHaveQueue) {
         learn(sample, now);
       }
       // Only a backlog is worth a rate at which a socket's buffer holds less than it does at first.
@@ -192,6 +215,8 @@ final class Pace {
     forgetAt = now + (repeats ? 2 : 1) * trustUs;
     step = repeats ? LEAST_STEP : 0.3;
     wasRaised = false;
+    hasOverflowed |= overflowed;
+    isUnproven = !hasOverflowed && !stalls.areFrequent();
   }
 
   private void onClear(boolean wasFull, boolean mayRise, int crowd, long now) {

@@ -72,6 +72,8 @@ final class Receiver {
     unreportedBytes += bytes;
     if (datagram.getBacklog()) {
       crowd.onEntering(this, bytes, now);
+    } else if (datagram.getShard().getMessageBytes() > Waiting.URGENT_BYTES) {
+      crowd.onCaughtUp(this);
     }
     if (!datagram.hasShard()) {
       dueAt = now;

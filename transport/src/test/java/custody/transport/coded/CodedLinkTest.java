@@ -286,6 +286,29 @@ class CodedLinkTest {
     assertThat(shareOver(330, smalls)).isLessThan(0.01);
   }
 
+  /** Forty workers pay the sink. A fortieth of the pace would make each batch look a backlog. */
+  @Test
+  void aCrowdBreaksUpOnceItsBacklogsAreOver() {
+    out.mbit = 100;
+    var sink = new Crowd();
+    var workers =
+        Stream.generate(() -> wan.connect(new Crowd(), out, sink, back, 10 * MS))
+            .limit(40)
+            .toList();
+    var earlier = new Flow();
+    var later = new Flow();
+    for (End worker : workers) {
+      worker.sendBacklog(earlier, 1 << 20);
+      for (long at = wan.random.nextLong(250 * MS); at < 50 * SECOND; at += 250 * MS) {
+        Flow batches = at < 20 * SECOND ? earlier : later;
+        wan.after(at, () -> worker.send(batches, 35_000));
+      }
+    }
+    wan.run(55 * SECOND);
+
+    assertThat(later.percentileMs(90)).isLessThan(30);
+  }
+
   @ParameterizedTest
   @CsvSource({"1,20,0.05", "5,50,0.3", "40,20,0.05", "40,300,0.05", "40,50,0.3", "40,300,0.35"})
   void anOverflowDoesNotFeedItself(int senders, int queueMs, double narrowedTo) {

@@ -70,6 +70,7 @@ final class Wan {
     long cutUntil;
     long bytes;
     long packets;
+    int bufferPackets = 180;
     private double freeAt;
     private boolean isLosing;
     private long stalledUntil;
@@ -108,7 +109,7 @@ final class Wan {
       if (now >= stalledUntil) {
         buffered = 0;
         arrive.run();
-      } else if (++buffered <= 180) {
+      } else if (++buffered <= bufferPackets) {
         after(stalledUntil - now, arrive);
       }
     }

@@ -1,0 +1,61 @@
+package custody.transport.coded;
+
+import static custody.transport.coded.Wan.MS;
+import static custody.transport.coded.Wan.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.transport.coded.Wan.End;
+import custody.transport.coded.Wan.Flow;
+import custody.transport.coded.Wan.Wire;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The pace must not hold messages back for long on a link that is wide. Times are simulated. */
+class RecoveryTest {
+  private final Wan wan = new Wan(Long.getLong("seed", 1));
+  private final Wire out = wan.new Wire();
+
+  /** Forty workers pay the sink, or a zone sends to forty, and every process waits for a core. */
+  @ParameterizedTest
+  @CsvSource({"false,10,100,100", "false,200,100,100", "false,40,1000,200", "true,40,100,100"})
+  void stallsAreNotTakenForANarrowLink(boolean fanOut, int tripMs, int meanGapMs, int longestMs) {
+    long forUs = 30 * SECOND;
+    out.bufferPackets = 1400;
+    out.stallFor(forUs, meanGapMs * MS, longestMs * MS);
+    var hub = new Crowd();
+    var batches = new Flow();
+    for (int peer = 0; peer < 40; peer++) {
+      Wire back = wan.new Wire();
+      back.stallFor(forUs, meanGapMs * MS, longestMs * MS);
+      End end =
+          wan.connect(
+              fanOut ? hub : new Crowd(), out, fanOut ? new Crowd() : hub, back, tripMs * MS);
+      end.peer().replyWith(3000);
+      end.sendBacklog(batches, 1 << 20);
+      for (long at = wan.random.nextLong(250 * MS); at < forUs; at += 250 * MS) {
+        wan.after(at, () -> end.send(batches, 35_000));
+      }
+    }
+    wan.run(forUs + 100 * SECOND);
+
+    assertThat(batches.percentileMs(50)).isLessThan(1000);
+    assertThat(batches.percentileMs(100)).isLessThan(10_000);
+  }
+
+  /** At 20 Mbit/s it would take 8 s, which leaves 15 for the pace to notice. */
+  @ParameterizedTest
+  @CsvSource({"60", "300"})
+  void aLongLinkThatWasNarrowIsUsedAgainInTimeForPromise4(int narrowSeconds) {
+    out.mbit = 0.25;
+    out.queueUs = 100 * MS;
+    End end = wan.connect(new Crowd(), out, new Crowd(), wan.new Wire(), 340 * MS);
+    Flow backlog = end.sendBacklog(new Flow(), narrowSeconds * 31_250L + (20 << 20));
+    end.sendFor((narrowSeconds + 60) * SECOND, 4, () -> 20);
+    wan.run(narrowSeconds * SECOND);
+
+    out.mbit = 1000;
+    wan.run(23 * SECOND);
+
+    assertThat(backlog.tookUs).hasSize(backlog.sent);
+  }
+}
