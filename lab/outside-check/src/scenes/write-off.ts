@@ -28,7 +28,7 @@ export const writeOff: Scene = {
       void stage.move('z02', outbound, 'z01');
       await sleep(1500);
       await Promise.all(replicas.map((replica) => replica.stop()));
-      const args = ['federation', 'write-off', 'z02', '--accept-risk', '--json'];
+      const args = ['federation', 'write-off', 'z02', '--accept-risk', '--force', '--json'];
       if (cluster.shards.length > 1) {
         const missed = pick(cluster.shards);
         await faults.whileDead(missed, async () => {

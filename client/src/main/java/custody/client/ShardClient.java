@@ -16,6 +16,8 @@ import custody.api.SetSiteRequest;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.api.WriteOffReply;
+import custody.api.WriteOffRequest;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +70,11 @@ public final class ShardClient {
     var archive =
         ArchivePaymentsRequest.newBuilder().setBeforeMs(Math.max(0, before.toEpochMilli()));
     return call(Request.newBuilder().setArchivePayments(archive), Reply::getArchivePayments);
+  }
+
+  /** At this shard alone. The list of stranded jobs is whole only once the zones have caught up. */
+  public CompletableFuture<WriteOffReply> writeOff(WriteOffRequest request) {
+    return call(Request.newBuilder().setWriteOff(request), Reply::getWriteOff);
   }
 
   public CompletableFuture<SetSiteReply> setSite(Site site) {

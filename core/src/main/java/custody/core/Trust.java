@@ -3,6 +3,7 @@ package custody.core;
 import custody.api.Certificate;
 import custody.api.Federation;
 import custody.api.Head;
+import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Shards;
 import custody.api.Site;
@@ -13,10 +14,9 @@ import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -26,9 +26,12 @@ import org.jspecify.annotations.Nullable;
  * The sites that a replicated state knows, and the roster by which it judges each one's records.
  */
 public final class Trust {
+  /** Every site's description goes into one reply, which no site may make too big to read. */
+  private static final int MAX_SITE_BYTES = 64 << 10;
+
   private final Map<String, Site> sites = new ConcurrentSkipListMap<>();
   private final Map<String, Roster> rosters = new ConcurrentHashMap<>();
-  private final Set<String> writtenOff = new HashSet<>();
+  private final Map<String, Integer> writeOffNumbers = new HashMap<>();
   private final Consumer<TrustRow> save;
   private int revision;
 
@@ -36,7 +39,7 @@ public final class Trust {
     this.save = save;
     for (TrustRow row : rows) {
       Site site = row.getSite();
-      put(site);
+      put(site, row.getWriteOffNumber());
       if (!row.getRoster().isEmpty()) {
         rosters.put(
             site.getName(), Roster.open(row.getRoster(), site.getName(), site.getRootKey()));
@@ -71,12 +74,12 @@ public final class Trust {
     rosters.forEach((zone, roster) -> info.putRosterVersions(zone, roster.version()));
   }
 
-  /** The federation's sites that {@link #learn(Site)} would take as news. */
+  /** The file's sites that {@link #learn(Site)} would take as news. A file writes nobody off. */
   public List<Site> newsIn(Federation federation) {
     return Shards.sitesIn(federation).stream()
         .filter(site -> {
           Site known = sites.get(site.getName());
-          return known == null || known.getVersion() < site.getVersion();
+          return !site.getWrittenOff() && (known == null || known.getVersion() < site.getVersion());
         })
         .toList();
   }
@@ -87,15 +90,35 @@ public final class Trust {
    */
   public void checkOffered(Site site) {
     Site known = sites.get(site.getName());
-    if (site.equals(known)) {
+    if (site.equals(known) || (site.getWrittenOff() && isWrittenOff(site.getName()))) {
       return;
+    }
+    Inputs.atMost("the site", site.getSerializedSize(), MAX_SITE_BYTES, "bytes");
+    if (site.getWrittenOff()) {
+      throw Refused.denied(
+          "a description cannot write off %1$s; the sink's operator runs `custody federation write-off %1$s`"
+              .formatted(Inputs.name("a site's name", site.getName())));
     }
     check(site);
     requireSigned(site);
+    if (known != null) {
+      checkNumbers(known, site);
+    }
     if (known != null && known.getRootKey().isEmpty()) {
       throw Refused.notNow(
           "the first root key of %s is taken only from the replicas' federation file"
               .formatted(site.getName()));
+    }
+  }
+
+  /** A removed replica's certificate would be good again. */
+  private static void checkNumbers(Site known, Site next) {
+    for (Member replica : next.getReplicasList()) {
+      if (Descriptions.hasRemoved(known, replica.getNumber())) {
+        throw Refused.notNow(
+            "replica %d of %s was removed, and its number is never used again; start from the newest site.json"
+                .formatted(replica.getNumber(), next.getName()));
+      }
     }
   }
 
@@ -163,21 +186,29 @@ public final class Trust {
   }
 
   private void take(Site site) {
-    put(site);
+    put(site, writeOffNumbers.size() + 1);
     save(site);
   }
 
   public boolean hasWrittenOff() {
-    return !writtenOff.isEmpty();
+    return !writeOffNumbers.isEmpty();
+  }
+
+  public boolean isWrittenOff(String zone) {
+    return writeOffNumbers.containsKey(zone);
   }
 
   /** Whether a written-off zone has a part in the job, which may since have been made anew. */
   public boolean isStranded(Head head) {
-    return !writtenOff.isEmpty() && Succession.involves(head, writtenOff);
+    return hasWrittenOff() && Succession.involves(head, writeOffNumbers.keySet());
   }
 
-  public Set<String> writtenOff() {
-    return Set.copyOf(writtenOff);
+  /** Earliest first. */
+  public List<String> writtenOff() {
+    return writeOffNumbers.entrySet().stream()
+        .sorted(Map.Entry.<String, Integer>comparingByValue().thenComparing(Map.Entry::getKey))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Takes a roster that the zone's root key signed, if it is newer, and says whether it was. */
@@ -226,10 +257,10 @@ public final class Trust {
     var _ = certifies(bundle.bundle().getCertificate());
   }
 
-  private void put(Site site) {
+  private void put(Site site, int writeOffNumber) {
     sites.put(site.getName(), site);
     if (site.getWrittenOff()) {
-      writtenOff.add(site.getName());
+      writeOffNumbers.putIfAbsent(site.getName(), writeOffNumber);
     }
   }
 
@@ -237,6 +268,10 @@ public final class Trust {
     revision++;
     Roster roster = rosters.get(site.getName());
     save.accept(
-        TrustRow.newBuilder().setSite(site).setRoster(roster == null ? "" : roster.note()).build());
+        TrustRow.newBuilder()
+            .setSite(site)
+            .setRoster(roster == null ? "" : roster.note())
+            .setWriteOffNumber(writeOffNumbers.getOrDefault(site.getName(), 0))
+            .build());
   }
 }

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.Certificate;
 import custody.api.Cosignature;
+import custody.api.Federation;
+import custody.api.Member;
 import custody.api.Site;
 import custody.core.rows.TrustRow;
 import custody.lineage.Descriptions;
@@ -132,5 +134,41 @@ class TrustTest {
   private static Site rooted(Site site, long version, NoteSigner key) {
     return Descriptions.sign(
         site.toBuilder().setVersion(version).setRootKey(key.verifierKey()).build(), key);
+  }
+
+  @Test
+  void noCallerOrFileWritesAZoneOff() {
+    Site lost = Descriptions.writtenOff(site);
+    for (Site offered : List.of(lost, Descriptions.sign(lost, root))) {
+      assertThatThrownBy(() -> trust.checkOffered(offered))
+          .hasMessageContaining("cannot write off");
+      assertThat(trust.newsIn(Federation.newBuilder().addZones(offered).build()))
+          .noneMatch(Site::getWrittenOff);
+    }
+  }
+
+  @Test
+  void theOrderOfWriteOffsOutlastsARestart() {
+    trust.learn(Descriptions.writtenOff(site.toBuilder().setName("z2").build()));
+    trust.learn(Descriptions.writtenOff(site));
+    assertThat(new Trust(List.copyOf(saved).reversed(), _ -> {}).writtenOff())
+        .containsExactly("z2", "z1");
+  }
+
+  @Test
+  void noCallerBringsBackARemovedReplicasNumberOrADescriptionTooBigToList() {
+    Site known =
+        Descriptions.sign(site.toBuilder().setVersion(3).setHighestNumber(4).build(), root);
+    trust.learn(known);
+    Site.Builder next = known.toBuilder().setVersion(4);
+    Site reused = next.clone().addReplicas(Member.newBuilder().setNumber(4)).build();
+    Site big = next.clone().addRevokedKeys("x".repeat(100_000)).build();
+
+    assertThatThrownBy(() -> trust.checkOffered(Descriptions.sign(reused, root)))
+        .hasMessageContaining("never used again");
+    assertThatThrownBy(() -> trust.checkOffered(Descriptions.sign(big, root)))
+        .hasMessageContaining("bytes");
+    trust.checkOffered(
+        Descriptions.sign(next.addReplicas(Member.newBuilder().setNumber(5)).build(), root));
   }
 }

@@ -46,7 +46,7 @@ public record RosterChange(SiteChange change) {
     Roster roster =
         keys.equals(before.keys()) && lastSigned == before.version()
             ? before
-            : Rotation.nextRoster(change.directory(), keys);
+            : Rotation.nextRoster(change.directory(), before.version(), keys);
     install(zone, roster, revoked);
     List<String> told = change.tellOthers(List.of());
     told.forEach(site -> awaitAt(site, roster));

@@ -124,13 +124,17 @@ public final class Rotation {
     return Roster.open(KeyFiles.read(keys.roster()), site.getName(), site.getRootKey());
   }
 
-  /** Signs the roster that follows {@link #roster}, with one key for each replica. */
-  public static Roster nextRoster(Path directory, List<String> verifierKeys) {
+  /**
+   * Signs a roster with one key for each replica. It follows both {@link #roster}, which may have
+   * come from a backup, and the version that is in force.
+   */
+  public static Roster nextRoster(Path directory, long inForce, List<String> verifierKeys) {
     var keys = new SiteDirectory(directory);
     var last = roster(directory);
     var root = SigningKeys.read(keys.rootKey());
     KeyFiles.write(
-        keys.roster(), Roster.issue(last.zone(), last.version() + 1, verifierKeys, root));
+        keys.roster(),
+        Roster.issue(last.zone(), Math.max(last.version(), inForce) + 1, verifierKeys, root));
     return roster(directory);
   }
 

@@ -64,7 +64,8 @@ public record SiteDirectory(Path path) {
     if (kept == null) {
       throw new IllegalArgumentException(lastNumberFile() + " is damaged: restore it");
     }
-    return site().getReplicasList().stream().mapToInt(Member::getNumber).reduce(kept, Math::max);
+    // The file may have come from a backup.
+    return Math.max(kept, Descriptions.highestNumber(site()));
   }
 
   public void useNumbersUpTo(int number) {

@@ -134,4 +134,17 @@ class ChangesTest {
   private static void assertRefused(Runnable change, String cause) {
     assertThatIllegalArgumentException().isThrownBy(change::run).withMessageContaining(cause);
   }
+
+  @Test
+  void aRootFromABackupGivesOutNoNumberAndNoRosterVersionTwice() throws IOException {
+    var keys = new SiteDirectory(zone);
+    String backup = Files.readString(keys.lastNumberFile());
+    SiteKeys.addReplicas(zone, List.of("d:1"));
+    SiteKeys.removeReplicas(zone, Set.of(4));
+    Files.move(keys.replica(4), home.resolve("removed"));
+    Files.writeString(keys.lastNumberFile(), backup);
+
+    assertThat(SiteKeys.addReplicas(zone, List.of("e:1")).getFirst().getNumber()).isEqualTo(5);
+    assertThat(Rotation.nextRoster(zone, 3, Rotation.roster(zone).keys()).version()).isEqualTo(4);
+  }
 }

@@ -62,6 +62,34 @@ public final class Descriptions {
     return zone.toBuilder().setWrittenOff(true).setVersion(Long.MAX_VALUE).build();
   }
 
+  /**
+   * The same, with whatever keys and rosters another of its descriptions has given up. Those are
+   * all that still matters of a lost zone, and its version no longer says which is the newer.
+   */
+  public static Site writtenOff(Site zone, Site other) {
+    return writtenOff(zone).toBuilder()
+        .addAllRevokedKeys(lacking(zone.getRevokedKeysList(), other.getRevokedKeysList()))
+        .addAllRetiredRosters(lacking(zone.getRetiredRostersList(), other.getRetiredRostersList()))
+        .build();
+  }
+
+  private static <T> List<T> lacking(List<T> own, List<T> others) {
+    return others.stream().filter(item -> !own.contains(item)).toList();
+  }
+
+  /** The highest number that one of its replicas has had. */
+  public static int highestNumber(Site site) {
+    return site.getReplicasList().stream()
+        .mapToInt(Member::getNumber)
+        .reduce(site.getHighestNumber(), Math::max);
+  }
+
+  /** A replica that is not listed may instead have only just joined. */
+  public static boolean hasRemoved(Site site, int number) {
+    return number <= highestNumber(site)
+        && site.getReplicasList().stream().noneMatch(replica -> replica.getNumber() == number);
+  }
+
   /** Whether both name one root key, or the later is the first to give the sink one. */
   public static boolean keepsRoot(Site earlier, Site later) {
     return earlier.getRootKey().equals(later.getRootKey())

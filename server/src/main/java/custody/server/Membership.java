@@ -1,5 +1,7 @@
 package custody.server;
 
+import static java.util.Objects.requireNonNull;
+
 import custody.api.Caller;
 import custody.api.Member;
 import custody.api.Reply;
@@ -10,7 +12,6 @@ import custody.core.Access;
 import custody.core.Answer;
 import custody.core.Leader;
 import custody.core.Refused;
-import custody.lineage.Descriptions;
 import custody.replication.Replica;
 import custody.transport.Addresses;
 import custody.transport.FederationFile;
@@ -77,18 +78,13 @@ final class Membership {
   }
 
   private Site toLog(Site described) {
-    Site known = machine.trust().site(described.getName());
     if (!described.getWrittenOff()) {
       check(described);
-      machine.trust().checkOffered(described);
-      return described;
     }
-    if (described.getName().equals(site)) {
-      throw Refused.invalid(site + " cannot write itself off; ask the sink to");
-    }
-    Site lost = Descriptions.writtenOff(known == null ? described : known);
-    check(lost);
-    return lost;
+    machine.trust().checkOffered(described);
+    return described.getWrittenOff()
+        ? requireNonNull(machine.trust().site(described.getName()))
+        : described;
   }
 
   private static void check(Site described) {

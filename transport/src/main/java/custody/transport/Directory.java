@@ -24,9 +24,14 @@ public final class Directory {
     this(federation, null);
   }
 
-  /** For a replica of that site, if there is one. Raft then judges that site's removed ones. */
+  /**
+   * For a replica of that site, if there is one. Raft then judges that site's removed ones, and its
+   * log alone says which other zones are written off.
+   */
   public Directory(Federation federation, @Nullable String ownSite) {
-    Shards.sitesIn(federation).forEach(this::put);
+    Shards.sitesIn(federation).stream()
+        .filter(site -> ownSite == null || !site.getWrittenOff() || site.getName().equals(ownSite))
+        .forEach(this::put);
     trust = new Trust(sites::get, ownSite);
   }
 
@@ -52,18 +57,29 @@ public final class Directory {
   }
 
   /**
-   * Takes a new site, or a higher version of a known one with the same root key, and ignores
-   * anything else. The caller vouches for where the description came from.
+   * Takes a new site, or a higher version or a write-off of a known one with the same root key, and
+   * ignores anything else. The caller vouches for where the description came from.
    *
    * @throws IllegalArgumentException if it belongs to a sink with another number of shards
    */
   public synchronized void learn(Site site) {
     var known = sites.get(site.getName());
-    if (known == null
-        || (site.getVersion() > known.getVersion() && Descriptions.keepsRoot(known, site))) {
-      put(site);
+    Site newest = known == null ? site : newer(known, site);
+    if (!newest.equals(known)) {
+      put(newest);
       watchers.forEach(Runnable::run);
     }
+  }
+
+  private static Site newer(Site known, Site site) {
+    if (site.getWrittenOff() || known.getWrittenOff()) {
+      return known.getRootKey().equals(site.getRootKey())
+          ? Descriptions.writtenOff(known, site)
+          : known;
+    }
+    return site.getVersion() > known.getVersion() && Descriptions.keepsRoot(known, site)
+        ? site
+        : known;
   }
 
   private void put(Site site) {

@@ -7,8 +7,8 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
-import custody.api.Member;
 import custody.api.Site;
+import custody.lineage.Descriptions;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.Provider;
@@ -170,11 +170,7 @@ public final class Trust {
   /** No number is used twice, so a higher one is a newcomer's, whose description is on its way. */
   private static boolean isRemoved(Caller caller, Site site) {
     int number = Subjects.replicaNumber(caller);
-    List<Member> listed = site.getReplicasList();
-    return number > 0
-        && listed.stream().noneMatch(it -> it.getNumber() == number)
-        && (number <= site.getHighestNumber()
-            || listed.stream().anyMatch(it -> it.getNumber() > number));
+    return number > 0 && Descriptions.hasRemoved(site, number);
   }
 
   private void noteIfExpiring(X509Certificate certificate, Caller holder) {

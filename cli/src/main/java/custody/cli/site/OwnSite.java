@@ -47,6 +47,7 @@ final class OwnSite {
 
   <T> T change(Function<SiteChange, T> steps) {
     Path directory = directory();
+    Federations.checkCurrent(connection.home().federationFile(), description());
     try (var sites = new CalledSites(connection, name)) {
       return steps.apply(new SiteChange(directory, sites));
     }

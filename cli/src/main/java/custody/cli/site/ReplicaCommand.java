@@ -50,6 +50,7 @@ public final class ReplicaCommand {
               description = "Where each will listen.")
           List<String> addresses) {
     Path file = own.connection.home().federationFile();
+    Federations.checkCurrent(file, own.description());
     List<Member> added = SiteKeys.addReplicas(own.directory(), addresses);
     var _ = Federations.add(file, List.of(own.description()));
     own.output.show(
@@ -110,6 +111,7 @@ public final class ReplicaCommand {
               description = "One for each replica, in order of number.")
           List<String> addresses) {
     Path file = own.connection.home().federationFile();
+    Federations.checkCurrent(file, own.description());
     Site site = SiteKeys.readdress(own.directory(), addresses);
     var _ = Federations.add(file, List.of(site));
     own.output.say(

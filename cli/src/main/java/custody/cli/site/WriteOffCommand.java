@@ -1,25 +1,28 @@
 package custody.cli.site;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import custody.api.SinkInfo;
 import custody.api.Site;
-import custody.api.ZoneInfo;
+import custody.api.WriteOffReply;
+import custody.api.WriteOffRequest;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
+import custody.cli.Text;
 import custody.cli.output.Listing;
 import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
 import custody.client.ShardClient;
 import custody.drill.Await;
 import custody.lineage.Descriptions;
-import custody.lineage.Succession;
 import custody.server.health.ReplicaReport;
 import custody.transport.Directory;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -38,20 +41,25 @@ final class WriteOffCommand implements Runnable {
   @Option(names = "--accept-risk", description = "Go ahead. It cannot be undone.")
   boolean accepted;
 
+  @Option(
+      names = "--force",
+      description =
+          "Do not wait for it to be silent for 90 s, or for the other zones to catch up. For a zone"
+              + " that is hostile.")
+  boolean force;
+
   @Mixin Connection connection;
   @Mixin Listing listing;
 
   @Override
   public void run() {
+    listing.checkOptions();
     try (CustodyClient client = connection.open()) {
       Site site = writeOffAtEveryShard(client);
-      var _ = Federations.add(connection.home().federationPath(), List.of(site));
+      Federations.writeOff(connection.home().federationPath(), site);
       client.directory().learn(site);
-      List<String> untold;
       try {
-        untold =
-            Announcement.to(connection.operatedSites(client.directory()), client, site).untold();
-        awaitLastSeals(client);
+        new OtherZones(client, zone).awaitLastSeals();
       } catch (Failure e) {
         throw e.advising(
             "The jobs that are listed are stranded, but the list may lack some that were sealed to %s. Run this again",
@@ -60,10 +68,6 @@ final class WriteOffCommand implements Runnable {
         listStranded(client);
       }
       System.err.println(zone + " is written off.");
-      if (!untold.isEmpty()) {
-        System.err.println(
-            "The operators of " + String.join(", ", untold) + " should run this too.");
-      }
     }
   }
 
@@ -76,21 +80,34 @@ final class WriteOffCommand implements Runnable {
         ask(client, client.directory().shards().sites(), ShardClient::info);
     Directory known = Sites.newestIn(List.copyOf(shards.values()));
     Site site = Sites.site(known, Sites.zone(known, zone));
+    Federations.requireSameRoot(connection.home().federationPath(), client.directory(), site);
     known.zones().forEach(client.directory()::learn);
-    List<String> lacking =
-        List.copyOf(Maps.filterValues(shards, shard -> !hasWrittenItOff(shard)).keySet());
+    List<String> lacking = List.copyOf(Maps.filterValues(shards, this::canStillPay).keySet());
     if (lacking.isEmpty()) {
       return site;
     }
-    requireGivenUp(client, site);
-    Site last = Descriptions.writtenOff(site);
-    var _ = ask(client, lacking, shard -> shard.setSite(last));
-    return last;
+    // What one shard has begun cannot be undone, so the others must follow.
+    boolean decided = force || site.getWrittenOff();
+    if (!decided) {
+      requireStopped(client, site);
+    }
+    if (!accepted) {
+      throw Failure.badInput(
+          "no job in %s, or on its way to or from it, will ever pay again, even if the zone comes back. To go ahead, add --accept-risk",
+          zone);
+    }
+    if (!decided) {
+      awaitSilence(client, lacking);
+      new OtherZones(client, zone).requireReady();
+    }
+    var request = WriteOffRequest.newBuilder().setZone(zone).setForce(decided).build();
+    var _ = ask(client, lacking, shard -> shard.writeOff(request));
+    return Descriptions.writtenOff(site);
   }
 
-  private boolean hasWrittenItOff(SinkInfo shard) {
+  private boolean canStillPay(SinkInfo shard) {
     return shard.getFederation().getZonesList().stream()
-        .anyMatch(site -> site.getName().equals(zone) && site.getWrittenOff());
+        .noneMatch(site -> site.getName().equals(zone) && site.getWrittenOff());
   }
 
   private <T> Map<String, T> ask(
@@ -104,59 +121,61 @@ final class WriteOffCommand implements Runnable {
     }
   }
 
-  private void requireGivenUp(CustodyClient client, Site site) {
+  private void requireStopped(CustodyClient client, Site site) {
     if (SiteReports.askReplicas(client, site, client.timeout()).stream()
         .anyMatch(ReplicaReport::serves)) {
       throw Failure.failed("%s is running. Drain it, and stop it first", zone);
     }
-    if (!accepted) {
-      throw Failure.badInput(
-          "no job in %s, or on its way to or from it, will ever pay again, even if the zone comes back. To go ahead, add --accept-risk",
-          zone);
-    }
   }
 
-  /** A Seal to the lost zone strands its job only once the sink has it. */
-  private void awaitLastSeals(CustodyClient client) {
-    List<String> others = Sites.zones(client.directory(), null);
-    Set<String> late =
+  /** Its last messages may come late, so it counts as running only if it outlasts the timeout. */
+  private void awaitSilence(CustodyClient client, List<String> shards) {
+    WriteOffReply first = longestWait(client, shards);
+    if (first.getWaitMs() == 0) {
+      return;
+    }
+    System.err.println(
+        "Waiting " + Text.duration(first.getWaitMs()) + ": " + first.getObstacle() + ".");
+    var waited = Stopwatch.createStarted();
+    Duration patience = client.timeout().plusMillis(first.getWaitMs());
+    WriteOffReply last =
         Await.poll(
-            client.timeout(),
-            Duration.ofMillis(200),
-            () ->
-                Maps.filterValues(
-                        Sites.ask(others, name -> client.zone(name).info()), it -> !isDone(it))
-                    .keySet(),
-            Set::isEmpty);
-    if (!late.isEmpty()) {
+            patience,
+            Duration.ofSeconds(1),
+            () -> longestWait(client, shards),
+            left ->
+                left.getWaitMs() == 0
+                    || waited.elapsed().plusMillis(left.getWaitMs()).compareTo(patience) > 0);
+    if (last.getWaitMs() > 0) {
       throw Failure.failed(
-          "the sink has yet to get every Seal to %s from %s. See `custody status`",
-          zone, String.join(", ", late));
+          "%s may be running: %s. Nothing was changed. See `custody status` from another machine",
+          zone, last.getObstacle());
     }
   }
 
-  /** A transfer to a written-off zone settles only on the sink's word. */
-  private boolean isDone(ZoneInfo other) {
-    return other.getSinkReachable()
-        && other.getLinksList().stream()
-            .filter(link -> link.getZone().equals(zone))
-            .allMatch(it -> it.getWrittenOff() && it.getUnsettled() == 0);
+  private WriteOffReply longestWait(CustodyClient client, List<String> shards) {
+    var dryRun = WriteOffRequest.newBuilder().setZone(zone).setDryRun(true).build();
+    return Collections.max(
+        ask(client, shards, shard -> shard.writeOff(dryRun)).values(),
+        Comparator.comparingLong(WriteOffReply::getWaitMs));
   }
 
+  /** One that has paid its final step owes nothing, and must not be made again. */
   private void listStranded(CustodyClient client) {
     listing.print(
-        "job kind labels last_step",
+        "job kind labels last_step next_due",
         "No job is stranded.",
         rows ->
             client
                 .sink()
                 .heads()
-                .filter(job -> Succession.involves(job.getHead(), Set.of(zone)))
+                .filter(job -> job.getStrandedBy().equals(zone) && !job.getFinished())
                 .forEach(job ->
                     rows.add(
                         job.getJob(),
                         job.getHead().getKind(),
                         job.getHead().getLabels(),
-                        job.getLastStep())));
+                        job.getLastStep(),
+                        job.getDueMs() == 0 ? "" : Text.time(job.getDueMs()))));
   }
 }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonObject;
 import custody.api.Payment;
 import custody.api.Shards;
-import custody.api.Site;
+import custody.api.WriteOffRequest;
 import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
@@ -16,7 +16,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -133,12 +132,11 @@ class ShardsIT {
         CustodyClient client = cluster.client()) {
       processes.nodes(SECOND).forEach(processes::start);
       // As if the command had been cut off between the two shards.
-      Site lost = Objects.requireNonNull(client.directory().site("z02"));
       await(
           client
               .sink()
               .shard(FIRST)
-              .setSite(lost.toBuilder().setWrittenOff(true).setVersion(Long.MAX_VALUE).build()));
+              .writeOff(WriteOffRequest.newBuilder().setZone("z02").setForce(true).build()));
       awaitMorePayments(OF_SECOND);
       cluster
           .run("status", "sink")
@@ -149,7 +147,6 @@ class ShardsIT {
       List<JsonObject> stranded =
           cluster
               .ok("federation", "write-off", "z02", "--accept-risk", "--json", FIRSTS_OPERATOR)
-              .says("The operators of z01 should")
               .jsonLines();
       assertThat(stranded).map(ShardsIT::jobIn).containsExactlyInAnyOrder(OF_FIRST, OF_SECOND);
       eventually(() -> cluster.ok("status", "sink"));

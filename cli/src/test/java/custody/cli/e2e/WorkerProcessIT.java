@@ -16,8 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -44,7 +42,7 @@ class WorkerProcessIT {
   @Test
   void aJobThatExitsIsHeldUntilItIsRetriedAndTheRestAreHandedOver(Cluster cluster)
       throws IOException {
-    Path jar = jar(cluster.file("quitter.jar"));
+    Path jar = JobJar.of(Quitter.class, cluster.file("quitter.jar"));
     Path flaw = Files.createFile(cluster.file("flaw"));
     String health = freeAddress();
     try (CustodyClient client = cluster.client();
@@ -90,18 +88,6 @@ class WorkerProcessIT {
 
   private static void create(Cluster cluster, String job, Path state) {
     cluster.ok("job", "create", job, "--zone", "z02", "--kind", "quitter", "--state", state);
-  }
-
-  private static Path jar(Path file) throws IOException {
-    String entry = Quitter.class.getName().replace('.', '/') + ".class";
-    try (var out = new JarOutputStream(Files.newOutputStream(file));
-        var in = Quitter.class.getResourceAsStream("/" + entry)) {
-      out.putNextEntry(new JarEntry(entry));
-      in.transferTo(out);
-      out.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
-      out.write(Quitter.class.getName().getBytes(UTF_8));
-    }
-    return file;
   }
 
   private static String freeAddress() throws IOException {

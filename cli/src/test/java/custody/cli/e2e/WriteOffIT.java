@@ -1,10 +1,14 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
+import custody.cli.Sites;
 import custody.drill.Node;
+import custody.lineage.Descriptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +30,12 @@ class WriteOffIT {
       Path old = cluster.home().resolve("old.json");
       Files.copy(cluster.home().resolve("federation.json"), old);
       cluster.run("federation", "write-off", "z02", "--accept-risk").exits(1).says("is running");
+      assertThatThrownBy(() ->
+              await(
+                  client
+                      .sink()
+                      .setSite(Descriptions.writtenOff(Sites.site(client.directory(), "z02")))))
+          .hasMessageContaining("cannot write off");
       eventually(() -> assertThat(client.sink().payments("held")).isNotEmpty());
 
       processes.nodes("z02").stream().filter(Node::isReplica).forEach(processes::kill);
@@ -46,6 +56,7 @@ class WriteOffIT {
               "write-off",
               "z02",
               "--accept-risk",
+              "--force",
               "--credentials=.custody/sink/operator",
               "--timeout=10s")
           .exits(3)

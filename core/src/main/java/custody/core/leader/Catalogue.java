@@ -30,7 +30,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the zone, its jobs and its transfers. */
-record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers, Evictor evictor)
+record Catalogue(
+    Term term,
+    Moves moves,
+    MoveRequests requests,
+    Workers workers,
+    Evictor evictor,
+    WriteOffs writeOffs)
     implements LeaderView {
   @Override
   public JobInfo describe(String job, boolean ownSite) {
@@ -142,6 +148,8 @@ record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers,
             .setPolicy(state.policy())
             .setRoster(state.roster().note())
             .setTreeSize(state.archive().tree().size())
+            .setConfirmedSize(
+                Math.min(state.archive().tree().size(), state.jobs().firstUnconfirmedLeaf()))
             .setHandoffP50Ms(moves.handoffs().percentile(50))
             .setHandoffP99Ms(moves.handoffs().percentile(99));
     workers.describe(info);
@@ -154,7 +162,7 @@ record Catalogue(Term term, Moves moves, MoveRequests requests, Workers workers,
   private void describeLink(String zone, ZoneInfo.Builder info) {
     PeerRow peer = term.state().peers().get(zone);
     Neighbour neighbour = moves.route(zone).neighbour();
-    boolean writtenOff = moves.destinations().isWrittenOff(zone);
+    boolean writtenOff = writeOffs.isInForce(zone);
     var link =
         moves
             .route(zone)

@@ -62,6 +62,7 @@ public final class ZoneLeader implements Leader {
   private final JobDesk jobs;
   private final DrainDesk drains;
   private final Evictor evictor;
+  private final WriteOffs writeOffs;
   private final GovernanceDesk governance;
   private final OpenCalls calls = new OpenCalls();
   private boolean open;
@@ -97,7 +98,8 @@ public final class ZoneLeader implements Leader {
     moves = new Moves(term, neighbours, destinations, workers);
     requests = new MoveRequests(term, moves, calls);
     evictor = new Evictor(term, destinations);
-    var catalogue = new Catalogue(term, moves, requests, workers, evictor);
+    writeOffs = new WriteOffs(term, sink);
+    var catalogue = new Catalogue(term, moves, requests, workers, evictor, writeOffs);
     queries = new Queries(state, host, term.barriers(), catalogue);
     reception = new Reception(term, sink, queries);
     jobs = new JobDesk(term, sink, catalogue, reception.arrivals());
@@ -289,6 +291,7 @@ public final class ZoneLeader implements Leader {
       term.certifier().tick();
       neighbours.tick();
       sink.all().forEach(SinkLink::tick);
+      writeOffs.tick();
       advancers.forEach(Advancer::tick);
       workers.tick();
       moves.tick();

@@ -179,6 +179,12 @@ public final class Run {
 
   private void seal(List<SealJobs> commands, Moves all, Runnable release) {
     enter(Phase.SEALING);
+    // The jobs took time to stop, and a Seal to a zone written off meanwhile would strand them.
+    if (all.destinations().isWrittenOff(to())) {
+      release.run();
+      send(all);
+      return;
+    }
     int first = 0;
     for (SealJobs command : commands) {
       propose(command, moves.subList(first, first + command.getJobsCount()), all, release);

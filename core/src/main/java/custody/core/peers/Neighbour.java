@@ -180,7 +180,8 @@ public final class Neighbour {
     if (!learning
         && advert.getVersion() > advertVersion()
         && advert.getSerializedSize() <= MAX_ADVERT_BYTES
-        && advert.getSite().getName().equals(zone)) {
+        && advert.getSite().getName().equals(zone)
+        && !advert.getSite().getWrittenOff()) {
       learning = true;
       term.proposals()
           .submit(

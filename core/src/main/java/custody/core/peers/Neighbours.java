@@ -40,6 +40,10 @@ public final class Neighbours {
         .orElse(null);
   }
 
+  List<String> heardSince(long timeMs) {
+    return all.stream().filter(it -> it.pulse().heardMs() >= timeMs).map(Neighbour::zone).toList();
+  }
+
   public void tick() {
     if (sitesKnown != term.state().trust().sites().size()) {
       sitesKnown = term.state().trust().sites().size();

@@ -254,6 +254,7 @@ public final class SinkLink {
       List<Mark> hearsay = marks.hearsay();
       probes.put(lastProbeId, new Probe(probedMs, hearsay));
       var probe = emptyAdvance().addAllHearsay(hearsay).setTestimony(testimony.given());
+      probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));
     }
   }

@@ -7,11 +7,11 @@ import custody.api.Reply;
 import custody.api.SinkJob;
 import custody.core.Store;
 import custody.core.queries.Work;
-import java.util.Set;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** One page of a shard's heads. It can be long, since an audit waits a round trip for each. */
-record HeadPage(ListHeadsRequest request, Set<String> writtenOff, long leaptMs) {
+record HeadPage(ListHeadsRequest request, List<String> writtenOff, long leaptMs) {
   /** On any thread. */
   Reply.Builder read(Store rows) {
     int limit =

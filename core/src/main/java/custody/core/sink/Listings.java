@@ -1,7 +1,6 @@
 package custody.core.sink;
 
 import custody.api.GetHeadsRequest;
-import custody.api.Head;
 import custody.api.HeadsReply;
 import custody.api.ListPaymentsReply;
 import custody.api.ListPaymentsRequest;
@@ -11,6 +10,7 @@ import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.Trust;
 import custody.lineage.Succession;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -22,12 +22,13 @@ final class Listings {
 
   static HeadsReply.Builder heads(Ledger ledger, Trust trust, GetHeadsRequest request) {
     var reply = HeadsReply.newBuilder();
+    List<String> writtenOff = trust.writtenOff();
     for (String id : request.getJobsList()) {
       SinkJob job = ledger.job(id);
       reply.addJobs(
           job == null
               ? SinkJob.newBuilder().setJob(id).build()
-              : shown(job, trust.writtenOff(), ledger.leaptMs()));
+              : shown(job, writtenOff, ledger.leaptMs()));
     }
     return reply;
   }
@@ -49,15 +50,16 @@ final class Listings {
     return reply;
   }
 
-  static SinkJob shown(SinkJob row, Set<String> writtenOff, long leaptMs) {
+  /** If both ends of its transfer are written off, the first of those stranded it. */
+  static SinkJob shown(SinkJob row, List<String> writtenOff, long leaptMs) {
     long shiftMs = row.getDueMs() == 0 ? 0 : Job.shiftMs(row.getLeaptMs(), leaptMs);
     SinkJob job = shiftMs == 0 ? row : row.toBuilder().setDueMs(row.getDueMs() + shiftMs).build();
-    Head head = job.getHead();
-    if (writtenOff.isEmpty() || !Succession.involves(head, writtenOff)) {
-      return job;
+    for (String lost : writtenOff) {
+      if (Succession.involves(job.getHead(), Set.of(lost))) {
+        return job.toBuilder().setStrandedBy(lost).build();
+      }
     }
-    String lost = writtenOff.contains(head.getZone()) ? head.getZone() : head.getPeer();
-    return job.toBuilder().setStrandedBy(lost).build();
+    return job;
   }
 
   static ListPaymentsReply.Builder payments(Ledger ledger, ListPaymentsRequest request) {

@@ -42,6 +42,7 @@ public final class SinkLeader implements Leader {
   private final Barriers barriers;
   private final Turns turns;
   private final MarkDesk marks;
+  private final WriteOffDesk writeOffs;
   private final ArchiveReader archive;
   private final Archiver archiver;
 
@@ -62,6 +63,7 @@ public final class SinkLeader implements Leader {
     this.witnesses = new Witnesses(notebook, state, federation, host, secret);
     this.leaps = new Leaps(notebook);
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
+    this.writeOffs = new WriteOffDesk(state, proposals, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.archiver =
         new Archiver(
@@ -113,6 +115,7 @@ public final class SinkLeader implements Leader {
     Answer answer = marks.answer(caller, new Answer(marked.getId(), reply));
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
+      writeOffs.hear(caller, marked);
       Request request = marks.admit(caller, marked);
       if (request.hasListHeads()) {
         turns.readAside(
@@ -125,6 +128,8 @@ public final class SinkLeader implements Leader {
                         state.trust().writtenOff(),
                         state.ledger().leaptMs())
                     ::read);
+      } else if (request.hasWriteOff()) {
+        writeOffs.decide(request.getWriteOff(), answer);
       } else if (request.hasArchivePayments()) {
         archiver.start(request.getArchivePayments().getBeforeMs(), answer);
       } else if (request.hasListPayments()) {

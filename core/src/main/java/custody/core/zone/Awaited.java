@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,18 @@ final class Awaited {
   @Nullable Job get(long leaf) {
     Block block = block(leaf);
     return block == null ? null : block.jobs[offset(leaf)];
+  }
+
+  /** The lowest leaf, or {@code Long.MAX_VALUE} if there is none. */
+  long first() {
+    if (blocks.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long leaf = Collections.min(blocks.keySet()) * LEAVES_IN_BLOCK;
+    while (get(leaf) == null) {
+      leaf++;
+    }
+    return leaf;
   }
 
   void put(long leaf, Job job) {

@@ -172,6 +172,11 @@ public final class Jobs {
     return unconfirmed;
   }
 
+  /** Past every leaf, if there is none. */
+  public long firstUnconfirmedLeaf() {
+    return awaiting.first();
+  }
+
   /** Roughly the heap that the active jobs take at rest. */
   public long activeBytes() {
     return activeBytes;

@@ -16,7 +16,6 @@ import custody.core.Key;
 import custody.core.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,7 +56,7 @@ final class LedgerTest {
             .setHead(Head.newBuilder().setJob("a").setType(RecordType.SEAL));
     ledger.putJob(sealed.build());
     var listed = ListHeadsRequest.getDefaultInstance();
-    assertThat(new HeadPage(listed, Set.of(), 0).read(ledger.store()).getListHeads().getJobsList())
+    assertThat(new HeadPage(listed, List.of(), 0).read(ledger.store()).getListHeads().getJobsList())
         .containsExactly(sealed.build());
     ledger.putJob(sealed.setLastStep(1).build());
     assertThat(restart().job("a")).isEqualTo(sealed.build());

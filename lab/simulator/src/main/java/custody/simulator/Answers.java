@@ -36,7 +36,7 @@ final class Answers {
   }
 
   void onRequest(Request request) {
-    anyZoneIsWrittenOff |= request.getSetSite().getSite().getWrittenOff();
+    anyZoneIsWrittenOff |= request.hasWriteOff();
     creates.putIfAbsent(request.getCreateJob().getRequestId(), request.getCreateJob());
   }
 

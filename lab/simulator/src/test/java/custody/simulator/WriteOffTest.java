@@ -4,22 +4,26 @@ import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
 import static custody.api.MoveReply.Outcome.DONE;
 import static custody.api.MoveReply.Outcome.GAVE_UP;
 import static custody.api.MoveReply.Outcome.STRANDED;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.DrainPlan;
+import custody.api.GetHeadsRequest;
 import custody.api.JobInfo;
 import custody.api.LeftJob;
 import custody.api.LinkInfo;
 import custody.api.Policy;
+import custody.api.Reply;
 import custody.api.Request;
-import custody.api.SetSiteRequest;
+import custody.api.WriteOffRequest;
 import custody.api.ZoneInfo;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The sink's operator writes off z2, and no zone's operator has heard. */
+/** The sink's operator writes off zones. */
 class WriteOffTest extends Script {
   /** A stranded job never settles. */
   @AfterEach
@@ -29,15 +33,38 @@ class WriteOffTest extends Script {
   }
 
   private void loseZ2() {
-    List.of("z1", "z3", SINK).forEach(site -> network.cut("z2", site));
-    seconds(5);
-    var site = z2.keys.site().toBuilder().setWrittenOff(true).setVersion(Long.MAX_VALUE);
-    var request = Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site));
-    var operator = new Caller(SINK, Caller.Role.OPERATOR, "ada");
-    assertThat(
-            new Call(world, world.sinks.getFirst(), operator, request.build()).await().hasSetSite())
-        .isTrue();
+    isolate("z2");
+    seconds(91);
+    assertThat(writeOff("z2", false).hasWriteOff()).isTrue();
     seconds(3);
+  }
+
+  private void isolate(String zone) {
+    Stream.of("z1", "z2", "z3", SINK)
+        .filter(not(zone::equals))
+        .forEach(site -> network.cut(zone, site));
+  }
+
+  private Reply writeOff(String zone, boolean force) {
+    return atSink(
+        Request.newBuilder()
+            .setWriteOff(WriteOffRequest.newBuilder().setZone(zone).setForce(force)));
+  }
+
+  private Reply atSink(Request.Builder request) {
+    var operator = new Caller(SINK, Caller.Role.OPERATOR, "ada");
+    return new Call(world, world.sinks.getFirst(), operator, request.build()).await();
+  }
+
+  private String strandedBy() {
+    return atSink(Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(JOB)))
+        .getGetHeads()
+        .getJobs(0)
+        .getStrandedBy();
+  }
+
+  private static ZoneInfo info(SimulatedZone zone) {
+    return zone.operator.getZone().await().getGetZone();
   }
 
   private static JobInfo.Status status(SimulatedZone zone) {
@@ -155,5 +182,86 @@ class WriteOffTest extends Script {
     assertThat(status(z3)).isEqualTo(JobInfo.Status.STRANDED);
     assertThat(statesIn(z3)).isOne();
     assertPaysNothingFor(5);
+  }
+
+  @Test
+  void aZoneThatTheSinkHearsIsNotWrittenOff() {
+    List.of("z2", "z3").forEach(zone -> network.cut("z1", zone));
+    seconds(100);
+
+    assertThat(writeOff("z1", false).getRefusal().getMessage()).startsWith("sink heard z1");
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void norOneThatOnlyAnotherZoneHears() {
+    List.of(SINK, "z3").forEach(site -> network.cut("z2", site));
+    seconds(100);
+
+    assertThat(writeOff("z2", false).getRefusal().getMessage()).startsWith("z1 heard z2");
+  }
+
+  @Test
+  void norOneThatIsCutOffForAMinuteWhoeverLeadsTheSink() {
+    seconds(100);
+    isolate("z2");
+    seconds(60);
+    assertThat(writeOff("z2", false).hasRefusal()).isTrue();
+
+    world.sinks.getFirst().replaceLeader();
+    seconds(5);
+    assertThat(writeOff("z2", false).getRefusal().getMessage()).contains("took office");
+  }
+
+  @Test
+  void aZoneThatKeepsTalkingIsWrittenOffByForce() {
+    assertThat(writeOff("z1", true).hasWriteOff()).isTrue();
+    assertPaysNothingFor(5);
+    assertThat(info(z2).getLinksList())
+        .filteredOn(LinkInfo::getWrittenOff)
+        .extracting(LinkInfo::getZone)
+        .containsExactly("z1");
+  }
+
+  @Test
+  void aJobIsStrandedByTheFirstOfItsEndsToBeWrittenOff() {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    loseZ2();
+    assertThat(strandedBy()).isEqualTo("z2");
+
+    assertThat(writeOff("z1", true).hasWriteOff()).isTrue();
+    assertThat(strandedBy()).isEqualTo("z2");
+  }
+
+  @Test
+  void aZoneShowsThatTheSinkLacksTheSealOfATransferThatHasSettled() {
+    List.of("z1", "z2", "z3").forEach(zone -> network.cut(zone, SINK));
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    seconds(3);
+    ZoneInfo behind = info(z1);
+    assertThat(behind.getUnsettled()).isZero();
+    assertThat(behind.getConfirmedSize()).isEqualTo(behind.getTreeSize() - 1);
+
+    network.heal();
+    seconds(10);
+    assertThat(info(z1).getConfirmedSize()).isEqualTo(behind.getTreeSize());
+  }
+
+  @Test
+  void aJobThatIsStillStoppingIsNotSealedOnceItsDestinationIsWrittenOff() {
+    Network.Tap views = network.hold(packet -> packet.goes(SINK, "z1"));
+    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    world.time.runFor(700);
+    z1.workers().getFirst().pause();
+    Call move = z1.operator.move(JOB, "z2");
+    world.time.runFor(40);
+    views.deliver();
+
+    assertThat(move.outcome()).isEqualTo(DESTINATION_CLOSED);
+    z1.workers().getFirst().resume();
+    assertPaysIn(z1);
   }
 }

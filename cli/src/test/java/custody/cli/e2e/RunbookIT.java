@@ -1,0 +1,176 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.protobuf.ByteString;
+import custody.api.Effect;
+import custody.api.Federation;
+import custody.api.JobInfo;
+import custody.client.CustodyClient;
+import custody.client.worker.Job;
+import custody.client.worker.Step;
+import custody.drill.LocalCluster;
+import custody.drill.Node;
+import custody.transport.FederationFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the runbook's cures to their ends. Every loan must pay each instalment once. */
+class RunbookIT {
+  /** Its state is its name, the instalments that it has paid, their total, and its period. */
+  public static final class Loan implements Job {
+    @Override
+    public String kind() {
+      return "loan";
+    }
+
+    @Override
+    public Step step(ByteString state, long number) {
+      String[] words = state.toStringUtf8().split(" ", -1);
+      long instalment = Long.parseLong(words[1]) + 1;
+      var effect = Effect.newBuilder().setPayer(words[0]).setPayee("lender").setCurrency("EUR");
+      List<Effect> effects = List.of(effect.setAmount(instalment).build());
+      words[1] = Long.toString(instalment);
+      return words[1].equals(words[2])
+          ? new Step.Finish(effects)
+          : new Step.Continue(
+              effects,
+              ByteString.copyFromUtf8(String.join(" ", words)),
+              Duration.ofMillis(Long.parseLong(words[3])));
+    }
+  }
+
+  /** At one a second, they outlast the test. */
+  private static final long MANY = 1500;
+
+  @AutoClose private final Cluster cluster;
+  @AutoClose private final CustodyClient client;
+  @AutoClose private final LocalCluster processes;
+  private final Map<String, Long> totals = new TreeMap<>();
+
+  RunbookIT(@TempDir Path files) throws IOException {
+    cluster =
+        Cluster.up(
+            "--zones=3",
+            "--shards=2",
+            "--jobs=" + JobJar.of(Loan.class, files.resolve("loan.jar")),
+            // So that a job is still sealed to a zone that has just stopped.
+            "--set=silent_after_ms=60000",
+            "--set=witness_every_ms=1000");
+    client = cluster.client();
+    processes = cluster.processes();
+  }
+
+  @Test
+  void twoZonesAreLostForGood() {
+    Map.of("a", "z01", "d", "z01", "b", "z02", "e", "z02", "c", "z03")
+        .forEach((loan, zone) -> lend(loan, zone, MANY));
+    assertThat(totals.keySet().stream().map(client.directory().shards()::siteOf).distinct())
+        .hasSize(2);
+    writeOff("z02", "--timeout=3s", "--federation=" + withoutZ02())
+        .exits(1)
+        .says("z02 may be running", "Nothing was changed");
+
+    lend("ends", "z02", 30);
+    replicas("z02").forEach(processes::kill);
+    sealToZ02("a", "z01");
+    sealToZ02("c", "z03");
+    replicas("z01").forEach(processes::kill);
+
+    writeOff("z02", "--timeout=10s").exits(3).says("z01 is left out", "Run this again");
+    List<JsonObject> ofZ01 = writeOff("z01", "--timeout=10s").exits(0).jsonLines();
+    List<JsonObject> ofZ02 = writeOff("z02").exits(0).jsonLines();
+    assertThat(ofZ01).map(row -> text(row, "job")).containsExactly("d");
+    assertThat(ofZ02).map(row -> text(row, "job")).containsExactly("a", "b", "c", "e");
+    assertThat(Instant.parse(text(ofZ01.getFirst(), "next_due")).toEpochMilli())
+        .isEqualTo(client.sink().payments("d").toList().getLast().getNextDueMs());
+
+    ofZ01.forEach(this::createAgain);
+    ofZ02.forEach(this::createAgain);
+    assertEveryLoanPaysItsTotal();
+    assertThat(writeOff("z02").exits(0).jsonLines()).isEqualTo(ofZ02);
+    eventually(() -> cluster.ok("status"));
+  }
+
+  private void lend(String loan, String zone, long instalments) {
+    totals.put(loan, instalments);
+    create(loan, zone, loan + " 0 " + instalments + " 1000");
+    eventually(() -> assertThat(client.sink().payments(loan)).isNotEmpty());
+  }
+
+  /** With no pause between its steps, so that it ends soon. */
+  private void createAgain(JsonObject stranded) {
+    String loan = text(stranded, "job");
+    create(
+        loan + "-again",
+        "z03",
+        loan + " " + text(stranded, "last_step") + " " + totals.get(loan) + " 0");
+  }
+
+  private void create(String job, String zone, String state) {
+    await(client.create(zone, job, "loan", Map.of(), ByteString.copyFromUtf8(state)));
+  }
+
+  private void sealToZ02(String job, String from) {
+    var _ = client.move(job, "z02", "in flight");
+    eventually(() ->
+        assertThat(await(client.zone(from).job(job)).getStatus()).isEqualTo(JobInfo.Status.SEALED));
+    eventually(() ->
+        assertThat(await(client.sink().heads(List.of(job))).getFirst().getHead().getPeer())
+            .isEqualTo("z02"));
+  }
+
+  private Result writeOff(String zone, String... options) {
+    var arguments =
+        new ArrayList<>(List.of("federation", "write-off", zone, "--accept-risk", "--json"));
+    arguments.addAll(List.of(options));
+    return cluster.run(arguments.toArray());
+  }
+
+  /** A federation file by which z02's replicas cannot be asked. */
+  private Path withoutZ02() {
+    Federation.Builder federation = client.directory().federation().toBuilder();
+    federation.getZonesBuilder(1).setTlsAuthority(federation.getZones(0).getTlsAuthority());
+    FederationFile.write(cluster.file("astray.json"), federation.build());
+    return cluster.file("astray.json");
+  }
+
+  private List<Node> replicas(String zone) {
+    return processes.nodes(zone).stream().filter(Node::isReplica).toList();
+  }
+
+  private void assertEveryLoanPaysItsTotal() {
+    eventually(() -> {
+      Map<String, List<Long>> paid =
+          client
+              .sink()
+              .payments("")
+              .flatMap(payment -> payment.getEffectsList().stream())
+              .collect(groupingBy(Effect::getPayer, mapping(Effect::getAmount, toList())));
+      totals.forEach((loan, total) ->
+          assertThat(paid.getOrDefault(loan, List.of()).stream().sorted().toList())
+              .as(loan)
+              .isEqualTo(LongStream.rangeClosed(1, total).boxed().toList()));
+    });
+  }
+
+  private static String text(JsonObject row, String column) {
+    return row.get(column).getAsString();
+  }
+}

@@ -1,0 +1,49 @@
+package custody.core.leader;
+
+import custody.api.Site;
+import custody.core.log.Command;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
+import custody.core.term.Term;
+import custody.lineage.Descriptions;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Logs the write-offs that the sink tells of, which has those zones' certificates refused. */
+final class WriteOffs {
+  private final Term term;
+  private final SinkLinks sink;
+  private final Set<String> known;
+  private final Set<String> inForce;
+
+  WriteOffs(Term term, SinkLinks sink) {
+    this.term = term;
+    this.sink = sink;
+    this.known = new HashSet<>(term.state().trust().writtenOff());
+    this.inForce = new HashSet<>(known);
+  }
+
+  /** Whether it is written off, and no Seal to it is still on its way through the log. */
+  boolean isInForce(String zone) {
+    return inForce.contains(zone);
+  }
+
+  void tick() {
+    for (SinkLink shard : sink.all()) {
+      for (String zone : shard.writtenOff()) {
+        Site site = term.state().trust().site(zone);
+        if (site != null && !zone.equals(term.state().name()) && known.add(zone)) {
+          log(site);
+        }
+      }
+    }
+  }
+
+  /** Seals wait in both of the log's lines, so it goes through both. */
+  private void log(Site zone) {
+    var command = Command.newBuilder().setLearnSite(Descriptions.writtenOff(zone));
+    term.proposals()
+        .submit(
+            command, _ -> term.proposals().submitBulk(command, _ -> inForce.add(zone.getName())));
+  }
+}
