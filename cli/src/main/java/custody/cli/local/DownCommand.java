@@ -29,19 +29,19 @@ public final class DownCommand implements Runnable {
 
   @Override
   public void run() {
-    if (!LocalCluster.exists(home.directory())) {
+    long running = 0;
+    if (LocalCluster.exists(home.directory())) {
+      try (var cluster = LocalCluster.open(home.directory(), Launcher.likeThisProcess())) {
+        running = cluster.nodes().stream().filter(cluster::isRunning).count();
+        cluster.stopAll();
+      }
+    } else if (!LocalCluster.isUnfinished(home.directory())) {
       throw Failure.badInput(
           "%s holds no cluster made by `custody up`. Name its directory with --home",
           home.directory());
     }
-    long running;
-    try (var cluster = LocalCluster.open(home.directory(), Launcher.likeThisProcess())) {
-      running = cluster.nodes().stream().filter(cluster::isRunning).count();
-      cluster.stopAll();
-    }
     if (delete) {
-      checkNoReplicaRuns();
-      Directories.delete(home.directory());
+      erase();
     }
     output.say(
         new Stopped(running, delete),
@@ -50,15 +50,28 @@ public final class DownCommand implements Runnable {
                 running, delete ? "The data is erased." : "`custody up` resumes from their data."));
   }
 
+  private void erase() {
+    Path directory;
+    try {
+      // Neither a search nor a deletion follows a link.
+      directory = home.directory().toRealPath();
+      checkNoReplicaRuns(directory);
+    } catch (IOException e) {
+      throw Failure.failed("Nothing was erased: %s", Errors.messageOf(e));
+    }
+    Directories.delete(directory);
+    if (Files.isSymbolicLink(home.directory())) {
+      // A link to nothing would keep `up` from making the directory again.
+      Directories.createEmpty(directory);
+    }
+  }
+
   /** A replica that was started by hand is not `up`'s to stop, and must not lose its disk. */
-  private void checkNoReplicaRuns() {
-    try (Stream<Path> locks =
-        Files.find(home.directory(), 4, (path, _) -> path.endsWith("data/lock"))) {
+  private static void checkNoReplicaRuns(Path directory) throws IOException {
+    try (Stream<Path> locks = Files.find(directory, 4, (path, _) -> path.endsWith("data/lock"))) {
       for (Path lock : locks.toList()) {
         new DataDirectory(lock.resolveSibling("")).close();
       }
-    } catch (IOException e) {
-      throw Failure.failed("Nothing was erased: %s", Errors.messageOf(e));
     }
   }
 }

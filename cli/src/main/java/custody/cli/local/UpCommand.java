@@ -14,6 +14,7 @@ import custody.drill.ClusterPlan;
 import custody.drill.DrillException;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
+import custody.drill.Node;
 import custody.lineage.Descriptions;
 import custody.server.migration.RootSigning;
 import custody.transport.FederationFile;
@@ -67,11 +68,12 @@ public final class UpCommand implements Runnable {
       cluster.startAll();
       cluster.awaitReady();
       cluster.detach();
+      List<Node> nodes = cluster.remainingNodes();
       var started =
           new Started(
               cluster.layout().directory().toString(),
-              cluster.plan().zoneNames(),
-              cluster.nodes().size());
+              nodes.stream().filter(node -> !node.isOfSink()).map(Node::site).distinct().toList(),
+              nodes.size());
       output.say(
           started,
           "%s and %s are up: %d processes, in %s. See `custody status`; stop with `custody down`."
@@ -84,6 +86,11 @@ public final class UpCommand implements Runnable {
   }
 
   private LocalCluster create() {
+    if (LocalCluster.isUnfinished(home.directory())) {
+      throw Failure.badInput(
+          "an earlier `custody up` was interrupted in %s. Erase that with `custody down --delete`",
+          home.directory());
+    }
     ClusterPlan plan = asked(ClusterPlan.ofZones(3));
     var _ = Jobs.load(jars); // Refuses a bad jar before anything is made.
     return LocalCluster.create(home.directory(), plan, Launcher.likeThisProcess());

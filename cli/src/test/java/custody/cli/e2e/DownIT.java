@@ -1,9 +1,13 @@
 package custody.cli.e2e;
 
+import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.drill.LocalCluster;
 import custody.replication.disk.DataDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +20,38 @@ class DownIT {
       cluster.run("down", "--delete").exits(1).says("Nothing was erased", "replica-4");
       assertThat(cluster.home().resolve("z01/replica-1/data/replica")).isNotEmptyDirectory();
     }
+    cluster.ok("down", "--delete");
+    assertThat(cluster.home()).doesNotExist();
+  }
+
+  @Test
+  void stopsAndErasesAHomeThatWasRenamedAndIsNamedThroughALink() throws IOException {
+    Path moved = Files.move(cluster.home(), cluster.file("moved"));
+    Path link = Files.createSymbolicLink(cluster.file("link"), moved);
+    cluster.ok("down", "--delete", "--home", link).says("Stopped 7 processes");
+    assertThat(moved).isEmptyDirectory();
+  }
+
+  @Test
+  void upGoesOnWithoutAReplicaThatWasReplaced() throws IOException {
+    try (LocalCluster processes = cluster.processes()) {
+      cluster.ok("replica", "add", "z01", processes.freeAddress());
+      var _ = cluster.serve("node", "z01/replica-4");
+      eventually(() -> cluster.ok("replica", "remove", "z01", 1));
+      Path link = Files.createSymbolicLink(cluster.file("link"), cluster.home());
+      cluster.ok("down", "--home", link);
+      assertThat(processes.nodes()).noneMatch(processes::isRunning);
+
+      cluster.ok("up").says("6 processes");
+      eventually(() -> cluster.ok("status"));
+    }
+  }
+
+  @Test
+  void erasesWhatAnInterruptedUpLeft() throws IOException {
+    cluster.ok("down");
+    Files.move(cluster.home().resolve("cluster.json"), cluster.home().resolve("cluster.json.new"));
+    cluster.run("up").exits(2).says("custody down --delete");
     cluster.ok("down", "--delete");
     assertThat(cluster.home()).doesNotExist();
   }

@@ -54,4 +54,8 @@ public record ClusterLayout(Path directory) {
   Path planFile() {
     return directory.resolve("cluster.json");
   }
+
+  Path draftPlanFile() {
+    return directory.resolve("cluster.json.new");
+  }
 }

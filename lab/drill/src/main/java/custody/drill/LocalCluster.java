@@ -8,6 +8,7 @@ import custody.api.Federation;
 import custody.api.ReplicaInfo;
 import custody.api.Site;
 import custody.keys.SiteKeys;
+import custody.lineage.Descriptions;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
 import custody.transport.Route;
@@ -73,12 +74,13 @@ public final class LocalCluster implements AutoCloseable {
     var layout = new ClusterLayout(directory);
     var ports = new Ports();
     try {
+      Files.writeString(layout.draftPlanFile(), new Gson().toJson(new PlanFile(FORMAT, plan)));
       List<Site> sites =
           plan.siteNames().parallelStream()
               .map(site -> createSite(layout, site, plan.replicas(), ports))
               .toList();
       FederationFile.write(layout.federationFile(), FederationFile.of(sites));
-      Files.writeString(layout.planFile(), new Gson().toJson(new PlanFile(FORMAT, plan)));
+      Files.move(layout.draftPlanFile(), layout.planFile());
       return new LocalCluster(layout, plan, launcher, ports);
     } catch (IOException e) {
       ports.close();
@@ -94,6 +96,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Whether a cluster was created in the directory. It may not be running. */
   public static boolean exists(Path directory) {
     return Files.exists(new ClusterLayout(directory).planFile());
+  }
+
+  /** Whether the making of one was interrupted there, before it started any process. */
+  public static boolean isUnfinished(Path directory) {
+    return Files.exists(new ClusterLayout(directory).draftPlanFile());
   }
 
   /** Finds a cluster that was created earlier, with those of its processes that still run. */
@@ -142,22 +149,41 @@ public final class LocalCluster implements AutoCloseable {
     this.routes = routes;
   }
 
+  /** Without the replicas that have been removed, and the zones that have been written off. */
+  public List<Node> remainingNodes() {
+    return remainingSites().stream()
+        .flatMap(site ->
+            nodes(site.getName()).stream()
+                .filter(node -> !node.isReplica() || !Descriptions.hasRemoved(site, node.number())))
+        .toList();
+  }
+
+  private List<Site> remainingSites() {
+    var directory = new Directory(federation);
+    return plan.siteNames().stream()
+        .map(directory::site)
+        .filter(site -> site != null && !site.getWrittenOff())
+        .toList();
+  }
+
   /** Starts whatever is not running. */
   public void startAll() {
-    nodes().forEach(this::start);
+    remainingNodes().forEach(this::start);
   }
 
   /** Waits until every replica serves, and every zone hears its workers, its peers and the sink. */
   public void awaitReady() {
     int processesPerCore = nodes().size() / Runtime.getRuntime().availableProcessors();
     Duration patience = Duration.ofSeconds(120 + 15L * processesPerCore);
-    for (String site : plan.siteNames().reversed()) {
+    List<Site> sites = remainingSites();
+    int peers = sites.size() - plan.shards().count() - 1;
+    for (Site site : sites.reversed()) {
       Await.until(
           patience,
           POLL_INTERVAL,
           () -> {
             nodes().forEach(this::failIfCrashed);
-            return Readiness.obstacle(site, plan, observer)
+            return Readiness.obstacle(site, plan, peers, observer)
                 .map(obstacle -> obstacle + ". See the logs in " + layout.logs() + ".");
           });
     }

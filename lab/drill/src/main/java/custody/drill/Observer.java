@@ -92,7 +92,11 @@ public final class Observer implements AutoCloseable {
 
   private String address(Node replica) {
     Site site = Objects.requireNonNull(directory.site(replica.site()));
-    return site.getReplicas(replica.number() - 1).getAddress();
+    return site.getReplicasList().stream()
+        .filter(member -> member.getNumber() == replica.number())
+        .findFirst()
+        .orElseThrow(() -> new DrillException(replica + " is not in the federation file."))
+        .getAddress();
   }
 
   @Override

@@ -6,15 +6,20 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Starts a cluster's processes and finds them again, also those that an earlier run started. */
 final class Processes implements AutoCloseable {
+  private static final String MARKER = "-Dcustody.process=";
+
   private final ClusterLayout layout;
   private final ClusterPlan plan;
   private final Launcher launcher;
@@ -79,7 +84,23 @@ final class Processes implements AutoCloseable {
    * Tells the node's process from a stranger that has its old id. It must be the first argument.
    */
   private String marker(Node node) {
-    return "-Dcustody.process=" + layout.pidFile(node);
+    return MARKER + layout.pidFile(node);
+  }
+
+  /** The directory may have been named through a link when it started, or been renamed since. */
+  private boolean isMarked(ProcessHandle process, Node node) {
+    Path pidFile = layout.pidFile(node);
+    String ending = Pattern.quote("/" + layout.directory().relativize(pidFile));
+    Matcher marker =
+        Pattern.compile(Pattern.quote(MARKER) + "(.*?" + ending + ")")
+            .matcher(process.info().commandLine().orElse(""));
+    try {
+      return marker.find() && Files.isSameFile(Path.of(marker.group(1)), pidFile);
+    } catch (NoSuchFileException renamed) {
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The node's process, if it is alive. */
@@ -90,7 +111,7 @@ final class Processes implements AutoCloseable {
     }
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(layout.pidFile(node))))
-          .filter(process -> process.info().commandLine().orElse("").contains(marker(node)));
+          .filter(process -> isMarked(process, node));
     } catch (NoSuchFileException | NumberFormatException neverStarted) {
       return Optional.empty();
     } catch (IOException e) {

@@ -1,7 +1,9 @@
 package custody.drill;
 
+import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Shards;
+import custody.api.Site;
 import custody.api.ZoneInfo;
 import java.util.Optional;
 
@@ -24,13 +26,17 @@ public final class Readiness {
         : Optional.empty();
   }
 
-  static Optional<String> obstacle(String site, ClusterPlan plan, Observer observer) {
+  static Optional<String> obstacle(Site described, ClusterPlan plan, int peers, Observer observer) {
+    String site = described.getName();
     Node leader = null;
-    for (int number = 1; number <= plan.replicas(); number++) {
-      Node replica = Node.replica(site, number);
+    for (Member member : described.getReplicasList()) {
+      Node replica = Node.replica(site, member.getNumber());
       ReplicaInfo info = observer.replica(replica).orElse(null);
       if (info == null) {
-        return Optional.of(replica + " does not answer");
+        // One that was added later is started by hand.
+        if (replica.number() <= plan.replicas()) {
+          return Optional.of(replica + " does not answer");
+        }
       } else if (info.getRole() == ReplicaInfo.Role.WAITING) {
         return Optional.of(replica + " waits for " + info.getWaitingFor());
       } else if (info.getRole() == ReplicaInfo.Role.LEADER) {
@@ -45,7 +51,7 @@ public final class Readiness {
     }
     return observer
         .zone(leader)
-        .map(zone -> obstacle(zone, plan.workers(), plan.zones() - 1))
+        .map(zone -> obstacle(zone, plan.workers(), peers))
         .orElse(Optional.of(site + "'s leader does not answer"));
   }
 }
