@@ -192,7 +192,7 @@ public final class Moves {
       move = inherit(job, seal, null, Cause.inherited(""), term.nowMs());
     }
     move.addListener(listener);
-    move.fenced |= term.jobs().endedEpoch(job) >= epoch;
+    move.fenced |= outcomes.isFenced(job, epoch);
     review(move);
   }
 
@@ -364,7 +364,7 @@ public final class Moves {
   /** The sink has taken some of the job's records. */
   public void onTaken(Job job, long endedEpoch, long nowMs) {
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
-      if (!move.fenced && endedEpoch >= move.epoch) {
+      if (!move.fenced && endedEpoch >= move.epoch && outcomes.isFenced(job, move.epoch)) {
         move.fenced = true;
         move.fencedMs = nowMs;
         if (!endIfDone(move, nowMs) && move.transfer == null) {

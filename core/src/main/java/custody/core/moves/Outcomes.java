@@ -19,7 +19,7 @@ public record Outcomes(Term term) {
     if (job.standing() == JobRow.Standing.STRANDED && job.epoch() == epoch) {
       return stranded();
     }
-    boolean ended = term.jobs().endedEpoch(job) >= epoch;
+    boolean ended = isFenced(job, epoch);
     if (job.standing() == JobRow.Standing.DISPUTED && (!ended || job.epoch() == epoch)) {
       return disputed();
     }
@@ -42,6 +42,19 @@ public record Outcomes(Term term) {
       case SEAL -> stranded();
       default -> disputed();
     };
+  }
+
+  /**
+   * Whether the sink has ended the epoch by this zone's Seal. A zone that was restored from a
+   * backup may hear that it has ended, though by a Seal that the zone has forgotten.
+   */
+  boolean isFenced(Job job, long epoch) {
+    if (term.jobs().endedEpoch(job) < epoch) {
+      return false;
+    }
+    return term.jobs().unconfirmed(job).stream()
+        .noneMatch(
+            it -> it.isOwn() && term.state().archive().record(it.index()).getEpoch() <= epoch);
   }
 
   /** The record by which this zone ended an epoch that it held, if it has. */

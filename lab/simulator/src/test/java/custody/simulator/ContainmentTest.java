@@ -84,6 +84,32 @@ class ContainmentTest extends Script {
     assertPaysIn(z2);
   }
 
+  /** The sink's answer about the Create says that epoch 1 has ended, by the Seal that z1 forgot. */
+  @Test
+  void nobodyHearsDoneOfASecondBranch() {
+    Network.Tap creates = network.hold(Packet::isAdvance);
+    Call create = z1.operator.create("twice", "eu");
+    awaitPacket(creates);
+    SimulatedSite.Backup backup = z1.backUp();
+    creates.deliver();
+    create.await();
+    assertThat(z1.operator.move("twice", "z2").outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    z1.workers().getFirst().pause();
+    Network.Tap old = network.hold(packet -> packet.isAdvance() && packet.from().equals("z1"));
+    z1.restore(backup);
+    awaitPacket(old);
+    old.remove();
+    Network.Tap later = network.hold(Packet::isAdvance);
+
+    Call second = z1.operator.move("twice", "z3");
+    until(() -> z3.view().holds("twice"));
+    old.deliver();
+    seconds(1);
+    later.deliver();
+
+    assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+  }
+
   @Test
   void aDisputedRecordDoesNotKeepOutTheBranchThatTheSinkTook() {
     SimulatedSite.Backup backup = z1.backUp();
