@@ -15,7 +15,7 @@ type site struct {
 		Version uint64 `json:",string"`
 		TimeMs  uint64 `json:",string"`
 	}
-	TLSAuthority, Replicas, Version, WrittenOff json.RawMessage
+	TLSAuthority, Replicas, Version, WrittenOff, HighestNumber json.RawMessage
 }
 
 func readFederation(path string) (map[string]site, error) {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 )
@@ -22,7 +23,9 @@ func main() {
 	err = verifyExport(file, zones, func(job string, records uint64) {
 		fmt.Printf("verified %q: %d records, which may not be all\n", job, records)
 	})
-	if err != nil {
+	if errors.Is(err, errUnknownZone) {
+		exit(3, err)
+	} else if err != nil {
 		exit(1, err)
 	}
 }

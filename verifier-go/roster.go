@@ -13,6 +13,9 @@ import (
 var rosterText = regexp.MustCompile(
 	`^custody-roster/v1\nzone ([!-~]+)\nversion ([1-9]\d{0,17})\nquorum ([1-9]\d?)\n((?:key [!-~]+\n){1,32})\n`)
 
+// The export may be honest, and newer than the federation file.
+var errUnknownZone = errors.New("which is not in the federation")
+
 type rosterID struct {
 	zone    string
 	version uint64
@@ -32,7 +35,7 @@ func openRoster(signed string, zones map[string]site) (*roster, error) {
 	}
 	zone, known := zones[fields[1]]
 	if !known {
-		return nil, fmt.Errorf("the roster is of %s, which is not in the federation", fields[1])
+		return nil, fmt.Errorf("the roster is of %s, %w", fields[1], errUnknownZone)
 	}
 	root, err := note.NewVerifier(zone.RootKey)
 	if err != nil {

@@ -17,4 +17,9 @@ public final class Losses {
             "it never gave the mark shown by %s, so it may have been restored or founded anew. See \"The sink has halted\" in the runbook"
                 .formatted(callers));
   }
+
+  /** Why a halted shard's heads show nobody where a job is. */
+  public static String ofHeads(String shard) {
+    return shard + " has halted, and may have lost later records. See `custody status`";
+  }
 }

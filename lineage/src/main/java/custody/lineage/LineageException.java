@@ -1,7 +1,7 @@
 package custody.lineage;
 
 /** Evidence that is malformed, or that does not prove what it claims. */
-public final class LineageException extends RuntimeException {
+public class LineageException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public LineageException(String message) {

@@ -78,8 +78,7 @@ public final class Roster {
     var roster = new Roster(note, signed.text());
     String rootKey = rootKeys.apply(roster.zone);
     if (rootKey == null) {
-      throw new LineageException(
-          "the roster is of " + roster.zone + ", which is not in the federation");
+      throw new UnknownZoneException(roster.zone);
     }
     VerifierKey root = VerifierKey.parse(rootKey);
     SignedNote.Line line = signed.signatures().getFirst();

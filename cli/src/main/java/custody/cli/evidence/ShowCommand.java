@@ -1,6 +1,7 @@
 package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
+import custody.api.Head;
 import custody.cli.Connection;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
@@ -8,6 +9,7 @@ import custody.client.audit.Auditor;
 import custody.client.audit.Lineage;
 import custody.lineage.CertifiedRecord;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -25,7 +27,9 @@ final class ShowCommand implements Runnable {
       Lineage.Status status,
       String problem,
       String strandedBy,
-      List<CustodyRecord> records) {}
+      @Nullable Head head,
+      List<CustodyRecord> records,
+      List<CustodyRecord> falseRecords) {}
 
   @Override
   public void run() {
@@ -33,10 +37,20 @@ final class ShowCommand implements Runnable {
     try (CustodyClient client = connection.open()) {
       lineage = new Auditor(client).lineage(job);
     }
-    var records = lineage.records().stream().map(CertifiedRecord::record).toList();
     output.show(
-        new Shown(job, lineage.status(), lineage.problem(), lineage.strandedBy(), records),
+        new Shown(
+            job,
+            lineage.status(),
+            lineage.problem(),
+            lineage.strandedBy(),
+            lineage.head(),
+            plain(lineage.records()),
+            plain(lineage.falseRecords())),
         () -> Timeline.print(lineage));
     Evidence.requireVerified(lineage);
+  }
+
+  private static List<CustodyRecord> plain(List<CertifiedRecord> records) {
+    return records.stream().map(CertifiedRecord::record).toList();
   }
 }

@@ -7,32 +7,37 @@ import custody.cli.output.Table;
 import custody.client.audit.Lineage;
 import custody.client.audit.Whereabouts;
 import custody.lineage.CertifiedRecord;
+import java.util.HashSet;
 
 /** A lineage as people read it. */
 public final class Timeline {
   private Timeline() {}
 
-  /** Prints the records that were found and, if they make a verified chain, where it ends. */
+  /** Prints the records that were found and where the chain ends. */
   public static void print(Lineage lineage) {
     if (!lineage.records().isEmpty()) {
       printRecords(lineage);
     }
+    Whereabouts bySink = lineage.bySink();
     if (lineage.isVerified()) {
       CustodyRecord head = lineage.records().getLast().record();
       System.out.println(verified(head, lineage.strandedBy()));
     } else if (!lineage.strandedBy().isEmpty()) {
       System.out.println(Text.printable("It is " + stranded(lineage.strandedBy())));
+    } else if (bySink != null) {
+      System.out.println(Text.printable("By the sink's head it is " + describe(bySink)));
     }
   }
 
   private static void printRecords(Lineage lineage) {
     var table = new Table("#", "TIME", "RECORD", "ZONE", "EPOCH", "ASKED BY", "REASON");
+    var refused = new HashSet<>(lineage.falseRecords());
     for (CertifiedRecord certified : lineage.records()) {
       CustodyRecord record = certified.record();
       table.add(
           record.getPosition(),
           Text.time(record.getTimeMs()),
-          event(record),
+          event(record) + (refused.contains(certified) ? " (false branch)" : ""),
           record.getZone(),
           record.getEpoch(),
           record.getRequestedBy(),

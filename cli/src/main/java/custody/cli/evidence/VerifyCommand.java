@@ -1,7 +1,12 @@
 package custody.cli.evidence;
 
+import com.google.common.base.Throwables;
 import custody.api.CustodyRecord;
 import custody.api.Federation;
+import custody.api.GetHeadsRequest;
+import custody.api.HeadsReply;
+import custody.api.Losses;
+import custody.api.Request;
 import custody.api.SinkJob;
 import custody.cli.Connection;
 import custody.cli.Errors;
@@ -12,6 +17,7 @@ import custody.client.CustodyClient;
 import custody.lineage.Chain;
 import custody.lineage.ExportVerifier;
 import custody.lineage.LineageException;
+import custody.lineage.UnknownZoneException;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -59,6 +65,12 @@ public final class VerifyCommand implements Callable<Integer> {
         try (InputStream export = open(file)) {
           ExportVerifier.verify(export, federation, chain -> report(chain, client));
         } catch (LineageException e) {
+          if (Throwables.getRootCause(e) instanceof UnknownZoneException) {
+            throw new Failure(
+                Exit.NO_ANSWER,
+                "%s cannot be checked: %s. Get a newer federation file"
+                    .formatted(file, Errors.messageOf(e)));
+          }
           throw Failure.failed("%s does not verify: %s", file, Errors.messageOf(e));
         }
       }
@@ -89,7 +101,13 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private static SinkJob requireHead(Chain chain, CustodyClient client) {
-    SinkJob atSink = CustodyClient.await(client.sink().heads(List.of(chain.job()))).getFirst();
+    String shard = client.directory().shards().siteOf(chain.job());
+    var get = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(chain.job()));
+    HeadsReply reply = CustodyClient.await(client.call(shard, get.build())).getGetHeads();
+    if (reply.getHalted()) {
+      throw new Failure(Exit.NO_ANSWER, Losses.ofHeads(shard));
+    }
+    SinkJob atSink = reply.getJobs(0);
     if (!atSink.getHead().getHash().equals(chain.head().getHash())) {
       throw Failure.failed(
           "the export of %s ends at record %d, which is not the sink's head. See `custody lineage show`",

@@ -67,6 +67,7 @@ final class WriteOffCommand implements Runnable {
       } finally {
         listStranded(client);
       }
+      requireNoLoss(client);
       System.err.println(zone + " is written off.");
     }
   }
@@ -158,6 +159,18 @@ final class WriteOffCommand implements Runnable {
     return Collections.max(
         ask(client, shards, shard -> shard.writeOff(dryRun)).values(),
         Comparator.comparingLong(WriteOffReply::getWaitMs));
+  }
+
+  /** A shard that has lost payments gives last steps that are too low. */
+  private void requireNoLoss(CustodyClient client) {
+    ask(client, client.directory().shards().sites(), ShardClient::info)
+        .forEach((shard, info) -> {
+          if (!info.getHalted().isEmpty()) {
+            throw Failure.failed(
+                "%s has halted, so the list may lack jobs and steps. Make no job again from it. See \"The sink has halted\" in the runbook",
+                shard);
+          }
+        });
   }
 
   /** One that has paid its final step owes nothing, and must not be made again. */

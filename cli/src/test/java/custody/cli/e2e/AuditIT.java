@@ -18,6 +18,7 @@ import custody.client.audit.Auditor;
 import custody.client.audit.Departure;
 import custody.client.audit.Finding;
 import custody.client.audit.Finding.Check;
+import custody.client.audit.Lineage;
 import custody.drill.LocalCluster;
 import custody.keys.Rotation;
 import custody.lineage.Hashes;
@@ -152,6 +153,19 @@ class AuditIT {
           }
         };
     finds(audit("z02", lie), Check.CHAIN, "settler", "z02 wrote it and no longer has it");
+  }
+
+  @Test
+  void peersCopiesDoNotHideThatItsWriterHasLostARecord() {
+    Consumer<Reply.Builder> lie =
+        reply -> {
+          if (reply.hasGetRecords()) {
+            reply.getGetRecordsBuilder().clearBundles();
+          }
+        };
+    Lineage rover = auditor("z02", lie).lineage("rover");
+    assertThat(rover.records()).hasSize(5);
+    assertThat(rover.problem()).contains("z02 wrote it and no longer has it");
   }
 
   @Test

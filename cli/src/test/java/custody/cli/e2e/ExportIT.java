@@ -92,6 +92,23 @@ class ExportIT {
   }
 
   @Test
+  void readAFederationFileWithEveryFieldOfASite() throws IOException {
+    z02()
+        .setWrittenOff(true)
+        .setHighestNumber(4)
+        .addRevokedKeys("another")
+        .addRetiredRosters(RetiredRoster.newBuilder().setVersion(1).setTimeMs(Long.MAX_VALUE));
+    assertThat(z02().getAllFields()).hasSameSizeAs(Site.getDescriptor().getFields());
+    verify(text()).forEach(result -> result.exits(0).says("8 records"));
+  }
+
+  @Test
+  void aFileThatLacksAZoneLeavesAnExportUnjudged() throws IOException {
+    federation.removeZones(1);
+    verify(text()).forEach(result -> result.exits(3).says("z02, which is not in the federation"));
+  }
+
+  @Test
   void acceptAReturnOnlyAfterAnAbort() throws IOException {
     var back = follow(follow(seal(), ABORT, "z03", 2), RETURN, "z02", 3);
     var _ = follow(follow(back, REASSIGN, "z02", 4), RETIRE, "z02", 4);

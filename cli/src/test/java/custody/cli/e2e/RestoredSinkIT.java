@@ -46,6 +46,7 @@ class RestoredSinkIT {
       List<Node> sink = processes.nodes("sink");
       await(client.create("z01", "job", SettlementJob.KIND, Map.of(), STATE));
       awaitPayments(client);
+      cluster.ok("lineage", "export", "job", "--out=job.jsonl");
       sink.forEach(processes::saveDisk);
       awaitPayments(client);
       sink.forEach(processes::kill);
@@ -56,6 +57,8 @@ class RestoredSinkIT {
       sink.forEach(processes::start);
       eventually(() -> cluster.run("status", "sink").says("has halted"));
       cluster.ok("payments", "--csv").says("job");
+      cluster.run("lineage", "where", "job", "--at=now").exits(3).says("has halted");
+      cluster.run("verify", "job.jsonl", "--ask-sink").exits(3).says("has halted");
 
       sink.forEach(processes::wipe);
       for (Node replica : sink.subList(0, 2)) {

@@ -2,6 +2,7 @@ package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -12,6 +13,9 @@ import com.google.protobuf.ByteString;
 import custody.api.Effect;
 import custody.api.Federation;
 import custody.api.JobInfo;
+import custody.api.MoveReply;
+import custody.api.MoveRequest;
+import custody.api.Request;
 import custody.client.CustodyClient;
 import custody.client.worker.Job;
 import custody.client.worker.Step;
@@ -106,6 +110,51 @@ class RunbookIT {
     assertEveryLoanPaysItsTotal();
     assertThat(writeOff("z02").exits(0).jsonLines()).isEqualTo(ofZ02);
     eventually(() -> cluster.ok("status"));
+  }
+
+  @Test
+  void aJobIsDisputed() {
+    Map.of("moved", "z01", "forked", "z01", "stays", "z01")
+        .forEach((loan, zone) -> lend(loan, zone, 40));
+    processes.nodes("z01").stream().filter(not(Node::isReplica)).forEach(processes::kill);
+    replicas("z01").forEach(processes::kill);
+    replicas("z01").forEach(processes::saveDisk);
+    replicas("z01").forEach(processes::start);
+    cluster.ok("move", "moved", "forked", "--to=z02", "--timeout=2m");
+    long size = await(client.zone("z01").info()).getTreeSize();
+    eventually(() ->
+        assertThat(await(client.zone("z03").info()).getLinksList())
+            .anyMatch(
+                link -> link.getZone().equals("z01") && link.getWitnessed().getSize() == size));
+    replicas("z01").forEach(processes::kill);
+    replicas("z01").forEach(processes::restoreDisk);
+    replicas("z01").forEach(processes::start);
+    eventually(() -> cluster.run("status", "z03").says("ALARM about z01"));
+    var second =
+        MoveRequest.newBuilder().setJob("forked").setEpoch(1).setTo("z03").setRequestId("second");
+    assertThat(
+            await(client.call("z01", Request.newBuilder().setMove(second).build()))
+                .getMove()
+                .getOutcome())
+        .isEqualTo(MoveReply.Outcome.DISPUTED);
+    processes.startAll();
+
+    cluster
+        .run("lineage", "show", "forked", "--timeout=5s")
+        .exits(1)
+        .says("seal to z03 (false branch)", "By the sink's head it is", " z02");
+    cluster.run("audit", "--timeout=5s").exits(1).says("z01");
+    for (String zone : List.of("z02", "z03")) {
+      cluster.ok("policy", "set", zone, "--leave", "to != \"z01\"");
+    }
+    var _ = cluster.run("drain", "z01");
+    processes.nodes("z01").forEach(processes::kill);
+    writeOff("z01", "--force").exits(0).jsonLines().forEach(this::createAgain);
+
+    assertEveryLoanPaysItsTotal();
+    eventually(() -> cluster.ok("status"));
+    cluster.run("audit", "--timeout=10s").exits(3).says("z01 is written off");
+    cluster.ok("up").says("2 zones");
   }
 
   private void lend(String loan, String zone, long instalments) {

@@ -12,6 +12,7 @@ import custody.lineage.LineageException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over every job that the sink knows, a few pages at a time. */
 final class Audit {
-  static final int PAGES_IN_FLIGHT = 16;
-
   private static final int FINDINGS_KEPT = 1000;
 
   private final Inquiry inquiry;
@@ -53,7 +52,7 @@ final class Audit {
     var census = new Census(inquiry);
     Stream.generate(census::nextPage)
         .takeWhile(Objects::nonNull)
-        .gather(Gatherers.mapConcurrent(PAGES_IN_FLIGHT, this::check))
+        .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, this::check))
         .forEach(checked -> {
           tally(checked);
           progress.passed(passed, Math.max(passed, total));
@@ -85,10 +84,17 @@ final class Audit {
 
   private Checked check(Page whole) {
     Page page = onlyZone == null ? whole : whole.only(jobsKnownTo(onlyZone, whole));
+    Map<String, Trail> trails = new LineageFetcher(inquiry).trace(page.heads());
+    var holderFindings = new ArrayList<>(new HolderCheck(inquiry).run(page));
+    // A zone keeps such a job as disputed for ever, though the fault has been dealt with.
+    holderFindings.removeIf(finding -> {
+      Trail trail = trails.get(finding.subject());
+      return trail != null && trail.isForkedByLostZone(inquiry);
+    });
     return new Checked(
         whole.heads().size(),
-        new LineageFetcher(inquiry).fetchUpTo(page.heads()),
-        new HolderCheck(inquiry).run(page));
+        trails.values().stream().map(trail -> trail.judge(inquiry)).toList(),
+        holderFindings);
   }
 
   /** The page's jobs that the zone has a record of, or should have. */

@@ -1,13 +1,16 @@
 package custody.client.audit;
 
+import com.google.common.collect.Streams;
 import custody.api.Federation;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SinkJob;
 import custody.client.CustodyClient;
 import custody.lineage.Rosters;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -54,15 +57,21 @@ public final class Auditor {
 
   /** The job's lineage up to the head that the sink has now. */
   public Lineage lineage(String job) {
-    return newFetcher().fetch(List.of(job)).getFirst();
+    LineageFetcher fetcher = newFetcher();
+    return fetcher.fetch(fetcher.heads(List.of(job))).getFirst();
   }
 
   /** Passes on each job's lineage, in order, on the calling thread. */
   public void lineages(List<String> jobs, Consumer<Lineage> each) {
     LineageFetcher fetcher = newFetcher();
-    jobs.stream()
-        .gather(Gatherers.windowFixed(Limits.PAGE_ITEMS))
-        .gather(Gatherers.mapConcurrent(Audit.PAGES_IN_FLIGHT, fetcher::fetch))
+    Iterator<SinkJob> heads =
+        jobs.stream()
+            .gather(Gatherers.windowFixed(Limits.PAGE_ITEMS))
+            .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetcher::heads))
+            .flatMap(List::stream)
+            .iterator();
+    Streams.stream(new HeadPages(heads))
+        .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetcher::fetch))
         .forEach(page -> page.forEach(each));
   }
 

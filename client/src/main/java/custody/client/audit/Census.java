@@ -43,7 +43,7 @@ final class Census {
     this.inquiry = inquiry;
     zones = inquiry.zones().stream().map(this::holdings).toList();
     var shards = inquiry.shards().sites().stream().map(this::heads).toList();
-    heads = Iterators.partition(Iterators.mergeSorted(shards, SinkClient.BY_ID), Limits.PAGE_ITEMS);
+    heads = new HeadPages(Iterators.mergeSorted(shards, SinkClient.BY_ID));
   }
 
   /** The next range, or null at the end or once no shard is reachable. */

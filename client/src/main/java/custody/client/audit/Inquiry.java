@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
+import custody.api.Losses;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
@@ -42,6 +44,7 @@ final class Inquiry {
   private final Shards shards;
   private final Rosters rosters;
   private final Duration patience;
+  private final Set<String> writtenOff = ConcurrentHashMap.newKeySet();
   private final Map<String, String> unreachable = new ConcurrentHashMap<>();
 
   Inquiry(Auditor.Calls calls, Federation federation, Rosters rosters, Duration patience) {
@@ -61,7 +64,12 @@ final class Inquiry {
   }
 
   private void writeOff(String zone) {
+    writtenOff.add(zone);
     unreachable.put(zone, zone + " is written off");
+  }
+
+  boolean isWrittenOff(String zone) {
+    return writtenOff.contains(zone);
   }
 
   List<String> zones() {
@@ -126,7 +134,14 @@ final class Inquiry {
   private List<SinkJob> headsAt(String shard, List<String> jobs) {
     var request = GetHeadsRequest.newBuilder().addAllJobs(jobs);
     Reply reply = ask(shard, Request.newBuilder().setGetHeads(request));
-    List<SinkJob> heads = reply == null ? List.of() : reply.getGetHeads().getJobsList();
+    if (reply == null) {
+      return List.of();
+    }
+    if (reply.getGetHeads().getHalted()) {
+      unreachable.putIfAbsent(shard, Losses.ofHeads(shard));
+      return List.of();
+    }
+    List<SinkJob> heads = reply.getGetHeads().getJobsList();
     heads.stream().map(SinkJob::getStrandedBy).filter(not(String::isEmpty)).forEach(this::writeOff);
     return heads;
   }

@@ -1,11 +1,15 @@
 package custody.client.audit;
 
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.ExportWriter;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,41 @@ public record Lineage(
 
   public boolean isVerified() {
     return status == Status.VERIFIED;
+  }
+
+  /** Where the sink's head puts the job. Only that branch pays, whatever else was found. */
+  public @Nullable Whereabouts bySink() {
+    return head == null
+        ? null
+        : Whereabouts.after(
+            CustodyRecord.newBuilder()
+                .setJob(job)
+                .setType(head.getType())
+                .setPosition(head.getPosition())
+                .setEpoch(head.getEpoch())
+                .setZone(head.getZone())
+                .setPeer(head.getPeer())
+                .build());
+  }
+
+  /** The records that the sink's branch has another record in place of. */
+  public List<CertifiedRecord> falseRecords() {
+    var refused = new ArrayList<CertifiedRecord>();
+    ByteString wanted = head == null ? ByteString.EMPTY : head.getHash();
+    var taken = new HashMap<Long, ByteString>();
+    for (CertifiedRecord found : records.reversed()) {
+      if (found.hashed().hash().equals(wanted)) {
+        taken.put(found.record().getPosition(), wanted);
+        wanted = found.record().getPrevious();
+      }
+    }
+    for (CertifiedRecord found : records) {
+      ByteString hash = taken.get(found.record().getPosition());
+      if (hash != null && !hash.equals(found.hashed().hash())) {
+        refused.add(found);
+      }
+    }
+    return refused;
   }
 
   /** Writes a verified lineage in the form that {@code ExportVerifier} checks offline. */

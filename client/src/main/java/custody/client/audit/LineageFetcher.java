@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,44 +26,44 @@ import org.jspecify.annotations.Nullable;
 final class LineageFetcher {
   private final Inquiry inquiry;
 
-  private record Answer(List<String> jobs, List<CertifiedRecord> records, @Nullable String fault) {}
+  private record Answer(
+      String zone, List<String> jobs, List<CertifiedRecord> records, @Nullable String fault) {}
 
   LineageFetcher(Inquiry inquiry) {
     this.inquiry = inquiry;
   }
 
-  /** One lineage for each job, in order. */
-  List<Lineage> fetch(List<String> jobs) {
+  /** The sink's row of each job, in order. It is empty if the job's shard cannot be read. */
+  List<SinkJob> heads(List<String> jobs) {
     if (jobs.stream().anyMatch(job -> job.isEmpty() || job.length() > Limits.NAME_CHARS)) {
       throw new IllegalArgumentException("a job id has 1 to " + Limits.NAME_CHARS + " characters");
     }
-    List<SinkJob> heads = inquiry.heads(jobs);
-    var found = new HashMap<String, Lineage>();
-    heads.stream()
-        .filter(job -> !job.hasHead())
-        .forEach(job -> found.put(job.getJob(), unknown(job.getJob())));
-    fetchUpTo(heads).forEach(lineage -> found.put(lineage.job(), lineage));
+    var found = new HashMap<String, SinkJob>();
+    inquiry.heads(jobs).forEach(job -> found.put(job.getJob(), job));
     return jobs.stream()
-        .map(job -> Objects.requireNonNullElseGet(found.get(job), () -> headless(job)))
+        .map(job -> found.getOrDefault(job, SinkJob.newBuilder().setJob(job).build()))
         .toList();
   }
 
-  /** One lineage for each job that has a head. */
-  List<Lineage> fetchUpTo(List<SinkJob> heads) {
+  /** One lineage for each job, in order. */
+  List<Lineage> fetch(List<SinkJob> jobs) {
+    Map<String, Trail> trails = trace(jobs);
+    return jobs.stream()
+        .map(job ->
+            job.hasHead()
+                ? Objects.requireNonNull(trails.get(job.getJob())).judge(inquiry)
+                : headless(job))
+        .toList();
+  }
+
+  /** A trail for each job that has a head. */
+  Map<String, Trail> trace(List<SinkJob> jobs) {
     var trails = new LinkedHashMap<String, Trail>();
-    heads.stream()
-        .filter(SinkJob::hasHead)
-        .forEach(job -> trails.put(job.getJob(), new Trail(job)));
+    jobs.stream().filter(SinkJob::hasHead).forEach(job -> trails.put(job.getJob(), new Trail(job)));
     followLeads(trails);
     // A new leader serves a record only once it has a certificate of its own that covers it.
-    var _ = inquiry.persist(() -> askWritersAgain(trails));
-    ask(
-        trails,
-        Scope.WITH_COPIES,
-        trail -> trail.missingWriter() == null ? List.of() : inquiry.zones());
-    // Copies can lead on to zones whose part of the chain was hidden behind an unreachable one.
-    followLeads(trails);
-    return trails.values().stream().map(trail -> trail.judge(inquiry)).toList();
+    var _ = inquiry.persist(() -> fillGaps(trails));
+    return trails;
   }
 
   /** Each record names the other end of its hop, so only the zones on a chain need be asked. */
@@ -73,16 +74,19 @@ final class LineageFetcher {
     } while (asked);
   }
 
-  /** Returns whether no record is missing from a zone that answers. */
-  private boolean askWritersAgain(Map<String, Trail> trails) {
-    ask(trails, Scope.OWN, this::reachableWriter);
+  /** Returns whether every zone that answers has given all that it wrote. */
+  private boolean fillGaps(Map<String, Trail> trails) {
+    ask(trails, Scope.OWN, this::debtors);
     followLeads(trails);
-    return trails.values().stream().allMatch(trail -> reachableWriter(trail).isEmpty());
+    ask(trails, Scope.WITH_COPIES, trail -> trail.takeNeedOfCopies() ? inquiry.zones() : List.of());
+    // Copies can lead on to zones whose part of the chain was hidden behind an unreachable one.
+    followLeads(trails);
+    return trails.values().stream().allMatch(trail -> debtors(trail).isEmpty());
   }
 
-  private List<String> reachableWriter(Trail trail) {
-    String writer = trail.missingWriter();
-    return writer == null || inquiry.whyUnreachable(writer) != null ? List.of() : List.of(writer);
+  private List<String> debtors(Trail trail) {
+    Set<String> zones = trail.withheld(inquiry).keySet();
+    return zones.isEmpty() || trail.isBroken() ? List.of() : List.copyOf(zones);
   }
 
   /**
@@ -100,7 +104,7 @@ final class LineageFetcher {
       for (CertifiedRecord record : answer.records()) {
         Trail trail = trails.get(record.record().getJob());
         if (trail != null) {
-          trail.add(record);
+          trail.add(record, answer.zone());
         }
       }
       String fault = answer.fault();
@@ -113,21 +117,22 @@ final class LineageFetcher {
 
   private Answer ask(String zone, List<String> jobs, Scope scope) {
     try {
-      return new Answer(jobs, ZoneRecords.fetch(inquiry, zone, jobs, scope), null);
+      return new Answer(zone, jobs, ZoneRecords.fetch(inquiry, zone, jobs, scope), null);
     } catch (LineageException e) {
-      return new Answer(jobs, List.of(), e.getMessage());
+      return new Answer(zone, jobs, List.of(), e.getMessage());
     }
   }
 
-  private Lineage headless(String job) {
-    String why = inquiry.whyUnreachable(inquiry.shards().siteOf(job));
-    return why == null
-        ? unknown(job)
-        : new Lineage(
-            job, Status.INCOMPLETE, "the head is missing because " + why, null, List.of(), "");
-  }
-
-  private static Lineage unknown(String job) {
+  private Lineage headless(SinkJob row) {
+    String job = row.getJob();
+    String why =
+        row.getReservedBy().isEmpty() || row.getReleased()
+            ? inquiry.whyUnreachable(inquiry.shards().siteOf(job))
+            : row.getReservedBy() + " has begun to create the job, and has yet to tell the sink";
+    if (why != null) {
+      String problem = "the head is missing because " + why;
+      return new Lineage(job, Status.INCOMPLETE, problem, null, List.of(), "");
+    }
     String problem = "the sink has no record of the job " + job + "; check its id";
     return new Lineage(job, Status.UNKNOWN_JOB, problem, null, List.of(), "");
   }

@@ -15,6 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What has been found of one job's chain, traced back from the sink's head by its hashes. */
@@ -22,14 +24,34 @@ final class Trail {
   private final Head head;
   private final String strandedBy;
   private final Map<ByteString, CertifiedRecord> found = new HashMap<>();
+
+  /** Those of them that have come only as copies, which say nothing of what their writers keep. */
+  private final Map<ByteString, CustodyRecord> onlyCopied = new HashMap<>();
+
   private final Set<String> namedZones = new HashSet<>();
   private final List<String> leads = new ArrayList<>();
   private @Nullable String falseEvidence;
+  private boolean hasSoughtCopies;
 
   /** The newest record that is not yet traced, or null once the trail has reached its start. */
   private @Nullable Wanted wanted;
 
   private record Wanted(ByteString hash, long position, String writer) {}
+
+  private record Fork(CustodyRecord one, CustodyRecord other) {
+    /** The zone that signed two records for one place in the chain. */
+    String culprit() {
+      Wanted earlier = one.getPrevious().equals(other.getPrevious()) ? null : before(one);
+      return earlier == null ? one.getZone() : earlier.writer();
+    }
+
+    @Override
+    public String toString() {
+      return "fork: record %d is both a %s by %s and a %s by %s"
+          .formatted(
+              one.getPosition(), one.getType(), one.getZone(), other.getType(), other.getZone());
+    }
+  }
 
   Trail(SinkJob job) {
     head = job.getHead();
@@ -50,12 +72,18 @@ final class Trail {
     return taken;
   }
 
-  void add(CertifiedRecord certified) {
+  void add(CertifiedRecord certified, String sentBy) {
     CustodyRecord record = certified.record();
     if (record.getPosition() > head.getPosition()) {
       return; // The job has moved on since the sink was asked.
     }
-    found.putIfAbsent(certified.hashed().hash(), certified);
+    ByteString hash = certified.hashed().hash();
+    boolean isNew = found.putIfAbsent(hash, certified) == null;
+    if (sentBy.equals(record.getZone())) {
+      onlyCopied.remove(hash);
+    } else if (isNew) {
+      onlyCopied.put(hash, record);
+    }
     name(record.getPeer());
     while (wanted != null && found.containsKey(wanted.hash())) {
       wanted = before(found.get(wanted.hash()).record());
@@ -66,46 +94,82 @@ final class Trail {
     falseEvidence = problem;
   }
 
-  /** The zone that wrote the newest missing record, or null if there is no more to look for. */
-  @Nullable String missingWriter() {
-    return wanted == null || falseEvidence != null ? null : wanted.writer();
+  /** Whether there is a gap that copies might fill. It says so once. */
+  boolean takeNeedOfCopies() {
+    boolean needed = wanted != null && falseEvidence == null && !hasSoughtCopies;
+    hasSoughtCopies |= needed;
+    return needed;
+  }
+
+  /** For each zone that answers, the position of a record that it wrote and has not given. */
+  SortedMap<String, Long> withheld(Inquiry inquiry) {
+    var byWriter = new TreeMap<String, Long>();
+    onlyCopied
+        .values()
+        .forEach(copy -> byWriter.merge(copy.getZone(), copy.getPosition(), Math::max));
+    if (wanted != null) {
+      byWriter.put(wanted.writer(), wanted.position());
+    }
+    byWriter.keySet().removeIf(zone -> inquiry.whyUnreachable(zone) != null);
+    return byWriter;
+  }
+
+  /** Whether no further record could mend it. */
+  boolean isBroken() {
+    return falseEvidence != null || forkIn(records()) != null;
+  }
+
+  /** Whether a zone that has since been written off gave the job a second branch. */
+  boolean isForkedByLostZone(Inquiry inquiry) {
+    Fork fork = falseEvidence == null ? forkIn(records()) : null;
+    return fork != null && inquiry.isWrittenOff(fork.culprit());
   }
 
   Lineage judge(Inquiry inquiry) {
-    List<CertifiedRecord> records =
-        found.values().stream()
-            .sorted(Comparator.comparingLong(r -> r.record().getPosition()))
-            .toList();
-    String fault = falseEvidence != null ? falseEvidence : forkIn(records);
-    if (fault == null && wanted != null) {
-      String unreachable = inquiry.whyUnreachable(wanted.writer());
-      if (unreachable != null) {
-        String problem = "record " + wanted.position() + " is missing because " + unreachable;
-        return new Lineage(job(), Status.INCOMPLETE, problem, head, records, strandedBy);
-      }
-      fault =
-          "record "
-              + wanted.position()
-              + " is missing: "
-              + wanted.writer()
-              + " wrote it and no longer has it";
+    List<CertifiedRecord> records = records();
+    Fork fork = forkIn(records);
+    SortedMap<String, Long> withheld = withheld(inquiry);
+    if (falseEvidence != null) {
+      return lineage(Status.BROKEN, falseEvidence, records);
+    } else if (fork != null) {
+      return inquiry.isWrittenOff(fork.culprit())
+          ? lineage(
+              Status.INCOMPLETE,
+              fork.culprit() + " gave it a second branch, and is written off",
+              records)
+          : lineage(Status.BROKEN, fork.toString(), records);
+    } else if (!withheld.isEmpty()) {
+      String problem =
+          "record %d is missing: %s wrote it and no longer has it"
+              .formatted(withheld.firstEntry().getValue(), withheld.firstKey());
+      return lineage(Status.BROKEN, problem, records);
+    } else if (wanted != null) {
+      String why = inquiry.whyUnreachable(wanted.writer());
+      return lineage(
+          Status.INCOMPLETE, "record " + wanted.position() + " is missing because " + why, records);
     }
-    if (fault == null) {
-      fault = faultInLinks(records);
-    }
+    String fault = faultInLinks(records);
     return fault == null
-        ? new Lineage(job(), Status.VERIFIED, "", head, records, strandedBy)
-        : new Lineage(job(), Status.BROKEN, fault, head, records, strandedBy);
+        ? lineage(Status.VERIFIED, "", records)
+        : lineage(Status.BROKEN, fault, records);
   }
 
-  private static @Nullable String forkIn(List<CertifiedRecord> sorted) {
+  private Lineage lineage(Status status, String problem, List<CertifiedRecord> records) {
+    return new Lineage(job(), status, problem, head, records, strandedBy);
+  }
+
+  private List<CertifiedRecord> records() {
+    return found.values().stream()
+        .sorted(Comparator.comparingLong(r -> r.record().getPosition()))
+        .toList();
+  }
+
+  private static @Nullable Fork forkIn(List<CertifiedRecord> sorted) {
     for (int i = 1; i < sorted.size(); i++) {
       CustodyRecord one = sorted.get(i - 1).record();
       CustodyRecord other = sorted.get(i).record();
       if (one.getPosition() == other.getPosition()) {
-        return "fork: record %d is both a %s by %s and a %s by %s"
-            .formatted(
-                one.getPosition(), one.getType(), one.getZone(), other.getType(), other.getZone());
+        return new Fork(one, other);
       }
     }
     return null;

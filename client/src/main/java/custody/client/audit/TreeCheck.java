@@ -36,7 +36,7 @@ final class TreeCheck {
     for (int i = 0; i < infos.size(); i++) {
       String keeper = inquiry.zones().get(i);
       for (Alarm alarm : infos.get(i).getAlarmsList()) {
-        if (zones.contains(alarm.getZone())) {
+        if (zones.contains(alarm.getZone()) && !inquiry.isWrittenOff(alarm.getZone())) {
           findings.add(
               new Finding(
                   Check.TREE,

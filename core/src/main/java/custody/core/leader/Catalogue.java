@@ -129,7 +129,7 @@ record Catalogue(
         ZoneInfo.newBuilder()
             .setSite(requireNonNull(state.trust().site(state.name())))
             .setHeld(state.jobs().countHeld())
-            .setDisputed(state.jobs().countDisputed())
+            .setDisputed(writeOffs.countOpenDisputes())
             .setStranded(state.jobs().countStranded())
             .setOutOfPlace(evictor.countOutOfPlace())
             .setUnsettled(state.otherZones().stream().mapToLong(state.transfers()::countTo).sum())

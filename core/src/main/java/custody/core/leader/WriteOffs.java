@@ -4,7 +4,9 @@ import custody.api.Site;
 import custody.core.log.Command;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
+import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
+import custody.core.zone.Jobs;
 import custody.lineage.Descriptions;
 import java.util.HashSet;
 import java.util.Set;
@@ -26,6 +28,17 @@ final class WriteOffs {
   /** Whether it is written off, and no Seal to it is still on its way through the log. */
   boolean isInForce(String zone) {
     return inForce.contains(zone);
+  }
+
+  /** A false branch that came from a zone that is now written off needs nobody's attention. */
+  long countOpenDisputes() {
+    Jobs jobs = term.state().jobs();
+    if (jobs.countDisputed() == 0 || inForce.isEmpty()) {
+      return jobs.countDisputed();
+    }
+    return jobs.activeJobs().stream()
+        .filter(job -> job.standing() == Standing.DISPUTED && !isInForce(job.head().getPeer()))
+        .count();
   }
 
   void tick() {

@@ -39,17 +39,15 @@ final class MarkDesk {
   Request admit(Caller caller, Request request) {
     // A halted shard can still be read. Until then an auditor may show it a zone's mark.
     boolean checked = holdsMarks(caller) || history.halted().isEmpty();
-    if (checked && !isKnown(caller.toString(), request.getMark())) {
+    if (checked && !isKnown(caller.toString(), request.getMark()) && holdsMarks(caller)) {
       forgetOldStrangers();
       if (strangersSeenMs.size() < MAX_STRANGERS) {
         strangersSeenMs.put(caller.toString(), host.monotonicMs());
       }
-      if (holdsMarks(caller)) {
-        String why =
-            "this sink never gave the caller's mark: it was founded anew, or restored from before its first mark";
-        // A worker that is not told to wait says that it cannot pay, and its jobs go to another.
-        throw caller.role() == Caller.Role.WORKER ? Refused.notNow(why) : Refused.unavailable(why);
-      }
+      String why =
+          "this sink never gave the caller's mark: it was founded anew, or restored from before its first mark";
+      // A worker that is not told to wait says that it cannot pay, and its jobs go to another.
+      throw caller.role() == Caller.Role.WORKER ? Refused.notNow(why) : Refused.unavailable(why);
     }
     return request.hasMark() ? request.toBuilder().clearMark().build() : request;
   }
@@ -76,14 +74,21 @@ final class MarkDesk {
     throw Refused.unavailable("the sink is looking for the caller's mark in its log");
   }
 
-  Answer answer(Caller caller, Answer answer) {
-    return new Answer(answer.id(), reply -> answer.caller().accept(complete(caller, reply)));
+  Answer answer(Caller caller, Mark shown, Answer answer) {
+    return new Answer(answer.id(), reply -> answer.caller().accept(complete(caller, shown, reply)));
   }
 
-  private Reply complete(Caller caller, Reply reply) {
+  private Reply complete(Caller caller, Mark shown, Reply reply) {
+    if (reply.hasGetHeads() && !history.halted().isEmpty()) {
+      return reply.toBuilder().setGetHeads(reply.getGetHeads().toBuilder().setHalted(true)).build();
+    }
     if (reply.hasGetSink()) {
       forgetOldStrangers();
       var info = reply.getGetSink().toBuilder().setHalted(history.halted());
+      // Any site's auditor could make a mark up, so only that auditor hears of it.
+      if (shown.getPosition() != 0 && !history.gave(shown)) {
+        info.addStrangers(caller.toString());
+      }
       return reply.toBuilder().setGetSink(info.addAllStrangers(strangersSeenMs.keySet())).build();
     }
     // A restored shard's mark must not displace the one that exposes it.

@@ -112,7 +112,7 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void onRequest(Caller caller, Request marked, Consumer<Reply> reply) {
-    Answer answer = marks.answer(caller, new Answer(marked.getId(), reply));
+    Answer answer = marks.answer(caller, marked.getMark(), new Answer(marked.getId(), reply));
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);

@@ -19,6 +19,7 @@ import static custody.server.health.Problem.Kind.WORKER_NOT_PAYING;
 import static custody.server.health.Problem.Kind.ZONE_FULL;
 import static java.util.Comparator.comparing;
 
+import custody.api.Alarm;
 import custody.api.LinkInfo;
 import custody.api.Losses;
 import custody.api.SinkInfo;
@@ -133,9 +134,15 @@ public final class Health {
               "it sends no job to %1$s, which the sink does not know. The sink's operator should run `custody federation announce %1$s`",
               peer));
     }
-    zone.getAlarmsList()
+    openAlarms(zone)
         .forEach(it ->
             problems.add(ALARM.saying("ALARM about %s: %s", it.getZone(), it.getDescription())));
+  }
+
+  /** An alarm's proof is kept for ever, but a write-off deals with its cause. */
+  public static List<Alarm> openAlarms(ZoneInfo zone) {
+    List<String> writtenOff = peers(zone, LinkInfo::getWrittenOff);
+    return zone.getAlarmsList().stream().filter(it -> !writtenOff.contains(it.getZone())).toList();
   }
 
   private static void checkSink(SinkInfo sink, List<Problem> problems) {

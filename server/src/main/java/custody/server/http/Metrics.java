@@ -161,7 +161,10 @@ final class Metrics {
     out.flag("zone_closed", "1 if the zone takes no arrivals.", zone.getClosed());
     out.flag("sink_reachable", "1 if the zone reaches the sink directly.", zone.getSinkReachable());
     out.gauge("workers", "Workers attached.", zone.getWorkersCount());
-    out.gauge("alarms", "Peers' checkpoints that contradict earlier ones.", zone.getAlarmsCount());
+    out.gauge(
+        "alarms",
+        "Peers' checkpoints that contradict earlier ones.",
+        Health.openAlarms(zone).size());
     out.gauge(
         "policy_version", "The version of the policy in force.", zone.getPolicy().getVersion());
     out.counter("records", "Leaves of the zone's Merkle tree.", zone.getTreeSize());

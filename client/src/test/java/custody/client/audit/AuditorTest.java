@@ -1,0 +1,83 @@
+package custody.client.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Federation;
+import custody.api.Head;
+import custody.api.HeadsReply;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.SinkJob;
+import custody.api.Site;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A sink with scripted heads, and a zone that fails when it is asked for records. */
+class AuditorTest {
+  private static final Federation FEDERATION =
+      Federation.newBuilder()
+          .setSink(Site.newBuilder().setName("sink"))
+          .addZones(Site.newBuilder().setName("z01"))
+          .build();
+
+  private final Queue<Integer> jobsAskedFor = new ConcurrentLinkedQueue<>();
+
+  private Auditor auditor(HeadsReply.Builder heads) {
+    return new Auditor(
+        (_, request) -> {
+          if (request.hasGetRecords()) {
+            jobsAskedFor.add(request.getGetRecords().getJobsCount());
+            return failedFuture(new IllegalStateException("down"));
+          }
+          var reply = Reply.newBuilder();
+          return completedFuture(
+              (request.hasListHeads() ? reply.setListHeads(heads) : reply.setGetHeads(heads))
+                  .build());
+        },
+        FEDERATION,
+        Duration.ofMinutes(1));
+  }
+
+  private static HeadsReply.Builder heads(long position, String... jobs) {
+    var head = Head.newBuilder().setZone("z01").setType(RecordType.RETIRE).setPosition(position);
+    return HeadsReply.newBuilder()
+        .addAllJobs(
+            Stream.of(jobs)
+                .map(job -> SinkJob.newBuilder().setJob(job).setHead(head.setJob(job)).build())
+                .toList());
+  }
+
+  @Test
+  void longLineagesAreNotFetchedTogether() {
+    Auditor auditor = auditor(heads(100_000_000, "a", "b", "c"));
+    assertThat(auditor.audit(null, (_, _) -> {}).jobs()).isEqualTo(3);
+    auditor.lineages(List.of("a", "b", "c"), _ -> {});
+    assertThat(jobsAskedFor).containsOnly(1);
+  }
+
+  @Test
+  void aHaltedSinkIsNoWitness() {
+    Lineage lineage = auditor(heads(0, "a").setHalted(true)).lineage("a");
+    assertThat(lineage.status()).isEqualTo(Lineage.Status.INCOMPLETE);
+    assertThat(lineage.problem()).contains("sink has halted");
+    assertThat(lineage.bySink()).isNull();
+  }
+
+  @Test
+  void aJobThatIsStillBeingCreatedIsNotUnknown() {
+    var reserved = SinkJob.newBuilder().setJob("a").setReservedBy("z01");
+    assertThat(auditor(HeadsReply.newBuilder().addJobs(reserved)).lineage("a").status())
+        .isEqualTo(Lineage.Status.INCOMPLETE);
+    assertThat(
+            auditor(HeadsReply.newBuilder().addJobs(reserved.setReleased(true)))
+                .lineage("a")
+                .status())
+        .isEqualTo(Lineage.Status.UNKNOWN_JOB);
+  }
+}
