@@ -23,6 +23,8 @@ Only the last was built.
 `Succession.involves` is both the sink's rule and the command's filter, so the list is exactly what is frozen, and
 each `last_step` in it is final. The written-off description has the highest version, so no older `site.json` undoes it.
 
+[Deciding a write-off](deciding-a-write-off.md) has the later changes to the command and its list.
+
 **Late Seals.** A live zone that was behind with the sink could strand a job after the list was printed, with exit code 0. The command now
 waits until every other zone knows of the write-off, reaches the sink and has no transfer to the lost one. If one cannot say so, it prints what is known and fails.
 

@@ -18,11 +18,24 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What the write-off of a lost zone needs of the zones that are left. */
-record OtherZones(CustodyClient client, String lost) {
+record OtherZones(
+    String lost,
+    List<String> names,
+    Function<String, CompletableFuture<ZoneInfo>> ask,
+    Duration patience) {
+  OtherZones(CustodyClient client, String lost) {
+    this(
+        lost,
+        Sites.zones(client.directory(), null).stream().filter(not(lost::equals)).toList(),
+        zone -> client.zone(zone).info(),
+        client.timeout());
+  }
+
   /**
    * Before it. A job that has left the lost zone is stranded too, unless the sink has heard of
    * that. A zone that does not answer may be lost as well, so it is passed over.
@@ -72,9 +85,9 @@ record OtherZones(CustodyClient client, String lost) {
       List<String> zones, BiPredicate<String, ZoneInfo> isDone, String otherwise) {
     Map<String, ZoneInfo> last =
         Await.poll(
-            client.timeout(),
+            patience,
             Duration.ofMillis(200),
-            () -> Sites.ask(zones, zone -> client.zone(zone).info()),
+            () -> Sites.ask(zones, ask),
             infos -> late(infos, isDone).isEmpty());
     Set<String> late = late(last, isDone);
     if (!late.isEmpty()) {
@@ -89,11 +102,7 @@ record OtherZones(CustodyClient client, String lost) {
   }
 
   private CompletableFuture<ZoneInfo> infoOrNothing(String zone) {
-    return client.zone(zone).info().exceptionally(_ -> ZoneInfo.getDefaultInstance());
-  }
-
-  private List<String> names() {
-    return Sites.zones(client.directory(), null).stream().filter(not(lost::equals)).toList();
+    return ask.apply(zone).exceptionally(_ -> ZoneInfo.getDefaultInstance());
   }
 
   private Stream<LinkInfo> link(ZoneInfo from) {

@@ -11,6 +11,8 @@ import custody.transport.Directory;
 import custody.transport.FederationFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,5 +97,14 @@ class FederationsTest {
   void noChangeStartsFromAnOldDescription() {
     var _ = Federations.add(file, List.of(publish(zone.toBuilder())));
     assertThatThrownBy(() -> Federations.checkCurrent(file, zone)).hasMessageContaining("newer");
+  }
+
+  @Test
+  void editsSideBySideAreAllKept() {
+    List<Site> zones = IntStream.range(2, 10).mapToObj(i -> create("z0" + i)).toList();
+    try (var threads = Executors.newCachedThreadPool()) {
+      zones.forEach(site -> threads.execute(() -> Federations.add(file, List.of(site))));
+    }
+    assertThat(FederationFile.read(file).getZonesList()).containsAll(zones);
   }
 }

@@ -1,0 +1,22 @@
+# K6: a restored zone's answers
+
+**Found by** the simulator, and listed from this journal by a reviewer (a model). It has two parts.
+
+## "Done" for a branch that the sink refuses: fixed
+
+**How it showed.** In the simulator, a zone was restored to a backup in which a job's Create was still unconfirmed. It sealed the job a second time. The sink's answer about the Create said that epoch 1 had ended, as it had by the forgotten Seal.
+With the receiver's Admit, that made "done". Nothing was paid on that branch.
+
+**Cause.** Any answer that showed the epoch ended counted as its fence.
+
+**Fix.** An epoch is fenced only once the sink has also taken the zone's own records of that epoch, and so this very Seal. The client hears `DISPUTED`.
+
+**Test.** `ContainmentTest.nobodyHearsDoneOfASecondBranch`, which heard `DONE` before the fix.
+
+**Cost.** "Done" can no longer come from an answer about an older record, so it may wait for one more answer from the sink.
+
+## Sealing a move that it had refused: no fix is possible
+
+A zone that is restored to before a refusal, and is then sent the same request again, is in exactly the state of a zone that sees the request for the first time. Only another site could tell the two apart.
+But a zone refuses moves, with `GAVE_UP`, just when it can reach nobody, and must answer then. So no other site can be made to know.
+It takes a restore of the whole zone, which the runbook forbids, and a client that repeats a request after its final answer. The job moves once (`ContainmentTest.aRestoredZoneThatForgotARefusalMovesTheJobOnlyOnce`).

@@ -1,0 +1,16 @@
+# alarm-outlives-write-off
+
+**Found by** the tester of keys and evidence (a model), and the tester of operators' procedures (a model).
+
+**How it showed.** After the runbook's whole cure for a restored zone, `status` failed at every other zone and the audit exited 1, for ever.
+
+**Cause.** Nothing removes an alarm, and nothing that read one asked whether its zone was written off.
+
+**Fix.** Health, the metric and the audit pass over alarms about a written-off zone. The proof stays in `GetZone`.
+The same was true of a false branch that the restored zone had sent to a sound one: its dispute paged for ever, and its fork failed every audit. That dispute is no longer counted, and the lineage is incomplete.
+
+**Test.** `RunbookIT.aJobIsDisputed`.
+
+**Cost.** A later fork of that same job is not reported.
+
+**Limit.** A false branch that a sound zone passed on or reassigned before the sink refused it still counts as disputed, since its last record no longer names the written-off zone.
