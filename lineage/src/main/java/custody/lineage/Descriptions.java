@@ -19,11 +19,9 @@ public final class Descriptions {
 
   /** No number is used twice, so a higher one is a newcomer's, whose description is on its way. */
   public static boolean hasRemoved(Site site, int number) {
-    List<Member> listed = site.getReplicasList();
     return number > 0
-        && listed.stream().noneMatch(it -> it.getNumber() == number)
-        && (number <= site.getHighestNumber()
-            || listed.stream().anyMatch(it -> it.getNumber() > number));
+        && number <= highestNumber(site)
+        && site.getReplicasList().stream().noneMatch(it -> it.getNumber() == number);
   }
 
   /** Replaces any earlier signature. */
@@ -82,12 +80,6 @@ public final class Descriptions {
     return site.getReplicasList().stream()
         .mapToInt(Member::getNumber)
         .reduce(site.getHighestNumber(), Math::max);
-  }
-
-  /** A replica that is not listed may instead have only just joined. */
-  public static boolean hasRemoved(Site site, int number) {
-    return number <= highestNumber(site)
-        && site.getReplicasList().stream().noneMatch(replica -> replica.getNumber() == number);
   }
 
   /** Whether both name one root key, or the later is the first to give the sink one. */

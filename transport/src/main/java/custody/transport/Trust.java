@@ -170,7 +170,7 @@ public final class Trust {
   /** No number is used twice, so a higher one is a newcomer's, whose description is on its way. */
   private static boolean isRemoved(Caller caller, Site site) {
     int number = Subjects.replicaNumber(caller);
-    return number > 0 && Descriptions.hasRemoved(site, number);
+    return Descriptions.hasRemoved(site, number);
   }
 
   private void noteIfExpiring(X509Certificate certificate, Caller holder) {

@@ -35,8 +35,9 @@ public final class Listing {
    */
   public void print(String columns, String ifEmpty, Consumer<Rows> source) {
     String[] names = columns.split(" ", -1);
-    checkOptions();
-    if (json) {
+    if (json && csv) {
+      throw new IllegalArgumentException("give --json or --csv, not both");
+    } else if (json) {
       source.accept(checked(cells -> printJson(names, cells)));
     } else if (csv) {
       printCsv(names);
@@ -51,13 +52,6 @@ public final class Listing {
       if (table.rows == 0) {
         System.err.println(ifEmpty);
       }
-    }
-  }
-
-  /** For a command that changes something before it prints. */
-  public void checkOptions() {
-    if (json && csv) {
-      throw new IllegalArgumentException("give --json or --csv, not both");
     }
   }
 

@@ -53,7 +53,6 @@ final class WriteOffCommand implements Runnable {
 
   @Override
   public void run() {
-    listing.checkOptions();
     try (CustodyClient client = connection.open()) {
       Site site = writeOffAtEveryShard(client);
       Federations.writeOff(connection.home().federationPath(), site);
