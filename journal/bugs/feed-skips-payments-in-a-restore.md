@@ -13,7 +13,3 @@
 **Tests.** `PostgresFaultTest.nothingIsAppendedWhileARestoreLoadsOlderRows` and `aTableThatARestoreLeftEmptyIsFedFromItsFirstRow`.
 
 **Cost.** Three small statements more in each transaction. Each new leader feeds the last payment with effects again, and any after it. Rows that someone deletes from the middle of a table are still not noticed.
-
-## The feed's other leads
-
-Behind a lock on `custody.feed`, the feed left a blocked backend every 10 s. It now waits for no table's lock, and the server times each statement out when the sink does (`aLockedTableLeavesNoConnectionWaiting`).

@@ -22,7 +22,8 @@ async function byHand(stage: Stage, job: string) {
   const write = async (step: number, amount: number, more: Write = {}) => {
     const reference = hashes[step - 1].toString('hex');
     const effects = [{ payer: 'a', payee: 'b', amount, currency: 'EUR', reference }];
-    const writes = [{ job, epoch: 1, opening: head.hash, step, effects, ...more }];
+    const stateHash = hashes[step - 1];
+    const writes = [{ job, epoch: 1, opening: head.hash, step, effects, stateHash, ...more }];
     const asked = { writes, worker: job };
     const { results } = await client.read(cluster.homeOf(job), 'write', asked, `${ZONE}/worker`);
     return results[0].result;
@@ -40,16 +41,19 @@ async function byHand(stage: Stage, job: string) {
   };
 }
 
-/** A worker of 0.2.0, which sends no hashes, writes well and badly. */
+/** A worker writes well and badly. */
 export const clumsyWorker: Scene = {
   check: 'ONLY_THE_NEXT_STEP_PAYS',
   async play(stage, expect) {
     const { write, pays, retire, amounts } = await byHand(stage, 'clumsy');
+    expect('step 1 with no hash', 'INVALID', await write(1, 1, { stateHash: Buffer.alloc(0) }));
     expect('step 2 before step 1', 'OUT_OF_ORDER', await write(2, 2));
     expect('step 1 is paid', true, await pays(1));
     expect('step 1 again', 'REPEATED', await write(1, 1));
     expect('step 1 with another amount', 'CONFLICT', await write(1, 100));
     expect('step 3 before step 2', 'OUT_OF_ORDER', await write(3, 3));
+    // It falls due with the first, by a clock that may be a second ahead of the calendar.
+    await sleep(1000);
     expect('step 2 is paid', true, await pays(2));
     await retire();
     expect('step 3 after "retired"', 'STALE', await write(3, 3));

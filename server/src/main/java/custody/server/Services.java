@@ -2,6 +2,7 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
 import custody.api.Caller.Role;
@@ -40,11 +41,21 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The gRPC services of a replica, and who may open each stream. {@link Access} judges each call.
  */
 record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
+  private static final Logger LOG = LoggerFactory.getLogger(Services.class);
+  private static final String OLD_WORKER =
+      "a worker of 0.2.0 tells the sink no due times, and could pay early: run its jars on this release's worker";
+
+  /** Such a worker dials again at once, and logs nothing itself. */
+  private static final RateLimiter OLD_WORKER_WARNINGS = RateLimiter.create(0.1);
+
   private interface Opener<I, O> {
     Inbound.Handler<I> open(Caller caller, Reign reign, Consumer<O> stream);
   }
@@ -70,12 +81,23 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
     return stream(
         Encodings.sharing(WorkersGrpc.getAttachMethod()),
         WorkerOrders.getDefaultInstance(),
-        (_, _, orders) -> {
+        (caller, _, orders) -> {
           ZoneLeader leader = zone.wiring().leader();
           return new Inbound.Handler<WorkerReport>() {
             @Override
             public void onMessage(WorkerReport report) {
               leader.onWorkerReport(orders, report);
+            }
+
+            @Override
+            public @Nullable Status objection(WorkerReport report) {
+              if (!report.hasInventory() || report.getInventory().getProtocol() != 0) {
+                return null;
+              }
+              if (OLD_WORKER_WARNINGS.tryAcquire()) {
+                LOG.warn("Refusing {}, since {}", caller, OLD_WORKER);
+              }
+              return Status.INVALID_ARGUMENT.withDescription(OLD_WORKER);
             }
 
             @Override

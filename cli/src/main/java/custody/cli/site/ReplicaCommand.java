@@ -65,6 +65,7 @@ public final class ReplicaCommand {
                 own.directory().resolve(SiteDirectory.replicaName(member.getNumber())),
                 file);
           }
+          System.out.println("Add every --set that the site's other replicas have.");
           System.out.println("Then run `custody replica apply " + own.name + "`.");
         });
   }

@@ -19,6 +19,7 @@ import custody.api.Written;
 import custody.cli.local.LedgerCheck;
 import custody.client.CustodyClient;
 import custody.drill.job.SettlementJob;
+import custody.lineage.Hashes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,6 +145,7 @@ class JobsIT {
             .setEpoch(opening.getEpoch())
             .setOpening(opening.getHash())
             .setStep(step)
+            .setStateHash(Hashes.sha256(ByteString.EMPTY))
             .addEffects(
                 Effect.newBuilder().setPayer("a").setPayee("b").setAmount(1).setCurrency("EUR"));
     var request =

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.CreateJobRequest;
 import custody.api.DrainPlan;
+import custody.api.Inventory;
 import custody.api.Limits;
 import custody.api.PreviewDrainRequest;
 import custody.api.Replies;
@@ -16,6 +17,7 @@ import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.api.WorkerOrders;
+import custody.api.WorkerReport;
 import custody.api.WorkersGrpc;
 import custody.api.ZoneGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
@@ -101,6 +103,21 @@ class PlainGrpcIT {
       stream.halfClose();
 
       assertThat(stream.read()).isNull();
+    }
+  }
+
+  @Test
+  void aWorkerThatGivesNoProtocolIsRefusedAndToldWhy() throws Exception {
+    try (var worker = new Holder(CLUSTER, "z01/worker", "z01")) {
+      var stream =
+          WorkersGrpc.newBlockingV2Stub(worker.grpc).withDeadlineAfter(1, MINUTES).attach();
+      stream.read();
+      var old = Inventory.newBuilder().setWorker("old").setComplete(true);
+
+      stream.write(WorkerReport.newBuilder().setInventory(old).build());
+      stream.halfClose();
+
+      assertThatThrownBy(stream::read).hasMessageContaining("this release's worker");
     }
   }
 

@@ -45,19 +45,14 @@ record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
   }
 
   @Override
-  public void getHeads(Collection<String> all, boolean withLikelyDue, Consumer<SinkJob> onAnswer) {
+  public void getHeads(Collection<String> all, Consumer<SinkJob> onAnswer) {
     Multimaps.index(all, sink::of)
         .asMap()
         .forEach((link, asked) -> {
           if (link.isReachable()) {
             Iterables.partition(asked, Limits.PAGE_ITEMS)
-                .forEach(page ->
-                    ask(
-                        link,
-                        GetHeadsRequest.newBuilder()
-                            .addAllJobs(page)
-                            .setWithLikelyDue(withLikelyDue),
-                        onAnswer));
+                .forEach(
+                    page -> ask(link, GetHeadsRequest.newBuilder().addAllJobs(page), onAnswer));
           }
         });
   }

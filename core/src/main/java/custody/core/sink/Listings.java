@@ -33,23 +33,6 @@ final class Listings {
     return reply;
   }
 
-  static HeadsReply.Builder withLikelyDue(HeadsReply heads, Steps steps, ArchiveReader archive) {
-    var reply = HeadsReply.newBuilder();
-    for (SinkJob job : heads.getJobsList()) {
-      try {
-        reply.addJobs(
-            job.getLastStep() == 0 || job.getDueMs() != 0
-                ? job
-                : job.toBuilder()
-                    .setLikelyDueMs(steps.likelyDueMs(steps.job(job.getJob())))
-                    .build());
-      } catch (InArchive missing) {
-        archive.fetch(missing.wanted(), _ -> {});
-      }
-    }
-    return reply;
-  }
-
   /** If both ends of its transfer are written off, the first of those stranded it. */
   static SinkJob shown(SinkJob row, List<String> writtenOff, long leaptMs) {
     long shiftMs = row.getDueMs() == 0 ? 0 : Job.shiftMs(row.getLeaptMs(), leaptMs);

@@ -8,7 +8,6 @@ import custody.api.WriteReply;
 import custody.api.WriteRequest;
 import custody.api.Written;
 import custody.api.Written.Result;
-import custody.core.Refused;
 import custody.core.log.Command;
 import custody.lineage.Hashes;
 import java.util.ArrayList;
@@ -26,14 +25,10 @@ final class Screening {
   /** How soon an early write is sent again while the clocks disagree. */
   private static final long RETRY_IN_DOUBT_MS = 1000;
 
-  /** A write with no hash may hold up its request for this long. */
-  private static final long UNHASHED_WAIT_MS = 3000;
-
   private static final class Item {
     final Write write;
     long dueMs;
     boolean needsAnchor;
-    boolean awaitsArchive;
     Written.@Nullable Builder answer;
 
     Item(Write write) {
@@ -71,7 +66,6 @@ final class Screening {
         screen(item, job);
       } catch (InArchive missing) {
         archive.fetch(missing.wanted(), _ -> {});
-        item.awaitsArchive = true;
         item.answer = Steps.notYet(job);
       }
       items.add(item);
@@ -120,15 +114,7 @@ final class Screening {
     for (Item item : items) {
       Written.Builder written = item.answer == null ? logged.next().toBuilder() : item.answer;
       complete(item.write, written);
-      if (Steps.isHashed(item.write)) {
-        reply.addResults(written);
-      } else if (item.awaitsArchive) {
-        return Refused.unavailable("a step of " + item.write.getJob() + " is archived").reply();
-      } else if (written.getResult() == Result.EARLY && written.getWaitMs() <= UNHASHED_WAIT_MS) {
-        return Refused.unavailable("a step of " + item.write.getJob() + " is not due yet").reply();
-      } else {
-        reply.addResults(written.setResult(withoutHash(written.getResult())));
-      }
+      reply.addResults(written);
     }
     return Reply.newBuilder().setWrite(reply);
   }
@@ -139,9 +125,7 @@ final class Screening {
     Result result = verdict.getResult();
     if (result == Result.REPEATED || result == Result.CONFLICT || result == Result.INVALID) {
       item.answer = verdict;
-    } else if (result == Result.NOT_YET
-        && Steps.isHashed(write)
-        && request.getWrite().getArrivals()) {
+    } else if (result == Result.NOT_YET && request.getWrite().getArrivals()) {
       // It has been held in vain, and a zone that is cut off may have thousands more.
       item.answer = verdict;
     } else if (result != Result.STALE && write.getStep() > job.lastStep()) {
@@ -161,7 +145,11 @@ final class Screening {
   }
 
   private static @Nullable String objection(Write write) {
-    return Steps.isHashed(write) && write.getStateHash().size() != Hashes.BYTES
+    if (!Steps.isHashed(write)) {
+      // Nothing would say when the step after it is due, or whether there is one.
+      return "has no state hash: upgrade its worker, as the changelog says";
+    }
+    return write.getStateHash().size() != Hashes.BYTES
         ? "has a state hash of " + write.getStateHash().size() + " bytes: use SHA-256"
         : Effects.objection(write.getEffectsList());
   }
@@ -177,16 +165,5 @@ final class Screening {
         written.setReceipt(Steps.receipt(write, written.getDueMs()));
       }
     }
-  }
-
-  /** The result that makes a worker which sends no hashes do the safe thing. */
-  private static Result withoutHash(Result result) {
-    return switch (result) {
-      case NOT_YET -> Result.STALE;
-      case INVALID -> Result.CONFLICT;
-      case EARLY -> Result.OUT_OF_ORDER;
-      case PAID, REPEATED, STALE, OUT_OF_ORDER, CONFLICT, RESULT_UNSPECIFIED, UNRECOGNIZED ->
-          result;
-    };
   }
 }

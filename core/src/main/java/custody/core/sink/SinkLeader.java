@@ -187,15 +187,11 @@ public final class SinkLeader implements Leader {
   }
 
   private void read(Caller caller, Request request, Answer answer) {
-    answer.attempt(
-        () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
+    answer.attempt(() -> turns.read(caller, request, answer, () -> withOwn(state.read(request))));
   }
 
   /** Adds what only the leader knows. */
-  private Reply.Builder withOwn(Request request, Reply.Builder reply) {
-    if (request.getGetHeads().getWithLikelyDue()) {
-      reply.setGetHeads(Listings.withLikelyDue(reply.getGetHeads(), state.steps(), archive));
-    }
+  private Reply.Builder withOwn(Reply.Builder reply) {
     if (reply.hasGetSink()) {
       reply
           .getGetSinkBuilder()

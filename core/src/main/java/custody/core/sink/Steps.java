@@ -15,9 +15,7 @@ import custody.core.log.SinkCall;
 import custody.lineage.Receipts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** The rules of `write`: which steps are paid, and when. */
 final class Steps {
@@ -26,9 +24,6 @@ final class Steps {
 
   /** A replay asks for consecutive steps, and the ledger finds many as fast as one. */
   private static final int READ_AHEAD_STEPS = 64;
-
-  /** How many past payments show a job's pace. */
-  private static final int PACE_STEPS = 8;
 
   /** One job in so many has a stored state that is past its last step, so these can cost more. */
   private static final int CHECKPOINT_STEPS = 100;
@@ -49,6 +44,7 @@ final class Steps {
     return lateness;
   }
 
+  /** Only the logs of earlier releases have new steps that are not. */
   static boolean isHashed(Write write) {
     return !write.getStateHash().isEmpty();
   }
@@ -125,33 +121,14 @@ final class Steps {
     if (write.hasPreviousDelayMs()) {
       return payment(job, job.lastStep()).getTimeMs() + bounded(write.getPreviousDelayMs());
     }
-    List<Payment> paid = lastPayments(job, CHECKPOINT_STEPS);
-    long longestMs = gapsMs(paid, (_, _) -> true).max().orElse(0);
-    return paid.getLast().getTimeMs() + Math.max(longestMs, delayMs(write));
-  }
-
-  /**
-   * When a worker that sends no delays would have taken the job's next step, had it kept the job.
-   * Only a gap within one epoch is such a worker's own wait. One across epochs was held to an
-   * earlier guess, or longer, so the shortest of those keeps the guess without raising it.
-   */
-  long likelyDueMs(Job job) {
-    List<Payment> paid = lastPayments(job, PACE_STEPS);
-    long paceMs =
-        gapsMs(paid, (before, after) -> before.getEpoch() == after.getEpoch())
+    List<Payment> paid =
+        payments(job, Math.max(1, job.lastStep() - CHECKPOINT_STEPS + 1), CHECKPOINT_STEPS);
+    long longestMs =
+        IntStream.range(1, paid.size())
+            .mapToLong(i -> paid.get(i).getTimeMs() - paid.get(i - 1).getTimeMs())
             .max()
-            .orElseGet(() -> gapsMs(paid, (_, _) -> true).min().orElse(0));
-    return paid.getLast().getTimeMs() + paceMs;
-  }
-
-  private List<Payment> lastPayments(Job job, int count) {
-    return payments(job, Math.max(1, job.lastStep() - count + 1), count);
-  }
-
-  private static LongStream gapsMs(List<Payment> paid, BiPredicate<Payment, Payment> counts) {
-    return IntStream.range(1, paid.size())
-        .filter(i -> counts.test(paid.get(i - 1), paid.get(i)))
-        .mapToLong(i -> paid.get(i).getTimeMs() - paid.get(i - 1).getTimeMs());
+            .orElse(0);
+    return paid.getLast().getTimeMs() + Math.max(longestMs, delayMs(write));
   }
 
   /** Whether the write's delay has no due time to count from. */

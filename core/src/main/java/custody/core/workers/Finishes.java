@@ -34,7 +34,6 @@ final class Finishes {
     toAsk = new LinkedHashMap<>();
     sink.getHeads(
         asked.keySet(),
-        /* withLikelyDue= */ false,
         head -> {
           Placement claimed = asked.get(head.getJob());
           if (claimed != null) {

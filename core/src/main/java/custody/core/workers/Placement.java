@@ -9,9 +9,6 @@ final class Placement {
   /** Whether the worker is known to have it. */
   boolean started;
 
-  /** For a worker that knows no due times: when the sink says that it is due, or -1 until then. */
-  long dueMs = -1;
-
   /** Why it has failed, if it has. This may quote its state. */
   String problem = "";
 

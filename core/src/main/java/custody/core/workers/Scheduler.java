@@ -44,7 +44,6 @@ final class Scheduler {
   private final ZoneState state;
   private final SinkView sink;
   private final IntFunction<ByteString> randomBytes;
-  private final HeldStarts notDue;
 
   /**
    * Jobs are first reviewed when a worker reports or is dropped: until then nothing can be done.
@@ -66,7 +65,6 @@ final class Scheduler {
     this.state = pool.state;
     this.sink = sink;
     this.randomBytes = randomBytes;
-    this.notDue = new HeldStarts(sink, this::review);
     this.placements = new Placements(state.jobs(), notes);
     this.stops = new Stops(notes);
     state.workers().quarantined().keySet().forEach(this::review);
@@ -173,7 +171,6 @@ final class Scheduler {
   void tick() {
     long nowMs = pool.host.monotonicMs();
     stops.expire(nowMs);
-    notDue.tick(nowMs);
     Set<String> withoutRoom = pool.unplaced.withoutRoom;
     // Once some have found room the rest may too, and must not be reported as lacking it.
     if (nowMs >= lookForRoomMs || withoutRoom.size() < withoutRoomAtLastLook) {
@@ -200,13 +197,11 @@ final class Scheduler {
 
   /**
    * R5: either the sink has fenced every earlier epoch, or it has fenced all but the sender's,
-   * whose worker has stopped. A worker that knows no due times would take "not yet" for "stale".
+   * whose worker has stopped.
    */
-  private boolean mayStart(Job job, WorkerLink worker) {
+  private boolean mayStart(Job job) {
     return sink.hasAllOf(job)
-        || (job.type() == RecordType.ADMIT
-            && job.stoppedEpoch() == job.epoch() - 1
-            && worker.knowsDueTimes());
+        || (job.type() == RecordType.ADMIT && job.stoppedEpoch() == job.epoch() - 1);
   }
 
   private void onDecided(String job) {
@@ -261,7 +256,7 @@ final class Scheduler {
 
   private void start(Job job, Placement placement) {
     WorkerLink worker = placement.worker;
-    if (!worker.isReady() || !mayStart(job, worker)) {
+    if (!worker.isReady() || !mayStart(job)) {
       return;
     }
     String id = job.id();
@@ -270,8 +265,6 @@ final class Scheduler {
     boolean trial = trials.isSuspect(id) && worker.answersTrials();
     if (stay.getSalt().isEmpty()) {
       decide(job, salting(job));
-    } else if (!worker.knowsDueTimes() && !notDue.isDue(id, placement)) {
-      notDue.hold(id, placement);
     } else if (isBehind(worker, job)) {
       worker.deferred.add(id);
     } else if (!trial || trials.begin(id, worker)) {

@@ -25,5 +25,5 @@ public interface SinkView {
   List<Mark> marks();
 
   /** Asks what the ledger has of these jobs. Any answer may be lost. */
-  void getHeads(Collection<String> jobs, boolean withLikelyDue, Consumer<SinkJob> onAnswer);
+  void getHeads(Collection<String> jobs, Consumer<SinkJob> onAnswer);
 }

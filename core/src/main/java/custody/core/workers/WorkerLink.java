@@ -103,10 +103,6 @@ final class WorkerLink {
     return unobeyedBytes;
   }
 
-  boolean knowsDueTimes() {
-    return protocol >= 1;
-  }
-
   boolean answersTrials() {
     return protocol >= 2;
   }

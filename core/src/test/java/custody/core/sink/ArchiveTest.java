@@ -10,7 +10,6 @@ import static custody.core.sink.PayingSink.DAY_MS;
 import static custody.core.sink.PayingSink.START_MS;
 import static custody.core.sink.PayingSink.effect;
 import static custody.core.sink.PayingSink.step;
-import static custody.core.sink.PayingSink.unhashed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.ArchivePaymentsReply;
@@ -20,7 +19,6 @@ import custody.api.GetSinkRequest;
 import custody.api.ListPaymentsReply;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
-import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
@@ -172,11 +170,9 @@ final class ArchiveTest {
 
   @Test
   void aDelayCountsFromAnArchivedStepThatSetNoDueTime() {
-    sink.write(unhashed("j1", 1));
+    sink.payUnhashed("j1", 1);
     sink.pass(10);
     archive(Long.MAX_VALUE);
-    assertThat(sink.call(unhashed("j1", 1)).getRefusal().getCode())
-        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
     sink = sink.restarted();
     PayingSink follower = sink.restarted();
     Write.Builder next = step("j1", 2, 0).setPreviousDelayMs(DAY_MS);

@@ -1,7 +1,7 @@
 package custody.core.sink;
 
 import static custody.api.Written.Result.EARLY;
-import static custody.api.Written.Result.OUT_OF_ORDER;
+import static custody.api.Written.Result.INVALID;
 import static custody.api.Written.Result.PAID;
 import static custody.api.Written.Result.REPEATED;
 import static custody.core.sink.PayingSink.DAY_MS;
@@ -10,10 +10,8 @@ import static custody.core.sink.PayingSink.step;
 import static custody.core.sink.PayingSink.unhashed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.RecordType;
-import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Write;
@@ -132,22 +130,18 @@ final class DueTimesTest {
   }
 
   @Test
-  void anEarlyWriteWithNoHashPaysNothingAndHearsNoNewResult() {
-    sink.write(step("a", 1, DAY_MS));
-    Reply longBefore = sink.call(unhashed("a", 2), unhashed("b", 1));
-    assertThat(results(longBefore)).containsExactly(OUT_OF_ORDER, PAID);
-    assertThat(longBefore.getWrite().getResults(0).getLastStep()).isEqualTo(1);
-    sink.pass(DAY_MS - 500);
-    Write.Builder[] nearlyDue = {unhashed("a", 2), unhashed("b", 2)};
-    assertThat(sink.call(nearlyDue).getRefusal().getCode())
-        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
-    sink.pass(500);
-    assertThat(results(sink.call(nearlyDue))).containsExactly(PAID, REPEATED);
+  void aWorkerThatSendsNoHashPaysNothingSinceItsDelaysAndEndsAreUnknown() {
+    sink.payUnhashed("a", 1);
+    sink.pass(1);
+    Reply reply = sink.call(unhashed("a", 2), unhashed("b", 1));
+    assertThat(results(reply)).containsExactly(INVALID, INVALID);
+    assertThat(reply.getWrite().getResults(0).getProblem()).contains("upgrade its worker");
+    assertThat(sink.ledger.totals().getPayments()).isEqualTo(1);
   }
 
   @Test
   void aStepAfterOneWithNoHashWaitsForTheDelayThatTheWorkerNames() {
-    sink.write(unhashed("a", 1));
+    sink.payUnhashed("a", 1);
     sink.pass(1000);
     Written replayed = sink.write(step("a", 1, DAY_MS));
     assertThat(replayed.getResult()).isEqualTo(REPEATED);
@@ -170,35 +164,16 @@ final class DueTimesTest {
   })
   void aDelayThatNobodyRecordedIsGuessedOnTheLateSide(String gaps, Long delayMs, long guessMs) {
     long step = 1;
-    sink.write(unhashed("a", step));
+    sink.payUnhashed("a", step);
     for (String gap : gaps.isEmpty() ? List.<String>of() : List.of(gaps.split(" "))) {
       sink.pass(Long.parseLong(gap));
-      sink.write(unhashed("a", ++step));
+      sink.payUnhashed("a", ++step);
     }
     var next = step("a", step + 1, delayMs == null ? 0 : delayMs).setFinishes(delayMs == null);
     assertThat(sink.write(next).getDueMs()).isEqualTo(sink.nowMs() + guessMs);
     assertThat(sink.write(next).getResult()).isEqualTo(EARLY);
     sink.pass(guessMs);
     assertThat(sink.write(next).getResult()).isEqualTo(PAID);
-  }
-
-  /** Each case: the gaps between the payments, with a mark on those that cross to a new epoch. */
-  @ParameterizedTest
-  @CsvSource({"'', 0", "700 690, 700", "700 >50000 >3, 700", ">50000 >700 >900, 700"})
-  void aJobWhoseWorkersSendNoDelaysIsLikelyDueAtItsOwnPace(String gaps, long paceMs) {
-    long step = 1;
-    long epoch = 1;
-    sink.write(unhashed("a", step));
-    for (String gap : gaps.isEmpty() ? List.<String>of() : List.of(gaps.split(" "))) {
-      sink.pass(Long.parseLong(gap.replace(">", "")));
-      sink.setHead("a", RecordType.REASSIGN, gap.startsWith(">") ? ++epoch : epoch);
-      assertThat(sink.write(unhashed("a", ++step).setEpoch(epoch)).getResult()).isEqualTo(PAID);
-    }
-    var ask = GetHeadsRequest.newBuilder().addJobs("a").setWithLikelyDue(true);
-    List<Reply> replies = sink.ask(Request.newBuilder().setGetHeads(ask));
-    sink.settle();
-    assertThat(replies.getFirst().getGetHeads().getJobs(0).getLikelyDueMs())
-        .isEqualTo(sink.nowMs() + paceMs);
   }
 
   private boolean clocksDisagree() {

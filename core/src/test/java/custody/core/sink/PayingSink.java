@@ -176,6 +176,13 @@ final class PayingSink implements Host, Clocks {
     return replies.getFirst();
   }
 
+  /** Pays a step with no hash, as the log of an earlier release does. */
+  void payUnhashed(String job, long step) {
+    var command = SinkRequests.command(ZONE, request(unhashed(job, step)));
+    command.getSinkCallBuilder().setCalendarMs(nowMs());
+    var _ = state.apply(new Committed(Committed.entry(nowMs(), List.of(command.build()))));
+  }
+
   Written write(Write.Builder write) {
     return call(write).getWrite().getResults(0);
   }

@@ -87,7 +87,7 @@ final class StepsTest {
 
   @Test
   void aStepWithNoHashIsComparedByItsEffects() {
-    sink.write(unhashed("a", 1));
+    sink.payUnhashed("a", 1);
     assertThat(results(sink.call(step("a", 1, 0), step("a", 1, 0).setEffects(0, effect(2)))))
         .containsExactly(REPEATED, CONFLICT);
   }
@@ -106,11 +106,10 @@ final class StepsTest {
         sink.call(
             step("a", 1, 0),
             step("a", 1, 0).setEpoch(2),
-            unhashed("a", 1).setEpoch(2),
             step("b", 1, 0).setEpoch(2),
             step("c", 1, 0).setOpening(hash("a fork")),
             step("unknown", 1, 0));
-    assertThat(results(reply)).containsExactly(STALE, NOT_YET, STALE, STALE, STALE, NOT_YET);
+    assertThat(results(reply)).containsExactly(STALE, NOT_YET, STALE, STALE, NOT_YET);
     sink.setHead("a", RecordType.RETURN, 2);
     assertThat(sink.write(step("a", 1, 0).setEpoch(2)).getResult()).isEqualTo(PAID);
   }
@@ -129,10 +128,8 @@ final class StepsTest {
   @ParameterizedTest
   @MethodSource("badEffects")
   void aBadEffectFailsItsOwnStepAndNoOther(Effect.Builder bad) {
-    Reply reply =
-        sink.call(
-            step("a", 1, 0).addEffects(bad), step("b", 1, 0), unhashed("c", 1).addEffects(bad));
-    assertThat(results(reply)).containsExactly(INVALID, PAID, CONFLICT);
+    Reply reply = sink.call(step("a", 1, 0).addEffects(bad), step("b", 1, 0));
+    assertThat(results(reply)).containsExactly(INVALID, PAID);
     assertThat(reply.getWrite().getResults(0).getProblem()).startsWith("made ");
     assertThat(sink.ledger.totals().getPayments()).isEqualTo(1);
   }

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a zone takes from its workers, and when their jobs pay (R12, R13). */
 final class WorkersTest extends Script {
@@ -152,27 +151,6 @@ final class WorkersTest extends Script {
     long paidMs = createSlowJob();
     worker(z1).pause();
     moveSlowJob(z1, z2);
-    assertSlowJobPaysAfter(paidMs);
-  }
-
-  /** Without the last worker's answer, only the sink has the time. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aWorkerThatKnowsNoDueTimesGetsAJobOnlyOnceItIsDue(boolean handedOver) {
-    worker(z2)
-        .setMistake(report ->
-            report.hasInventory()
-                ? report.toBuilder()
-                    .setInventory(report.getInventory().toBuilder().clearProtocol())
-                    .build()
-                : report);
-    long paidMs = createSlowJob();
-    if (!handedOver) {
-      worker(z1).pause();
-    }
-    moveSlowJob(z1, z2);
-    seconds(50);
-    assertThat(worker(z2).epochOf(SLOW)).isZero();
     assertSlowJobPaysAfter(paidMs);
   }
 

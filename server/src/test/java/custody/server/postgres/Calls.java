@@ -2,6 +2,7 @@ package custody.server.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
@@ -21,6 +22,7 @@ import custody.api.WriteRequest;
 import custody.api.Written;
 import custody.drill.Await;
 import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 /** The sink's calls, made to one leader and repeated while it says to try again. */
 record Calls(TestSink.Term term) {
   static final long TIME_MS = 1_799_999_999_987L;
+  static final ByteString STATE_HASH = Hashes.sha256(ByteString.EMPTY);
   static final Caller OPERATOR = new Caller(Caller.SINK, Caller.Role.OPERATOR, "admin");
 
   static Effect effect(long amount) {
@@ -46,6 +49,7 @@ record Calls(TestSink.Term term) {
         .setEpoch(opening.record().getEpoch())
         .setOpening(opening.hash())
         .setStep(step)
+        .setStateHash(STATE_HASH)
         .addAllEffects(List.of(effects))
         .build();
   }

@@ -11,6 +11,8 @@ import static custody.api.RecordType.RETIRE;
 import static custody.api.RecordType.RETURN;
 import static custody.api.RecordType.SEAL;
 import static custody.api.Written.Result.CONFLICT;
+import static custody.api.Written.Result.INVALID;
+import static custody.api.Written.Result.NOT_YET;
 import static custody.api.Written.Result.OUT_OF_ORDER;
 import static custody.api.Written.Result.PAID;
 import static custody.api.Written.Result.REPEATED;
@@ -133,7 +135,7 @@ abstract class LedgerConformance {
                 step(create, 1).toBuilder().clearOpening().build(),
                 step(z1.create("b"), 1),
                 step(create, 1)))
-        .containsExactly(STALE, STALE, PAID);
+        .containsExactly(STALE, NOT_YET, PAID);
 
     HashedRecord seal = z1.after(create, SEAL, "z02");
     HashedRecord admit = z2.after(seal, ADMIT, "z01");
@@ -142,13 +144,13 @@ abstract class LedgerConformance {
         .containsExactly(tuple(1L, 1L));
     assertThat(calls.write(z1, step(create, 1), step(create, 2), step(seal, 2)))
         .containsExactly(STALE, STALE, STALE);
-    assertThat(calls.write(z2, step(admit, 2))).containsExactly(STALE);
+    assertThat(calls.write(z2, step(admit, 2))).containsExactly(NOT_YET);
 
     assertThat(advance(z2, admit)).isEqualTo(TAKEN);
-    assertThat(calls.write(z2, step(admit, 1), step(admit, 2))).containsExactly(OUT_OF_ORDER, PAID);
+    assertThat(calls.write(z2, step(admit, 1), step(admit, 2))).containsExactly(REPEATED, PAID);
     assertThat(advance(z2, z2.after(admit, RETIRE, ""))).isEqualTo(TAKEN);
     assertThat(calls.write(z2, step(admit, 3))).containsExactly(STALE);
-    assertThat(calls.info().getStaleRejected()).isEqualTo(8);
+    assertThat(calls.info().getStaleRejected()).isEqualTo(6);
   }
 
   @Test
@@ -266,6 +268,8 @@ abstract class LedgerConformance {
                 .setSequence(1)
                 .setTimeMs(Calls.TIME_MS)
                 .addAllEffects(List.of(effects))
+                .setStateHash(Calls.STATE_HASH)
+                .setNextDueMs(Calls.TIME_MS)
                 .build());
   }
 
@@ -280,7 +284,7 @@ abstract class LedgerConformance {
         List.of(
             effect(1).toBuilder().setReference("a\0b"),
             effect(1).toBuilder().setUnknownFields(unknown))) {
-      assertThat(calls.write(z1, step(job, 1, effect.build()))).containsExactly(CONFLICT);
+      assertThat(calls.write(z1, step(job, 1, effect.build()))).containsExactly(INVALID);
     }
     for (var request :
         List.of(
@@ -300,7 +304,7 @@ abstract class LedgerConformance {
         .extracting(SinkJob::getReservedBy)
         .containsExactly("", "z01");
     assertThat(calls.write(z1, step(job, 1).toBuilder().setJob("a\0").build(), step(job, 1)))
-        .containsExactly(STALE, PAID);
+        .containsExactly(NOT_YET, PAID);
   }
 
   @Test

@@ -108,6 +108,8 @@ final class OldDatabaseTest {
             .setJob("still")
             .setEpoch(head.getEpoch())
             .setOpening(head.getHash())
+            .setStateHash(Calls.STATE_HASH)
+            .setPreviousDelayMs(0)
             .addAllEffects(own.getLast().getEffectsList());
     assertThat(
             calls.write(
