@@ -6,6 +6,8 @@
 
 **Fix.** In a dispute, a wait is counted by the fastest clock. If that is the right one, the wait is right. If not, the write comes early, and is told to try again each second. Telling every job to do that from the start would multiply the sink's load by the jobs' period in seconds.
 
+The simulator broke the first draft: when only the wrong clock had been heard lately, it was also the fastest, and a job slept for 19 hours. With less than a majority heard there is now no wait, and the step's delay is still a cap.
+
 **Test.** `DueTimesTest.aRepeatThatMeetsADisputeDoesNotOversleep`.
 
 **Cost.** More early writes during a dispute in which a clock is ahead.

@@ -133,6 +133,9 @@ final class Calendar {
 
   /** While the clocks disagree it goes by the fastest, since a worker never asks again sooner. */
   long waitMs(long dueMs) {
+    if (reachedMs == 0) {
+      return 0; // The only clock that has been heard may be the wrong one.
+    }
     long fastestMs =
         agreed
             ? 0

@@ -160,7 +160,8 @@ final class Screening {
       long waitMs = Math.max(1, calendar.waitMs(written.getDueMs()));
       written.setWaitMs(calendar.isAgreed() ? waitMs : RETRY_IN_DOUBT_MS);
     } else if (written.getDueMs() > 0) {
-      written.setWaitMs(calendar.waitMs(written.getDueMs()));
+      long waitMs = calendar.waitMs(written.getDueMs());
+      written.setWaitMs(calendar.isAgreed() ? waitMs : Math.min(waitMs, Steps.delayMs(write)));
       if (written.getResult() == Result.PAID) {
         written.setReceipt(Steps.receipt(write, written.getDueMs()));
       }
