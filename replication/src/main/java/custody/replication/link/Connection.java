@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
@@ -41,6 +42,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean closed;
   private boolean heard;
   private boolean flushing;
+  private boolean hasWholeFrame;
   private ByteString parts = ByteString.EMPTY;
 
   Member peer() {
@@ -105,6 +107,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     socket = context.channel();
     var lengths =
         new LengthFieldBasedFrameDecoder(2 * PART_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    context.pipeline().addBefore(context.name(), null, new Progress());
     context.pipeline().addBefore(context.name(), null, lengths);
   }
 
@@ -132,6 +135,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void take(Frame frame) throws InvalidProtocolBufferException {
+    hasWholeFrame |= !frame.hasPart();
     if (frame.hasRefusal()) {
       close(frame.getRefusal());
     } else if (!peer.hasFrom()) {
@@ -156,10 +160,6 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     parts = parts.concat(part);
     if (parts.size() > MAX_FRAME_BYTES) {
       close("a frame is too big");
-    } else {
-      // Heartbeats are queued behind the other parts, so each part is a sign of life to both ends.
-      send(GOT_PART);
-      onFrame(GOT_PART);
     }
   }
 
@@ -180,6 +180,31 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             flushing = false;
             out.flush();
           });
+    }
+  }
+
+  /**
+   * Heartbeats are queued behind a big frame, so each read of it is a sign of life to both ends.
+   */
+  private final class Progress extends ChannelInboundHandlerAdapter {
+    private boolean hasBytes;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      hasBytes = true;
+      context.fireChannelRead(bytes);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      if (hasBytes && !hasWholeFrame && peer.hasFrom() && !closed) {
+        heard = true;
+        send(GOT_PART);
+        onFrame(GOT_PART);
+      }
+      hasBytes = false;
+      hasWholeFrame = false;
+      context.fireChannelReadComplete();
     }
   }
 }
