@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.logging.ConsoleHandler;
 import java.util.logging.Formatter;
+import java.util.logging.Handler;
 import java.util.logging.Level;
 import java.util.logging.LogManager;
 import java.util.logging.LogRecord;
@@ -43,13 +44,16 @@ public final class Logging {
   static void forPeople() {
     install(
         Level.SEVERE,
+        Logging::console,
         entry -> levelOf(entry) + ": " + Text.printable(messageOf(entry)) + "\n" + traceOf(entry));
   }
 
   /** For servers: one JSON object a line. */
   public static void asJsonLines(String process) {
+    Runtime.getRuntime().addShutdownHook(new Thread(Logging::flush, "last lines"));
     install(
         Level.INFO,
+        formatter -> new QueuedLog(System.err, formatter),
         entry -> {
           var json = new JsonObject();
           json.addProperty("time", entry.getInstant().toString());
@@ -64,28 +68,39 @@ public final class Logging {
         });
   }
 
+  /** Call before the process ends, since a server's lines are written a little later. */
+  public static void flush() {
+    Arrays.stream(Logger.getLogger("").getHandlers()).forEach(Handler::flush);
+  }
+
   /** Lets one class log at debug level, whatever the others do. */
   public static void debug(Class<?> source) {
     verbose = Logger.getLogger(source.getName());
     verbose.setLevel(Level.FINE);
   }
 
-  private static void install(Level usual, Function<LogRecord, String> format) {
+  private static void install(
+      Level usual, Function<Formatter, Handler> newHandler, Function<LogRecord, String> format) {
     Logger root = Logger.getLogger("");
     Arrays.stream(root.getHandlers()).forEach(root::removeHandler);
     root.setLevel(LEVELS.getOrDefault(System.getenv().getOrDefault("CUSTODY_LOG", ""), usual));
     raft = Logger.getLogger("io.microraft");
     raft.setLevel(root.getLevel().equals(Level.FINE) ? Level.INFO : Level.SEVERE);
-    var handler = new ConsoleHandler();
-    handler.setLevel(Level.ALL);
-    handler.setFormatter(
+    var formatter =
         new Formatter() {
           @Override
           public String format(LogRecord entry) {
             return format.apply(entry);
           }
-        });
-    root.addHandler(handler);
+        };
+    root.addHandler(newHandler.apply(formatter));
+  }
+
+  private static Handler console(Formatter formatter) {
+    var handler = new ConsoleHandler();
+    handler.setLevel(Level.ALL);
+    handler.setFormatter(formatter);
+    return handler;
   }
 
   private static String messageOf(LogRecord entry) {

@@ -9,6 +9,7 @@ import custody.core.Leader;
 import custody.transport.Network;
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -37,6 +38,9 @@ final class Loop implements Executor, AutoCloseable {
 
   /** Raft waits for a turn that takes this long, so that a replica which hangs falls silent. */
   private static final int HUNG_MS = 100;
+
+  /** Far longer than any turn or collection on a starved machine, since a probe may restart it. */
+  private static final Duration HUNG_FOR_GOOD = Duration.ofSeconds(30);
 
   /** What the loop does after a turn's tasks. */
   interface Chores {
@@ -70,6 +74,7 @@ final class Loop implements Executor, AutoCloseable {
   private volatile long turnBeganNanos;
   private boolean isWatched;
   private volatile boolean closed;
+  private volatile long aliveNanos = System.nanoTime();
 
   /** A task that throws has broken an invariant, so the loop runs nothing after it. */
   Loop(Consumer<Throwable> onFailure) {
@@ -79,11 +84,21 @@ final class Loop implements Executor, AutoCloseable {
   Loop(Consumer<Throwable> onFailure, LongSupplier threadCpuNanos) {
     this.onFailure = onFailure;
     this.busyness = new Busyness(threadCpuNanos);
+    thread.scheduleWithFixedDelay(() -> aliveNanos = System.nanoTime(), 1, 1, SECONDS);
   }
 
   /** For sockets and Raft. What touches the state goes through {@link #execute}. */
   EventLoop thread() {
     return thread;
+  }
+
+  /** Whether its thread has long been stuck, in a task or behind the second's. From any thread. */
+  boolean isHung() {
+    return isHungAt(System.nanoTime());
+  }
+
+  boolean isHungAt(long nanos) {
+    return nanos - aliveNanos > HUNG_FOR_GOOD.toNanos();
   }
 
   /** Call on the loop. Without chores it sleeps until there is a task. */

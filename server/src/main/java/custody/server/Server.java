@@ -81,6 +81,12 @@ public final class Server implements AutoCloseable {
     return front != null && HttpFront.isReady(front.replica());
   }
 
+  /** Whether it has long done no work, and should be restarted. */
+  public boolean isHung() {
+    Front front = served;
+    return front != null && front.isHung();
+  }
+
   /** Hands over leadership, if this replica has it, and stops. */
   @Override
   public synchronized void close() {

@@ -42,6 +42,22 @@ class LoopTest {
   }
 
   @Test
+  void aTaskThatBlocksMakesItHungUntilItEnds() {
+    var began = new CompletableFuture<Long>();
+    var release = new CompletableFuture<Boolean>();
+    loop.execute(() -> {
+      began.complete(System.nanoTime());
+      release.join();
+    });
+    long later = began.join() + MILLISECONDS.toNanos(30_500);
+    Uninterruptibles.sleepUninterruptibly(2000, MILLISECONDS);
+    assertThat(loop.isHungAt(later)).isTrue();
+
+    release.complete(true);
+    until(() -> !loop.isHungAt(later));
+  }
+
+  @Test
   void aBusyStateGetsASecondThreadAndAQuietOneGivesItBack() {
     assertThat(worksBesideRaft()).isFalse();
     until(this::worksBesideRaft);

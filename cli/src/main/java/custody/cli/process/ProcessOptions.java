@@ -8,7 +8,6 @@ import custody.cli.Failure;
 import custody.cli.Logging;
 import custody.replication.RemovedException;
 import custody.server.http.HttpListener;
-import custody.server.http.Probes;
 import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.Route;
@@ -16,7 +15,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -64,10 +62,6 @@ final class ProcessOptions {
   @Nullable String health;
 
   /** Opens the port for probes, if there is to be one, for as long as the process lives. */
-  void serveProbes(BooleanSupplier isReady) {
-    serveProbes(new Probes(isReady));
-  }
-
   void serveProbes(HttpListener.Handler pages) {
     if (health != null) {
       var _ = new HttpListener(Addresses.parse(health).toString(), null, pages);
@@ -115,9 +109,11 @@ final class ProcessOptions {
     if (cause instanceof RemovedException) {
       // With this status a service manager does not start it again.
       log.warn("Stopping: {}", cause.getMessage());
+      Logging.flush();
       Runtime.getRuntime().halt(Exit.BAD_INPUT);
     }
     log.error("Stopping: " + cause.getMessage(), cause);
+    Logging.flush();
     Runtime.getRuntime().halt(Exit.FAILED);
   }
 
@@ -139,5 +135,6 @@ final class ProcessOptions {
     } catch (Exception e) {
       log.error("Could not stop cleanly", e);
     }
+    Logging.flush();
   }
 }

@@ -4,6 +4,7 @@ import custody.cli.Exit;
 import custody.cli.practice.Practice;
 import custody.server.Server;
 import custody.server.ServerConfig;
+import custody.server.http.Probes;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -28,7 +29,10 @@ public abstract class ReplicaProcess implements Callable<Integer> {
   public Integer call() throws Exception {
     options.begin(command.name());
     var started = new CompletableFuture<Server>();
-    options.serveProbes(() -> started.isDone() && started.join().isReady());
+    options.serveProbes(
+        new Probes(
+            () -> started.isDone() && started.join().isHung(),
+            () -> started.isDone() && started.join().isReady()));
     Server server =
         Server.start(
             new ServerConfig(

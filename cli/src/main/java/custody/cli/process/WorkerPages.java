@@ -16,7 +16,7 @@ record WorkerPages(Worker worker) implements HttpListener.Handler {
     WorkerStatus status = worker.status();
     return call.path().equals("/metrics")
         ? metrics(status)
-        : new Probes(status::isReady).answer(call);
+        : new Probes(() -> false, status::isReady).answer(call);
   }
 
   private Response metrics(WorkerStatus status) throws IOException {

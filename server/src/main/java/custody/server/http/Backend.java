@@ -23,6 +23,11 @@ public interface Backend {
   /** The same, with what it must read its disk and try its keys to know. Blocks. */
   ReplicaInfo replicaInFull();
 
+  /** Whether it has stopped working, so that what it says of itself is out of date. */
+  default boolean isHung() {
+    return false;
+  }
+
   /** Its site's newest description. */
   Site site();
 

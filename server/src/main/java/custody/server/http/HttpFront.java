@@ -62,7 +62,8 @@ public final class HttpFront implements HttpListener.Handler {
       // On every request, since a connection can outlive the trust in its certificate.
       Caller caller = directory.trust().identify(requireNonNull(call.session()));
       return switch (call.path()) {
-        case "/healthz" -> Response.json(backend.replica());
+        case "/healthz" ->
+            Response.json(backend.replica()).withStatus(backend.isHung() ? 503 : 200);
         case "/readyz" -> readiness(backend.replica());
         case "/metrics" -> Metrics.scrape(caller, backend, credentials);
         default -> calls.answer(caller, call);
@@ -74,7 +75,7 @@ public final class HttpFront implements HttpListener.Handler {
     }
   }
 
-  private static Response readiness(ReplicaInfo replica) {
-    return Response.json(replica).withStatus(isReady(replica) ? 200 : 503);
+  private Response readiness(ReplicaInfo replica) {
+    return Response.json(replica).withStatus(isReady(replica) && !backend.isHung() ? 200 : 503);
   }
 }

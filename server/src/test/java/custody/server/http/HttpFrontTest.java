@@ -67,6 +67,7 @@ class HttpFrontTest implements Backend {
   private final List<HttpClient> clients = new ArrayList<>();
   private volatile CompletableFuture<Reply> answer = completedFuture(Reply.getDefaultInstance());
   private volatile ReplicaInfo replica = ReplicaInfo.newBuilder().setSite("z01").build();
+  private volatile boolean isHung;
   private Site site;
   private String address;
   private Directory directory;
@@ -225,6 +226,19 @@ class HttpFrontTest implements Backend {
     directory.learn(Rotation.dropOldAuthorities(home.resolve("z01")));
     assertRefused(post(CREATE, "{}"), 401, "authority");
     assertThat(calls).isEmpty();
+  }
+
+  @Override
+  public boolean isHung() {
+    return isHung;
+  }
+
+  @Test
+  void aLeaderThatHangsIsNeitherAliveNorReady() throws Exception {
+    replica = replica.toBuilder().setRole(ReplicaInfo.Role.LEADER).build();
+    isHung = true;
+    assertThat(get(operator, "/healthz").statusCode()).isEqualTo(503);
+    assertThat(get(operator, "/readyz").statusCode()).isEqualTo(503);
   }
 
   @Test
