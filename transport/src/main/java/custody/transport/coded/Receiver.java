@@ -51,6 +51,7 @@ final class Receiver {
   private final Delivery unread = new Delivery();
   private long pieces;
   private long heldWeight;
+  private long unreadWeight;
   private long takenWeight;
   private long reportedAt = -REPORT_US;
   private long reportedGaps;
@@ -104,7 +105,7 @@ final class Receiver {
     long firstPiece = shard.getPiece() - shard.getSinceFirst();
     Message message = messages.get(firstPiece);
     if (message == null) {
-      message = newMessage(shard.getMessageBytes());
+      message = newMessage(shard.getMessageBytes(), shard.getPiece() == shortPieces.first());
       if (message == null) {
         return;
       }
@@ -130,16 +131,24 @@ final class Receiver {
         message.whole.forEach(Assembly::repair);
         messages.remove(firstPiece);
         unread.add(message.bytes);
+        unreadWeight += Cut.weight(message.bytes.length);
       }
     }
   }
 
-  /** Null if the process has no room just now. The piece is then reported as lost. */
-  private @Nullable Message newMessage(int bytes) {
+  /**
+   * Null if the process has no room just now. The piece is then reported as lost. Later messages
+   * may be unable to finish until the oldest has, so their room must never keep it out.
+   */
+  private @Nullable Message newMessage(int bytes, boolean isOldest) {
     require(bytes > 0 && bytes <= CodedLink.MESSAGE_BYTES, "a message is empty or too big");
     long wanted = heldWeight + Cut.weight(bytes);
     require(wanted <= ROOM, "there is no room for a message");
-    if (wanted > Math.max(crowd.freeWeight(), LEAST_ROOM)) {
+    boolean fits =
+        isOldest
+            ? unreadWeight + Cut.weight(bytes) <= crowd.freeWeight()
+            : wanted + Cut.weight(CodedLink.MESSAGE_BYTES) <= crowd.freeWeight();
+    if (!fits && wanted > LEAST_ROOM) {
       return null;
     }
     hold(Cut.weight(bytes));
@@ -167,6 +176,7 @@ final class Receiver {
     byte[] message = unread.take();
     if (message != null) {
       hold(-Cut.weight(message.length));
+      unreadWeight -= Cut.weight(message.length);
       takenWeight += Cut.weight(message.length);
     }
     return message;

@@ -4,6 +4,7 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -333,6 +334,13 @@ class CodedLinkTest {
 
     assertThat(offeredMbit).isLessThan(mbit);
     assertThat(shareOver(170 + 50, after)).isLessThan(0.01);
+  }
+
+  /** Each sees too few packets to learn that the losses are of its own parity's making. */
+  @Test
+  @KnownBug("K26")
+  void norDoesOneAmongVeryManyQuietSenders() {
+    anOverflowDoesNotFeedItself(150, 20, 0.05);
   }
 
   @Test

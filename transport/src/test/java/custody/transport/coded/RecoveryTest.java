@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,6 +41,39 @@ class RecoveryTest {
 
     assertThat(batches.percentileMs(50)).isLessThan(1000);
     assertThat(batches.percentileMs(100)).isLessThan(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200", "400"})
+  void reorderingIsNotTakenForAnOverflow(int jitterMs) {
+    out.jitterUs = jitterMs * MS;
+    Wire back = wan.new Wire();
+    back.jitterUs = out.jitterUs;
+    End end = wan.connect(new Crowd(), out, new Crowd(), back, 40 * MS);
+    Flow backlog = end.sendBacklog(new Flow(), 30 << 20);
+    wan.run(20 * SECOND);
+
+    assertThat(backlog.tookUs.size()).isEqualTo(backlog.sent);
+  }
+
+  /** A report lists only the oldest short pieces, so those must be able to arrive. */
+  @Test
+  void halfArrivedMessagesLeaveRoomForOlderOnesThatWereLost() {
+    var hub = new Crowd();
+    var all = new Flow();
+    out.loses = datagram -> datagram.hasShard() && datagram.getShard().getPart() == 0;
+    for (int peer = 0; peer < 24; peer++) {
+      End end = wan.connect(new Crowd(), out, hub, wan.new Wire(), 340 * MS);
+      for (int i = 0; i < 170; i++) {
+        end.send(all, 100);
+      }
+      end.send(all, 4 << 20);
+    }
+    wan.run(300 * MS);
+    out.loses = _ -> false;
+    wan.run(30 * SECOND);
+
+    assertThat(all.tookUs.size()).isEqualTo(all.sent);
   }
 
   /** At 20 Mbit/s it would take 8 s, which leaves 15 for the pace to notice. */
