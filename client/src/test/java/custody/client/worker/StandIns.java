@@ -1,7 +1,10 @@
 package custody.client.worker;
 
 import custody.api.Caller;
+import custody.api.Refusal;
 import custody.api.Replies;
+import custody.api.Reply;
+import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.api.Site;
@@ -20,10 +23,12 @@ import io.grpc.stub.StreamObserver;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /** A scripted zone z01 and a {@link ModelSink}, on loopback with mutual TLS. */
@@ -31,6 +36,9 @@ final class StandIns implements AutoCloseable {
   final ModelSink sink = new ModelSink(System::currentTimeMillis);
   final BlockingQueue<WorkerReport> reports = new LinkedBlockingQueue<>();
   final WorkerConfig config;
+
+  /** The next request with a write in it is refused so many times over. */
+  final AtomicInteger refusals = new AtomicInteger();
 
   private final List<Listener> listeners = new ArrayList<>();
   private final List<StreamObserver<WorkerOrders>> streams = new ArrayList<>();
@@ -70,7 +78,14 @@ final class StandIns implements AutoCloseable {
   }
 
   private void onRequests(Requests requests, StreamObserver<Replies> out) {
-    out.onNext(sink.answer(requests));
+    var refused = Replies.newBuilder();
+    for (Request request : requests.getRequestsList()) {
+      var reply =
+          Reply.newBuilder().setId(request.getId()).setRefusal(Refusal.getDefaultInstance());
+      int times = request.getWrite().getWritesCount() == 0 ? 0 : refusals.getAndSet(0);
+      refused.addAllReplies(Collections.nCopies(times, reply.build()));
+    }
+    out.onNext(refused.getRepliesCount() > 0 ? refused.build() : sink.answer(requests));
   }
 
   private Site create(String name) {

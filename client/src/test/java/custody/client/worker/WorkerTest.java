@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -14,7 +15,9 @@ import custody.api.Order;
 import custody.api.Site;
 import custody.transport.FederationFile;
 import custody.transport.Route;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +66,23 @@ class WorkerTest {
           .extracting(HeldJob::getJob)
           .containsExactly("j");
     }
+  }
+
+  @Test
+  void warnsOnceOfManyRefusalsAndPaysWhenTheyEnd() throws Exception {
+    PrintStream usual = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (var _ = Worker.start(sites.config, THREE_STEPS)) {
+      awaitCompleteInventory();
+      sites.refusals.set(100);
+      sites.sink.open("j", 1);
+      sites.order(Orders.of(1, 1, Orders.start("j", 1, 0, 0)));
+      awaitReports(Event.FINISHED, 1);
+    } finally {
+      System.setErr(usual);
+    }
+    assertThat(log.toString(UTF_8)).containsOnlyOnce("The sink refused payments");
   }
 
   @Test

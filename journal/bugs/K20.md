@@ -1,0 +1,34 @@
+# K20
+
+**Found by** the project's own drills, in [full-size.md](../full-size.md#a-bad-day), and again by a tester (a model) on 20 cores. When CPU was short, `bad-day` stalled moves for 34 to 112 s after the heal.
+
+**Reproduced small.** In `Wan`, forty senders each send 35 KB four times a second on a link with no cap, while readers at both ends stall for up to 100 ms at random. Shares fell to 10 kbit/s, and the median batch took 25 s.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+| --- | --- |
+| A stall delays reports, and a crowd cut its pace at each such finding | A queue drains no faster than its senders yield, whereas what a stall held up arrives at once. Where delay keeps falling that fast, only what is over twice those falls counts as a queue (`Stalls`). Cuts that were made before that was known are undone, unless the link has overflowed |
+| A backlog was counted for 500 ms after its end. At a fortieth of the pace each routine batch was one, so the crowd never broke up | It is counted for only as long again as it lasted, and at least 120 ms (`Crowd`) |
+| A found rate was held for 20 s, before a slow climb | It is held for 10 s at most |
+| Workers' copies fed themselves | [payments-never-recover-from-a-cut](payments-never-recover-from-a-cut.md) |
+| A datagram that was 30 ms late counted as lost, so reordering looked like overflow. The tester of the core (a model) found this | The receiver waits as long as datagrams have lately been late, up to 500 ms (`Arrivals`) |
+| Half-arrived messages could hold all of a process's room, while the older ones that reports list had none. That deadlock was for ever. The tester of links (a model) named it from reading | A link's oldest message is not kept out by its later ones, and those leave 16 MiB free (`Receiver`) |
+
+**Tests.** `RecoveryTest`, and `CodedLinkTest.aCrowdBreaksUpOnceItsBacklogsAreOver`, which is restored unchanged. Each of the five failed before its fix. No other test's bounds changed.
+
+| Simulated, seed 1 | Before | After |
+| --- | --- | --- |
+| A batch under stalls of 100 ms, for a minute: median, most | 32 s, 88 s | 5 ms, 3 s |
+| The same with 1% loss, and stalls of up to 2.4 s too | 39 s, 86 s | 52 ms, 21 s |
+| A batch once a crowd's backlogs are over, p90 | 4,257 ms | 13 ms |
+| 20 MiB after a link of 340 ms has had 250 kbit/s for a minute | 31 s | 19 s |
+| 60 MiB through 200 ms of jitter | 232 s | 3 s |
+
+On real processes, `everything-killed` on two cores of a busy machine had a longest stall of 24 s (one run).
+
+**What failed.** We first tried a floor: delay alone could take the pace down to only 30 or 40% of the last rate that loss had proved. At 40% the floor overfilled a shared link of 100 Mbit/s, and 3% of small messages were late. At 30% it was too low for forty workers, and a socket that overflowed in a stall passed for proof.
+Undoing earlier cuts even after an overflow drowned a link of 2 Mbit/s. Holding a rate for only 5 or 8 s left a TCP flow beside it less than its tenth.
+
+**Cost.** Where a link is both narrow and short of CPU, the pace goes more by loss, so small messages beside a backlog are late more often. A narrow link is probed twice as often. After reordering, a real loss is repaired later, for some tens of seconds.
+`anOverflowDoesNotFeedItself` passes on its own seed, but one of its six cases fails on four of the seeds 2 to 6. Before, it passed on seeds 2 and 3, and we tried no others. That is the weakness in [K26](K26.md).
