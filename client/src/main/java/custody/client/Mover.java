@@ -39,7 +39,11 @@ final class Mover {
     client.requireKnown(request.getTo());
     if (request.getRequestId().isEmpty()) {
       var named = request.toBuilder().setRequestId(CustodyClient.orNew("")).build();
-      return carryOut(named, /* mayBeRepeat= */ false);
+      try {
+        return carryOut(named, /* mayBeRepeat= */ false);
+      } catch (CustodyException e) {
+        return ifNothingToDo(request, e);
+      }
     }
     // A caller's own id may have been sent before, by any process, with a pin that is now lost.
     try {
@@ -51,6 +55,28 @@ final class Mover {
         default -> e;
       };
     }
+  }
+
+  /**
+   * Only a zone's own operators may ask it for a move, but any may see that none is needed. That is
+   * logged nowhere, so it is no answer to a request that could be repeated.
+   */
+  private MoveReply ifNothingToDo(MoveRequest request, CustodyException failure) {
+    if (failure.code() != Status.Code.PERMISSION_DENIED || request.getEpoch() != 0) {
+      throw failure;
+    }
+    JobInfo job = locator.locate(request.getJob());
+    var reply = MoveReply.newBuilder().setZone(job.getZone()).setEpoch(job.getEpoch());
+    return switch (job.getStatus()) {
+      case RETIRED -> reply.setOutcome(MoveReply.Outcome.RETIRED).build();
+      case WAITING, RUNNING, FAILED -> {
+        if (!job.getZone().equals(request.getTo())) {
+          throw failure;
+        }
+        yield reply.setOutcome(MoveReply.Outcome.ALREADY_THERE).build();
+      }
+      default -> throw failure;
+    };
   }
 
   private MoveReply carryOut(MoveRequest request, boolean mayBeRepeat) {
@@ -91,8 +117,13 @@ final class Mover {
         Polling.until(
             () -> {
               JobInfo at = locator.locate(job);
-              return client.isWrittenOff(at.getZone())
-                  ? RetireJobReply.newBuilder().setJob(at).build()
+              boolean hasEnded = at.getStatus() == JobInfo.Status.RETIRED;
+              return hasEnded || client.isWrittenOff(at.getZone())
+                  ? RetireJobReply.newBuilder()
+                      .setJob(at)
+                      .setRetired(hasEnded)
+                      .setAlready(hasEnded)
+                      .build()
                   : await(client.call(at.getZone(), request)).getRetireJob();
             },
             Mover::isSettled,

@@ -30,7 +30,7 @@ final class Replicas {
     var channel = channels.computeIfAbsent(replica, _ -> dialer.dial(site, address));
     var result = new CompletableFuture<ReplicaInfo>();
     method.accept(
-        ReplicaGrpc.newStub(channel).withDeadlineAfter(timeout.toNanos(), NANOSECONDS),
+        ReplicaGrpc.newStub(channel).withDeadlineAfter(NANOSECONDS.convert(timeout), NANOSECONDS),
         new StreamObserver<>() {
           @Override
           public void onNext(ReplicaInfo info) {

@@ -1,6 +1,7 @@
 package custody.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import custody.api.Calls;
 import custody.api.Limits;
@@ -78,7 +79,8 @@ final class Session implements LeaderStream.Handler<Replies> {
     Call(Request request, Duration timeout, boolean waitOutOverload) {
       this.request = request;
       this.timeout = timeout;
-      this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+      this.deadlineNanos =
+          System.nanoTime() + Math.min(NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
       this.waitOutOverload = waitOutOverload;
     }
 

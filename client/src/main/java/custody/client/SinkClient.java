@@ -97,6 +97,11 @@ public final class SinkClient {
           .setStaleRejected(total.getStaleRejected() + shard.getStaleRejected())
           .setForksRefused(total.getForksRefused() + shard.getForksRefused())
           .setHalted(total.getHalted().isEmpty() ? shard.getHalted() : total.getHalted())
+          .setClocksDisagree(total.getClocksDisagree() || shard.getClocksDisagree())
+          .setArchiveProblem(
+              total.getArchiveProblem().isEmpty()
+                  ? shard.getArchiveProblem()
+                  : total.getArchiveProblem())
           .addAllStrangers(shard.getStrangersList())
           .clearDatabase();
     }

@@ -14,6 +14,7 @@ import custody.api.MoveReply.Outcome;
 import custody.api.MoveRequest;
 import custody.api.RecordType;
 import custody.api.RecordsReply;
+import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
@@ -186,5 +187,28 @@ class MoverTest {
       assertThat(failure(call).code()).isEqualTo(Status.Code.UNAVAILABLE);
       assertThat(failure(call)).hasMessageContaining("z09, which the federation file lacks");
     }
+  }
+
+  @Test
+  void anotherZonesOperatorHearsThatThereIsNothingLeftToDo() {
+    serveSink();
+    var denied = Refusal.newBuilder().setCode(Refusal.Code.PERMISSION_DENIED);
+    sites.serve(
+        "z02",
+        request ->
+            request.hasGetJob()
+                ? answer("z02", JobInfo.Status.RUNNING, request)
+                : Reply.newBuilder().setRefusal(denied));
+
+    assertThat(await(client.move("j", "z02", "")).getOutcome()).isEqualTo(Outcome.ALREADY_THERE);
+    assertThat(failure(client.move("j", "z01", "")).code())
+        .isEqualTo(Status.Code.PERMISSION_DENIED);
+
+    atSink =
+        SinkJob.newBuilder()
+            .setHead(atSink.getHead().toBuilder().setType(RecordType.RETIRE))
+            .build();
+    assertThat(await(client.retire("j", "")).getAlready()).isTrue();
+    assertThat(await(client.move("j", "z01", "")).getOutcome()).isEqualTo(Outcome.RETIRED);
   }
 }

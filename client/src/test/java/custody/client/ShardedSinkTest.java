@@ -71,6 +71,16 @@ class ShardedSinkTest {
   }
 
   @Test
+  void anyShardsTroubleIsTheSinks() {
+    var troubled = SinkInfo.newBuilder().setClocksDisagree(true).setArchiveProblem("unreadable");
+    sites.serve(SECOND, _ -> Reply.newBuilder().setGetSink(troubled));
+
+    assertThat(await(client.sink().info()))
+        .extracting(SinkInfo::getClocksDisagree, SinkInfo::getArchiveProblem)
+        .containsExactly(true, "unreadable");
+  }
+
+  @Test
   void mergesLedgersByTimeAndFollowsEachBySequence() {
     assertThat(client.sink().payments("").map(Payment::getTimeMs))
         .containsExactly(10L, 20L, 30L, 40L, 50L);

@@ -1,13 +1,17 @@
 package custody.cli.evidence;
 
+import static custody.client.CustodyClient.await;
+
 import custody.api.Effect;
 import custody.api.Payment;
 import custody.cli.Connection;
+import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
 import custody.client.SinkClient;
+import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,6 +43,8 @@ public final class PaymentsCommand implements Runnable {
           shard -> client.sink().shard(shard).paymentsAfter(0),
           SinkClient.BY_TIME,
           each);
+    } else if (!await(client.sink().heads(List.of(job))).getFirst().hasHead()) {
+      throw Failure.badInput("the sink has no job \"%s\". Check the id", job);
     } else {
       client.sink().payments(job).forEach(each);
     }

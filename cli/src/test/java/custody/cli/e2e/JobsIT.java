@@ -13,6 +13,7 @@ import custody.api.Head;
 import custody.api.Limits;
 import custody.api.MoveReply;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.api.Written;
@@ -20,6 +21,7 @@ import custody.cli.local.LedgerCheck;
 import custody.client.CustodyClient;
 import custody.drill.job.SettlementJob;
 import custody.lineage.Hashes;
+import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -172,5 +174,23 @@ class JobsIT {
       }
     }
     assertThat(cluster.ok("job", "list", "-l", "test=twice", "--json").jsonLines()).hasSize(100);
+  }
+
+  @Test
+  void aListIsIncompleteIfTheFileLacksAJobsZone() throws IOException {
+    cluster.ok("job", "create", "unlisted", "--zone", "z03", "-l", "test=unlisted");
+    var sites = Shards.sitesIn(FederationFile.read(cluster.home().resolve("federation.json")));
+    Path older = cluster.file("older-federation.json");
+    FederationFile.write(
+        older,
+        FederationFile.of(sites.stream().filter(it -> !it.getName().equals("z03")).toList()));
+
+    cluster.run("job", "list", "-l", "test=unlisted", "--federation", older).exits(3).says("z03");
+    cluster.ok("job", "retire", "unlisted", "--timeout=999999d");
+  }
+
+  @Test
+  void aJobThatDoesNotExistIsNotSaidToHaveNoPayments() {
+    cluster.run("payments", "mistyped").exits(2).says("no job");
   }
 }

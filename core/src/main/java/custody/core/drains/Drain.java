@@ -24,6 +24,7 @@ import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.term.JobView;
 import custody.core.term.Term;
+import custody.core.workers.WorkerPool;
 import custody.core.zone.Drains;
 import custody.core.zone.Job;
 import custody.core.zone.Routing;
@@ -72,13 +73,15 @@ final class Drain implements Move.Listener {
   private final long horizon;
   private final Predicate<Job> selector;
   private final Function<Head, @Nullable LeftJob> failures;
-  private final Spread spread;
+  private final Cause cause;
+  private final Spread spread = new Spread();
   private final Deque<Job> todo = new ArrayDeque<>();
   private final List<Job> later = new ArrayList<>();
   private final Map<String, String> blocked = new LinkedHashMap<>();
   private final Map<String, LeftJob> ruleFailed = new LinkedHashMap<>();
   private final Map<String, Map<String, Abort>> aborts = new HashMap<>();
   private Stage stage = Stage.MOVING;
+  private int sitesRevision = -1;
   private int underWay;
   private double slotMs;
   private long retriedMs;
@@ -96,12 +99,8 @@ final class Drain implements Move.Listener {
     this.id = plan.getId();
     this.horizon = drain.getHorizon();
     String reason = plan.getReason().isEmpty() ? "drain" : plan.getReason();
-    var cause = new Cause(drain.getInfo().getRequestedBy(), reason, id);
-    this.spread =
-        new Spread(
-            term.state().routing().destinations(plan).stream()
-                .map(to -> new Loading(term, moves, to, cause))
-                .toList());
+    this.cause = new Cause(drain.getInfo().getRequestedBy(), reason, id);
+    addNewDestinations();
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
     this.progressMs = term.nowMs();
@@ -109,6 +108,18 @@ final class Drain implements Move.Listener {
     this.selector = Drains.takesEverything(plan) ? _ -> true : job -> selects.test(job.head());
     this.failures = term.state().routing().failures(plan);
     todo.addAll(term.state().jobs().activeJobs());
+  }
+
+  /** A zone may join the federation while a drain runs. */
+  private void addNewDestinations() {
+    if (sitesRevision != term.state().trust().revision()) {
+      sitesRevision = term.state().trust().revision();
+      for (String to : term.state().routing().destinations(info().getPlan())) {
+        if (routes().noneMatch(route -> route.zone().equals(to))) {
+          spread.add(new Loading(term, moves, to, cause));
+        }
+      }
+    }
   }
 
   /** An eviction that has been restarted needs a new one of these. */
@@ -143,6 +154,7 @@ final class Drain implements Move.Listener {
   private void move(int perMinute, long nowMs) {
     double gapMs = perMinute == 0 ? 0 : 60_000.0 / Integer.toUnsignedLong(perMinute);
     slotMs = Math.clamp(slotMs, (double) nowMs - (perMinute == 0 ? 0 : CATCH_UP_MS), nowMs + gapMs);
+    addNewDestinations();
     if (nowMs - retriedMs >= RETRY_MS && todo.isEmpty()) {
       retriedMs = nowMs;
       todo.addAll(later);
@@ -167,12 +179,17 @@ final class Drain implements Move.Listener {
 
   /** Gives the action each job that the drain takes, until it returns false or the turn is over. */
   private void takeTurn(long startMs, Predicate<Job> action) {
+    String labels = "";
     for (int seen = 0; !todo.isEmpty(); seen++) {
-      if (seen % JOBS_BETWEEN_CLOCK_READS == 0 && term.nowMs() >= startMs + Outbox.TURN_MS) {
+      Job job = todo.element();
+      // New labels may need every destination's rules evaluated.
+      boolean mayBeCostly = !job.labels().equals(labels);
+      labels = job.labels();
+      if ((mayBeCostly || seen % JOBS_BETWEEN_CLOCK_READS == 0)
+          && term.nowMs() >= startMs + Outbox.TURN_MS) {
         term.host().askForTurn();
         return;
       }
-      Job job = todo.element();
       if (!takes(job)) {
         passOver(job);
       } else if (!action.test(job)) {
@@ -322,6 +339,14 @@ final class Drain implements Move.Listener {
     if (--refreshing == 0) {
       blocked.keySet().stream().map(term.state().jobs()::find).forEach(todo::add);
       blocked.clear();
+      // Room is not in an advert, and the destinations have just said how much they have.
+      aborts
+          .values()
+          .forEach(byZone ->
+              byZone
+                  .entrySet()
+                  .removeIf(
+                      it -> it.getValue().reason().equals(WorkerPool.fullMessage(it.getKey()))));
     }
   }
 
@@ -355,6 +380,8 @@ final class Drain implements Move.Listener {
   private String whyHeld(Job job) {
     if (!zones.sink().of(job.id()).isReachable()) {
       return "the sink is not answering";
+    } else if (moves.isLeaving(job)) {
+      return "another move of it is waiting; abort that, or see its transfer";
     }
     return routes()
         .filter(to -> !isSilent(to) && objection(job, to.zone()) == null)
@@ -363,12 +390,18 @@ final class Drain implements Move.Listener {
         .orElse("no destination that may admit it is answering");
   }
 
+  /** Whether something else has moved or retired the job since it was noted. */
+  private boolean hasGone(Job job) {
+    return job.standing() != JobRow.Standing.HELD && whyUnfinished(job) == null;
+  }
+
   private void finish() {
     stage = Stage.FINISHING;
     var batch = LeaveBehind.newBuilder().setDrain(id);
     var left = new ArrayList<>(ruleFailed.values());
     blocked.forEach(
         (job, reason) -> left.add(LeftJob.newBuilder().setJob(job).setReason(reason).build()));
+    left.removeIf(job -> hasGone(term.state().jobs().find(job.getJob())));
     left.forEach(job -> {
       if (batch.addJobs(job).getJobsCount() == Limits.PAGE_ITEMS) {
         term.proposals().submit(Command.newBuilder().setLeaveBehind(batch));

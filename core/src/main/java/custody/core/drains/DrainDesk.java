@@ -1,5 +1,7 @@
 package custody.core.drains;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import custody.api.Caller;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
@@ -33,6 +35,9 @@ public final class DrainDesk {
 
   /** The plans that have been proposed and not yet applied. */
   private final List<DrainPlan> starting = new ArrayList<>();
+
+  /** These stand still, since one that finished behind its pause in the log would undo that. */
+  private final Multiset<String> updating = HashMultiset.create();
 
   public DrainDesk(Term term, Moves moves, Queries queries) {
     this.term = term;
@@ -114,21 +119,35 @@ public final class DrainDesk {
         || request.getState() == DrainInfo.State.UNRECOGNIZED) {
       throw Refused.invalid("a drain's state can be set only to RUNNING, PAUSED or CANCELLED");
     }
+    String id = request.getId();
     DrainInfo eviction = term.state().drains().evictionFor(term.state().policy());
-    if (request.getState() == DrainInfo.State.CANCELLED
-        && eviction != null
-        && eviction.getPlan().getId().equals(request.getId())) {
-      throw Refused.notNow(
-          request.getId() + " enforces the stay rule; pause it, or change the rule");
+    boolean enforcesRule = eviction != null && eviction.getPlan().getId().equals(id);
+    if (enforcesRule && request.getState() == DrainInfo.State.CANCELLED) {
+      throw Refused.notNow(id + " enforces the stay rule; pause it, or change the rule");
     }
-    term.commit(
-        Command.newBuilder().setUpdateDrain(request),
-        answer,
-        () -> {
-          var drain = info(request.getId()).toBuilder();
-          return Reply.newBuilder()
-              .setUpdateDrain(drain.setSealed(moves.countSealed(request.getId())));
-        });
+    if (term.proposals().isBacklogged()) {
+      throw Refused.overloaded("commands are waiting");
+    }
+    if (enforcesRule && request.getState() != DrainInfo.State.STATE_UNSPECIFIED && mayGoOn(id)) {
+      // It does nothing unless the eviction has finished, and then waits to start again.
+      term.proposals().submit(Command.newBuilder().setRestartEviction(id));
+    }
+    updating.add(id);
+    term.proposals()
+        .submit(
+            Command.newBuilder().setUpdateDrain(request),
+            applied -> {
+              updating.remove(id);
+              answer.sendResultOf(() -> {
+                applied.check();
+                var drain = info(id).toBuilder().setSealed(moves.countSealed(id));
+                return Reply.newBuilder().setUpdateDrain(drain);
+              });
+            });
+  }
+
+  private boolean mayGoOn(String eviction) {
+    return !Drains.hasEnded(info(eviction)) || info(eviction).getLeft() > 0;
   }
 
   public void watch(Caller caller, WatchDrainRequest request, Answer answer) {
@@ -154,7 +173,11 @@ public final class DrainDesk {
   }
 
   public void flush() {
-    active.values().forEach(Drain::flush);
+    active.forEach((id, drain) -> {
+      if (!updating.contains(id)) {
+        drain.flush();
+      }
+    });
     feed.flush();
   }
 

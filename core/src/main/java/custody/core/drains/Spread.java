@@ -31,7 +31,7 @@ final class Spread {
     }
   }
 
-  private final List<Loading> all;
+  private final List<Loading> all = new ArrayList<>();
 
   /** The one whose stretch it is comes first. */
   private final List<Share> shares = new ArrayList<>();
@@ -39,9 +39,9 @@ final class Spread {
   private int taken;
   private int leftInStretch;
 
-  Spread(List<Loading> all) {
-    this.all = all;
-    all.forEach(loading -> shares.add(new Share(loading)));
+  void add(Loading loading) {
+    all.add(loading);
+    shares.add(new Share(loading));
   }
 
   List<Loading> all() {

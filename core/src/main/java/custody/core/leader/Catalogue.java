@@ -20,7 +20,6 @@ import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
-import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
 import custody.core.zone.Transfer;
@@ -51,14 +50,11 @@ record Catalogue(
             .putAllLabels(Labels.decode(head.getLabels()))
             .setWorker(row.getWorker());
     // R6: a job has neither left nor retired until the sink has ended its epoch.
-    boolean ended = JobView.hasEnded(row);
+    // What only this leader has heard does not count, since the next would take it back.
+    boolean ended = term.state().jobs().find(job).endedEpoch() >= head.getEpoch();
     return (switch (row.getStanding()) {
           case HELD -> workers.describe(row, info, ownSite);
-          case SEALED -> {
-            boolean admitted = moves.isAdmitted(head);
-            yield info.setStatus(admitted && ended ? Status.DEPARTED : Status.SEALED)
-                .setDestination(head.getPeer());
-          }
+          case SEALED -> info.setStatus(Status.SEALED).setDestination(head.getPeer());
           case DEPARTED ->
               info.setStatus(ended ? Status.DEPARTED : Status.SEALED)
                   .setDestination(head.getPeer());

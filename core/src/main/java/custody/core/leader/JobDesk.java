@@ -114,7 +114,9 @@ final class JobDesk {
             command.getJob(),
             owner -> {
               if (owner.zone().equals(term.state().name())) {
-                arrivals.betweenPolicies(() -> propose(command, answer, owner));
+                // A deposed leader would log the state by a policy that may have been replaced.
+                term.barriers()
+                    .after(() -> arrivals.betweenPolicies(() -> propose(command, answer, owner)));
               } else {
                 reservationsOf(command.getJob()).onUsed(command.getJob());
                 answer.send(
@@ -237,7 +239,9 @@ final class JobDesk {
               if (applied.refusal() != null) {
                 answer.send(applied.refusal().reply());
               } else if (row.getStanding() == JobRow.Standing.RETIRED) {
-                term.jobs().awaitEnd(job, _ -> answer.send(retired(job, already)));
+                term.jobs()
+                    .awaitEnd(
+                        job, _ -> term.logged().after(() -> answer.send(retired(job, already))));
               } else if (row.getStanding() == JobRow.Standing.HELD
                   || (row.getStanding() == JobRow.Standing.STRANDED && row.hasStay())) {
                 retire(retire, answer);

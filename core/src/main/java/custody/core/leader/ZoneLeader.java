@@ -311,6 +311,7 @@ public final class ZoneLeader implements Leader {
       jobs.flush();
       drains.flush();
       workers.flush();
+      term.logged().flush();
     }
     term.proposals().flush();
     term.barriers().flush();

@@ -1,6 +1,5 @@
 package custody.core.moves;
 
-import custody.api.AdvanceReply;
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Limits;
@@ -8,6 +7,9 @@ import custody.api.PeerAnswer;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
+import custody.core.peers.Outbox;
+import custody.core.term.Logged;
+import custody.core.term.Rulings;
 import custody.core.term.Term;
 import custody.core.zone.Applied;
 import java.util.ArrayDeque;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes peers' runs into the log, and answers each with its verdicts or with a refusal. */
 public final class Arrivals {
@@ -33,7 +36,12 @@ public final class Arrivals {
   private record Held(int bytes, Runnable action) {}
 
   /** A peer's call, numbered in order of arrival. */
-  private record Call(long number, String zone, Envelopes envelopes, Answerer answerer) {}
+  private record Call(
+      long number, String zone, Envelopes envelopes, Rulings rulings, Answerer answerer) {
+    int bytes() {
+      return envelopes.getSerializedSize() + BYTES_BESIDE_HELD;
+    }
+  }
 
   private record Fenced(long number, Answerer answerer) {}
 
@@ -53,6 +61,9 @@ public final class Arrivals {
   private final Queue<Held> held = new ArrayDeque<>();
   private long heldBytes;
   private boolean holding;
+  private final Queue<Runnable> unjudged = new ArrayDeque<>();
+  private long putOffBytes;
+  private @Nullable Long turnEndsMs;
 
   public Arrivals(Term term) {
     this.term = term;
@@ -63,10 +74,43 @@ public final class Arrivals {
         && envelopes.getSerializedSize() <= Limits.REQUEST_BYTES
         && envelopes.getSeals().getRecordsCount() <= MAX_SEALS) {
       unanswered.add(++calls);
-      take(new Call(calls, zone, envelopes, answerer));
+      var call = new Call(calls, zone, envelopes, new Rulings(term.state(), envelopes), answerer);
+      // A deposed leader would write the states to its disk by a policy that may have been
+      // replaced.
+      putOff(call, term.barriers()::after);
     } else {
       answerer.refuse(malformed());
     }
+  }
+
+  /** Takes the call when the occasion comes, if there is room for it to wait. */
+  private void putOff(Call call, Consumer<Runnable> occasion) {
+    if (putOffBytes >= MAX_HELD_BYTES) {
+      refuse(call, busy());
+      return;
+    }
+    putOffBytes += call.bytes();
+    occasion.accept(() -> {
+      putOffBytes -= call.bytes();
+      take(call);
+    });
+  }
+
+  /** Goes on with the calls that the rules have not finished with, each in turn. */
+  public void flush() {
+    turnEndsMs = null;
+    while (!unjudged.isEmpty() && hasTimeForRules()) {
+      unjudged.remove().run();
+    }
+    turnEndsMs = null;
+    if (!unjudged.isEmpty()) {
+      term.host().askForTurn();
+    }
+  }
+
+  private boolean hasTimeForRules() {
+    turnEndsMs = turnEndsMs == null ? term.nowMs() + Outbox.TURN_MS : turnEndsMs;
+    return term.nowMs() < turnEndsMs;
   }
 
   private void take(Call call) {
@@ -141,11 +185,15 @@ public final class Arrivals {
 
   /** Runs the action once all that is now in either of the log's queues has been applied. */
   private void afterProposals(Runnable action) {
-    var nothing = Command.newBuilder().setConfirm(AdvanceReply.getDefaultInstance());
+    var nothing = Logged.nothing();
     term.proposals().submit(nothing, _ -> term.proposals().submitBulk(nothing, _ -> action.run()));
   }
 
   private void propose(Call call) {
+    if (!call.rulings().advance(this::hasTimeForRules)) {
+      putOff(call, unjudged::add);
+      return;
+    }
     Proposals<Applied> proposals = term.proposals();
     boolean urgent = call.envelopes().getSerializedSize() <= URGENT_BYTES;
     if (term.certifier().waiting() > MAX_AWAITING_CERTIFICATE
@@ -155,7 +203,7 @@ public final class Arrivals {
     }
     Command.Builder command;
     try {
-      command = term.decide().receive(call.envelopes());
+      command = term.decide().receive(call.envelopes(), call.rulings());
     } catch (Refused notYet) {
       refuse(call, notYet);
       return;

@@ -103,7 +103,7 @@ public final class MoveRequests {
     public void onEnd(Move ended, @Nullable MoveReply outcome) {
       move = null;
       if (outcome != null) {
-        answer(
+        answerOnceLogged(
             this,
             ended.run().isTimed()
                 ? outcome.toBuilder().setTimes(Handoffs.times(ended)).build()
@@ -423,7 +423,7 @@ public final class MoveRequests {
         .awaitEnd(
             call.identity.job(),
             ended ->
-                answer(
+                answerOnceLogged(
                     call,
                     ended.getStanding() == JobRow.Standing.RETIRED
                         ? here(job, Outcome.RETIRED, "")
@@ -451,6 +451,20 @@ public final class MoveRequests {
                 }
               });
     }
+  }
+
+  /** Reads go by the log, so they must not lag behind the word that the job has gone or ended. */
+  private void answerOnceLogged(Call call, MoveReply outcome) {
+    Identity move = call.identity;
+    term.logged()
+        .after(() -> {
+          boolean isUnsettled = term.state().transfers().get(move.job(), move.epoch()) != null;
+          if (outcome.getOutcome() == Outcome.DONE && isUnsettled) {
+            moves.follow(move.job(), move.epoch(), move.to(), call);
+          } else {
+            answer(call, outcome);
+          }
+        });
   }
 
   private void answer(Call call, MoveReply reply) {

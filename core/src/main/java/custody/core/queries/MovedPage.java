@@ -1,76 +1,96 @@
 package custody.core.queries;
 
-import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.DrainedJob;
 import custody.api.GetDrainReply;
 import custody.api.Limits;
-import custody.api.RecordType;
 import custody.api.Reply;
 import custody.core.Answer;
 import custody.core.rows.DrainRow;
-import custody.core.rows.Episode;
-import custody.core.zone.Governance;
 import custody.core.zone.ZoneState;
-import custody.lineage.HashedRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One page of the jobs that a drain has moved, from the Seals in the zone's own history. */
+/**
+ * One page of the jobs that a drain has moved, from the Seals that the log counted for it. Release
+ * 0.2.0 noted none, so a drain that it began gets a {@link SearchedPage}.
+ */
 final class MovedPage implements Work {
-  private static final int LEAVES_PER_STEP = 32;
-  private static final int LEAVES_PER_PAGE = 20_000;
+  private static final int MOVES_PER_STEP = 32;
+
+  /** A cursor has this bit, a count's number and a place in it. One without is a search's. */
+  private static final long COUNTED = 1L << 52;
+
+  private static final int PLACE_BITS = 20;
 
   private final ZoneState state;
-  private final String drain;
+  private final DrainRow row;
   private final Answer answer;
   private final GetDrainReply.Builder page = GetDrainReply.newBuilder();
-  private final long end;
-  private long next;
+  private @Nullable Work search;
+  private long unchecked;
+  private long unnoted;
+  private long number;
+  private int place;
+  private List<Long> leaves = List.of();
 
   MovedPage(ZoneState state, String drain, long from, Answer answer) {
-    DrainRow row = state.drains().get(drain);
     this.state = state;
-    this.drain = drain;
+    this.row = state.drains().get(drain);
     this.answer = answer;
     page.setDrain(row.getInfo());
-    long size = state.archive().tree().size();
-    // An eviction's horizon moves each time that it starts again.
-    this.next = Math.clamp(from, Governance.isEviction(drain) ? 0 : row.getHorizon(), size);
-    this.end = Math.min(size, next + LEAVES_PER_PAGE);
+    if (from == 0) {
+      unchecked = row.getCounts();
+      unnoted = row.getInfo().getMoved();
+    } else if ((from & COUNTED) == 0) {
+      search = new SearchedPage(state, drain, from, answer);
+    } else {
+      number = (from & (COUNTED - 1)) >> PLACE_BITS;
+      place = (int) (from & ((1 << PLACE_BITS) - 1));
+    }
   }
 
   @Override
   public boolean step() {
-    for (int i = 0; i < LEAVES_PER_STEP && !isFull(); i++) {
-      ByteString leaf = state.archive().leaf(next++);
-      if (leaf != null) {
-        add(HashedRecord.parse(leaf).record());
+    if (search != null) {
+      return search.step();
+    } else if (unchecked > 0) {
+      unnoted -= leavesOf(--unchecked).stream().filter(leaf -> leaf > 0).count();
+    } else if (unnoted > 0) {
+      search = new SearchedPage(state, row.getInfo().getPlan().getId(), 0, answer);
+    } else if (number < row.getCounts() && page.getMovedJobsCount() < Limits.PAGE_ITEMS) {
+      addSome();
+    } else {
+      page.setNextMoved(number < row.getCounts() ? COUNTED | (number << PLACE_BITS) | place : 0);
+      answer.send(Reply.newBuilder().setGetDrain(page));
+      return false;
+    }
+    return true;
+  }
+
+  private List<Long> leavesOf(long count) {
+    return state.drains().counted(row.getInfo().getPlan().getId(), count).getLeavesList();
+  }
+
+  private void addSome() {
+    leaves = leaves.isEmpty() ? leavesOf(number) : leaves;
+    int room = Math.min(MOVES_PER_STEP, Limits.PAGE_ITEMS - page.getMovedJobsCount());
+    for (int end = Math.min(leaves.size(), place + room); place < end; place++) {
+      if (leaves.get(place) > 0) {
+        page.addMovedJobs(movedBy(state.archive().record(leaves.get(place))));
       }
     }
-    if (isFull()) {
-      page.setNextMoved(next < state.archive().tree().size() ? next : 0);
-      answer.send(Reply.newBuilder().setGetDrain(page));
+    if (place >= leaves.size()) {
+      number++;
+      place = 0;
+      leaves = List.of();
     }
-    return !isFull();
   }
 
-  private boolean isFull() {
-    return next == end || page.getMovedJobsCount() == Limits.PAGE_ITEMS;
-  }
-
-  /** R6: a job has not moved until the sink has ended its epoch. */
-  private void add(CustodyRecord seal) {
-    if (seal.getType() != RecordType.SEAL || !seal.getRequestId().equals(drain)) {
-      return;
-    }
-    Episode ending = state.ending(seal.getJob(), seal.getEpoch());
-    if (ending != null
-        && ending.getOutcome() == RecordType.ADMIT
-        && state.jobs().get(seal.getJob()).getEndedEpoch() >= seal.getEpoch()) {
-      page.addMovedJobs(
-          DrainedJob.newBuilder()
-              .setJob(seal.getJob())
-              .setTo(seal.getPeer())
-              .setEpoch(seal.getEpoch() + 1));
-    }
+  static DrainedJob.Builder movedBy(CustodyRecord seal) {
+    return DrainedJob.newBuilder()
+        .setJob(seal.getJob())
+        .setTo(seal.getPeer())
+        .setEpoch(seal.getEpoch() + 1);
   }
 }

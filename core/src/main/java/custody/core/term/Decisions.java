@@ -54,7 +54,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
    *
    * @throws Refused if it is not yet known whether there is room for them
    */
-  public Command.@Nullable Builder receive(Envelopes envelopes) {
+  public Command.@Nullable Builder receive(Envelopes envelopes, Rulings rulings) {
     if (envelopes.getParcelsCount() != envelopes.getSeals().getRecordsCount()) {
       return null;
     }
@@ -65,7 +65,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             .setIfOtherBranch("this zone has another branch of the job's chain")
             .setIfWrongState("the state does not match its seal");
     try {
-      judge(envelopes, run);
+      judge(envelopes, rulings, run);
     } catch (LineageException | InvalidProtocolBufferException _) {
       return null;
     }
@@ -73,7 +73,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
   }
 
   /** Rules see only a job's kind, labels and sender, which neighbours in a run mostly share. */
-  private void judge(Envelopes envelopes, ReceiveJobs.Builder run)
+  private void judge(Envelopes envelopes, Rulings rulings, ReceiveJobs.Builder run)
       throws InvalidProtocolBufferException {
     Head like = null;
     String byRule = null;
@@ -85,7 +85,10 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
           || parcel.hasState() != envelopes.getParcels(offset - 1).hasState()
           || !areAlike(like, CustodyRecord.parseFrom(bytes))) {
         like = Succession.headAfter(null, HashedRecord.parse(bytes));
-        byRule = zone.routing().objectionToArrival(like, like.getZone(), !parcel.hasState());
+        byRule = rulings.objectionTo(like);
+        if (byRule == null) {
+          byRule = zone.routing().objectionToArrival(like.getZone(), !parcel.hasState());
+        }
       }
       long footprint = Footprints.toStart(parcel.getState().size(), parcel.getFootprintBytes());
       String worker = byRule == null ? vacancies.choose(like.getKind(), footprint) : "";

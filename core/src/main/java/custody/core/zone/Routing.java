@@ -69,12 +69,14 @@ public final class Routing {
         : null;
   }
 
-  /** Why this zone would not admit the job from that one, or null if it would. */
-  public @Nullable String objectionToArrival(Head job, String from, boolean reclaimed) {
-    String objection = rules.objectionToEntry(zone.policy(), job, from, zone.name());
-    if (objection != null) {
-      return objection;
-    } else if (reclaimed) {
+  /** Why this zone's rules would not admit the job from that one, or null if they would. */
+  public @Nullable String objectionToEntry(Head job, String from) {
+    return rules.objectionToEntry(zone.policy(), job, from, zone.name());
+  }
+
+  /** Why it would not admit a job that they allow. */
+  public @Nullable String objectionToArrival(String from, boolean reclaimed) {
+    if (reclaimed) {
       return reclaimedMessage(from);
     } else if (isFull()) {
       return zone.name() + " is full";

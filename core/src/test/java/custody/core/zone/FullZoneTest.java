@@ -3,7 +3,6 @@ package custody.core.zone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import custody.api.Head;
 import custody.core.Committed;
 import custody.core.MemoryStore;
 import custody.core.log.Command;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 
 class FullZoneTest {
   private static final int HEAP_BYTES = 1 << 20;
-  private static final Head ARRIVAL = Head.newBuilder().setJob("arrival").setKind("k").build();
 
   @Test
   void itRefusesCreatesAndArrivalsUntilItHasMoreHeap() {
@@ -24,10 +22,10 @@ class FullZoneTest {
 
     assertThatThrownBy(() -> zone.routing().checkMayCreate(CreateJob.getDefaultInstance()))
         .hasMessageContaining("z1 is full");
-    assertThat(zone.routing().objectionToArrival(ARRIVAL, "z2", false)).isEqualTo("z1 is full");
+    assertThat(zone.routing().objectionToArrival("z2", false)).isEqualTo("z1 is full");
 
     zone.routing().fitInHeap(2 * HEAP_BYTES);
-    assertThat(zone.routing().objectionToArrival(ARRIVAL, "z2", false)).isNull();
+    assertThat(zone.routing().objectionToArrival("z2", false)).isNull();
   }
 
   @Test

@@ -27,6 +27,7 @@ abstract class Term implements Host {
   private boolean deposed;
   private boolean workTakesTime;
   private long clockReads;
+  private int turnsAskedFor;
 
   Term(World world, SimulatedSite<?> site, long number) {
     this.world = world;
@@ -55,6 +56,10 @@ abstract class Term implements Host {
   List<Entry> depose() {
     deposed = true;
     return List.copyOf(uncommitted);
+  }
+
+  int countTurnsAskedFor() {
+    return turnsAskedFor;
   }
 
   void jumpClocks(long monotonicMs, long wallMs) {
@@ -109,6 +114,7 @@ abstract class Term implements Host {
 
   @Override
   public void askForTurn() {
+    turnsAskedFor++;
     world.time.after(0, () -> loop.run(() -> {}));
   }
 

@@ -2,6 +2,8 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import custody.api.Federation;
 import custody.api.Shards;
 import custody.api.Site;
@@ -33,6 +35,10 @@ final class World {
   final List<SimulatedSink> sinks;
   final int tickMs;
   final Map<Setting, Integer> settings = new EnumMap<>(Setting.class);
+
+  /** By zone, the sites that its federation file lacks. */
+  final SetMultimap<String, String> strangers = HashMultimap.create();
+
   private final Map<String, SimulatedZone> zones = new TreeMap<>();
 
   /** The zones are z1, z2 and so on. */
@@ -72,6 +78,13 @@ final class World {
     zones().forEach(zone -> sites.add(zone.keys.site()));
     sinks.forEach(sink -> sites.add(Site.newBuilder().setName(sink.name).setVersion(1).build()));
     return Shards.federationOf(sites);
+  }
+
+  Federation federationKnownTo(String zone) {
+    return Shards.federationOf(
+        Shards.sitesIn(federation()).stream()
+            .filter(site -> !strangers.containsEntry(zone, site.getName()))
+            .toList());
   }
 
   boolean hasZone(String name) {

@@ -35,7 +35,12 @@ final class ZoneTerm extends Term implements ZoneHost {
     this.zone = zone;
     this.leader =
         new ZoneLeader(
-            number, state, world.federation(), zone.foundingRoster, world.settings, this);
+            number,
+            state,
+            world.federationKnownTo(zone.name),
+            zone.foundingRoster,
+            world.settings,
+            this);
   }
 
   @Override

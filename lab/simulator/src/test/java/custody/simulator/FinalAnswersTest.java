@@ -11,17 +11,23 @@ import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.CloseRequest;
 import custody.api.CreateJobRequest;
+import custody.api.DrainPlan;
 import custody.api.GetJobRequest;
+import custody.api.JobInfo;
 import custody.api.Limits;
 import custody.api.MoveRequest;
+import custody.api.PeerCall;
 import custody.api.Policy;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.RetireJobRequest;
 import custody.api.RetryJobRequest;
+import custody.core.log.Entry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -228,5 +234,90 @@ class FinalAnswersTest extends Script {
     assertThat(refused)
         .extracting(reply -> reply.getRefusal().getCode())
         .containsExactly(Refusal.Code.RESOURCE_EXHAUSTED);
+  }
+
+  @Test
+  void aNewLeaderDoesNotTakeBackThatAJobHasGone() {
+    moveAndWait(z1, z2);
+    network.cut("z1", "z2");
+    z1.replaceLeader();
+
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getStatus())
+        .isEqualTo(JobInfo.Status.DEPARTED);
+    assertThat(z1.operator.abort(JOB).await().getAbort().getReclaiming()).isFalse();
+  }
+
+  @Test
+  void norThatItHasRetired() {
+    assertThat(z1.operator.retire(JOB).await().getRetireJob().getJob().getStatus())
+        .isEqualTo(JobInfo.Status.RETIRED);
+    List.of("z1", "z2", "z3").forEach(zone -> network.cut(zone, SINK));
+    z1.replaceLeader();
+
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getStatus())
+        .isEqualTo(JobInfo.Status.RETIRED);
+  }
+
+  @Test
+  void norWhatAReadHasShown() {
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2"));
+    while (z1.operator.getJob(JOB).await().getGetJob().getStatus() != JobInfo.Status.DEPARTED) {
+      world.time.runFor(1);
+    }
+    network.cut("z1", "z2");
+    z1.replaceLeader();
+
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getStatus())
+        .isEqualTo(JobInfo.Status.DEPARTED);
+  }
+
+  @Test
+  void aDeposedLeaderProposesNoState() {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z2.operator.create("far", "us").await();
+    z2.operator.move("far", "z1");
+    awaitPacket(envelopes);
+    ZoneTerm old = z1.depose();
+
+    var envelope = (PeerCall) envelopes.packets().getFirst().body();
+    old.loop().run(() -> old.leader().onPeerCall("z2", envelope, _ -> {}));
+    once(create("first"));
+    seconds(1);
+
+    assertThat(old.depose().stream().map(Entry::toByteString)).noneMatch(PayingJob::hasStateIn);
+  }
+
+  @Test
+  void theRulesJudgeABigMessageOverManyTurns() {
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("labels.region != 'us'")).await();
+    int count = 400;
+    IntStream.range(0, count)
+        .mapToObj(i -> z1.operator.create("own-" + i, "region-" + i, 600_000, PayingJob.FOR_EVER))
+        .toList()
+        .forEach(Call::await);
+    seconds(3);
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    List<Call> moves =
+        IntStream.range(0, count).mapToObj(i -> z1.operator.move("own-" + i, "z2")).toList();
+    seconds(1);
+    PeerCall biggest =
+        envelopes.packets().stream()
+            .map(packet -> (PeerCall) packet.body())
+            .max(Comparator.comparingInt(call -> call.getEnvelopes().getParcelsCount()))
+            .orElseThrow();
+    assertThat(biggest.getEnvelopes().getParcelsCount()).isGreaterThan(200);
+    var turns = new ArrayList<Integer>();
+    z2.deliver(term -> {
+      term.letWorkTakeTime();
+      turns.add(term.countTurnsAskedFor());
+    });
+
+    z2.hearCall("z1", biggest);
+    until(() -> z2.view().countHeld() > 200);
+
+    z2.deliver(term -> turns.add(term.countTurnsAskedFor()));
+    assertThat(turns.getLast()).isGreaterThan(turns.getFirst());
+    envelopes.deliver();
+    assertThat(moves).allMatch(move -> move.outcome() == DONE);
   }
 }

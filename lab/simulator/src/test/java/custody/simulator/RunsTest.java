@@ -54,10 +54,10 @@ class RunsTest extends Script {
     assertThat(moves).allMatch(move -> move.again().outcome() == DONE);
   }
 
-  /** Settlements, confirmations and marks ride on the entries that moves wait for. */
+  /** A Seal, a verdict and a settlement. Confirmations and marks ride on those. */
   @ParameterizedTest
   @ValueSource(ints = {80, 700})
-  void aLoneMoveCostsEachZoneOneEntryAndTwoMessages(int gapMs) {
+  void aLoneMoveCostsThreeEntriesAndFourMessages(int gapMs) {
     List<String> jobs = createJobs(z1, "eu", 50, 600_000);
     network.setRoundTrip("z1", "z2", 340);
     seconds(3);
@@ -70,7 +70,7 @@ class RunsTest extends Script {
     }
     seconds(1);
 
-    assertThat(z1.countEntries() + z2.countEntries() - before).isLessThan(2 * jobs.size() + 5);
+    assertThat(z1.countEntries() + z2.countEntries() - before).isLessThan(3 * jobs.size() + 5);
     assertThat(all.packets()).hasSize(4 * jobs.size());
   }
 

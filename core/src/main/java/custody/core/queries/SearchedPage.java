@@ -1,0 +1,71 @@
+package custody.core.queries;
+
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
+import custody.api.GetDrainReply;
+import custody.api.Limits;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.core.Answer;
+import custody.core.rows.DrainRow;
+import custody.core.rows.Episode;
+import custody.core.zone.Governance;
+import custody.core.zone.ZoneState;
+import custody.lineage.HashedRecord;
+
+/** One page of the jobs that a drain has moved, by a search of the zone's history for its Seals. */
+final class SearchedPage implements Work {
+  private static final int LEAVES_PER_STEP = 32;
+  private static final int LEAVES_PER_PAGE = 20_000;
+
+  private final ZoneState state;
+  private final String drain;
+  private final Answer answer;
+  private final GetDrainReply.Builder page = GetDrainReply.newBuilder();
+  private final long end;
+  private long next;
+
+  SearchedPage(ZoneState state, String drain, long from, Answer answer) {
+    DrainRow row = state.drains().get(drain);
+    this.state = state;
+    this.drain = drain;
+    this.answer = answer;
+    page.setDrain(row.getInfo());
+    long size = state.archive().tree().size();
+    // An eviction's horizon moves each time that it starts again.
+    this.next = Math.clamp(from, Governance.isEviction(drain) ? 0 : row.getHorizon(), size);
+    this.end = Math.min(size, next + LEAVES_PER_PAGE);
+  }
+
+  @Override
+  public boolean step() {
+    for (int i = 0; i < LEAVES_PER_STEP && !isFull(); i++) {
+      ByteString leaf = state.archive().leaf(next++);
+      if (leaf != null) {
+        add(HashedRecord.parse(leaf).record());
+      }
+    }
+    if (isFull()) {
+      page.setNextMoved(next < state.archive().tree().size() ? next : 0);
+      answer.send(Reply.newBuilder().setGetDrain(page));
+    }
+    return !isFull();
+  }
+
+  private boolean isFull() {
+    return next == end || page.getMovedJobsCount() == Limits.PAGE_ITEMS;
+  }
+
+  /** R6: a job has not moved until the sink has ended its epoch. */
+  private void add(CustodyRecord seal) {
+    if (seal.getType() != RecordType.SEAL || !seal.getRequestId().equals(drain)) {
+      return;
+    }
+    Episode ending = state.ending(seal.getJob(), seal.getEpoch());
+    if (ending != null
+        && ending.getOutcome() == RecordType.ADMIT
+        && state.jobs().get(seal.getJob()).getEndedEpoch() >= seal.getEpoch()) {
+      page.addMovedJobs(MovedPage.movedBy(seal));
+    }
+  }
+}

@@ -1,0 +1,58 @@
+# An answer is final
+
+In 0.3.0 only a move with an epoch had an identity. Every other call was repeated blind, and a late copy was a new request. [Repeats](repeats.md) has what came before.
+The rule now: **a copy of a call joins the first or is fenced, and "nothing changed" is said only when no copy can still act.**
+
+## Three places where a copy can be
+
+**Still on its way.** A caller gives up on a connection, repeats the call on another, and has its answer. Its kernel or a proxy then delivers the first copy.
+
+| Option | Why not, or why |
+| --- | --- |
+| `SO_LINGER 0` | It empties only the caller's own socket, and no proxy |
+| A client's id in a stream's headers, and a newer stream closes the older | The client opens streams that it never uses, as standbys and in searches. Each would end the good one |
+| A table of replies by client and call | One move that waits two minutes would keep every later reply |
+| Guards such as an epoch on `Abort` | Callers would have to ask for them, so the default would stay wrong |
+| **Each message names its client and stream** | Chosen for the Java client (`ClientStreams`). Only a stream that the client has spoken on ends the older ones. Streams end with their term, so nothing is logged |
+| **Doubt a call that is old enough to be a copy** | Chosen for all others, with no change on their side (`AnsweredCalls`) |
+
+The leader cannot tell a late copy from a new call with the same content. It can tell how old a call may be: no older than its gRPC connection, or than the last answer on its HTTP connection.
+If the same call has been answered on another connection since then, or an earlier leader may have answered it, the leader has the caller send it again, as it does when another replica leads.
+A caller that has gone does not. A gRPC connection is also told to dial again, since several copies may be queued on it.
+Both tables are bounded. Whatever they forget is doubted, and never trusted.
+
+**Open at the leader.** `OpenCalls` joins a copy to an unanswered call with the same content. Calls that go straight to the log are not joined, so that close, reopen, close on one stream still ends closed.
+The same class is the one budget for open calls: 360 MiB for first copies, of which one destination or kind of call gets at most half, and 64 MiB for joined ones, where the oldest make way.
+
+**Done, with its reply lost.** The repeat may be told "no" because the first copy succeeded. The Java client knows that it sent one, and then fails with `isRefusal()` false, which is exit 3.
+Keeping replies at the leader would give the first answer instead, but not across an election, which is when most are lost.
+
+## Every call that changes anything
+
+"Fenced" is either guard above. Tests are in `FinalAnswersTest` unless they are named otherwise.
+The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCallsTest` and `PlainGrpcIT` show it on aborts, creates and reopens.
+
+| Call | A copy that arrives after the answer | A copy beside the first | A repeat after a lost reply | Tests |
+| --- | --- | --- | --- | --- |
+| `Move` | Hears the logged Seal or refusal | Joins | Hears the first outcome | `RepeatsTest`, and the simulator's check of every answer |
+| `Move` by the Java client, with an id and no epoch | The same, at the epoch that was sent | Finds the open call, and joins | The client looks for the Seal or refusal in each zone that has had the job | `MoverTest`, `aZoneTellsWithWhichEpochItHasMetAMove` |
+| `CreateJob` | The id is taken, or after a refusal it is fenced | Joins. With another request id, its refusal waits for the other create | Hears `created` | `aRepeatedCreateIsNotRefused…`, `aLateCopyOfACreate…`, `AnsweredCallsTest` |
+| `RetireJob` | The job stays retired, or after "not here" it is fenced | Joins | Hears `already` | `OpenCallsTest`, `RepeatsTest` |
+| `Abort`, `RetryJob` | Fenced | Joins | A "no" is unknown | `CustodyClientTest.aNoToTheRepeat…`, `AnsweredCallsTest` |
+| `SetPolicy`, `StartDrain` | Fenced | Joins | Hears the policy or the drain. A refusal is unknown | `RepeatsTest`; no test of their own for the fence |
+| `UpdateDrain`, `Close`, `Reopen` | Fenced | Follows it in the log | Sets the same again. A refusal is unknown | `PlainGrpcIT`, `CustodyClientTest.aNoToTheRepeat…` |
+| `SetSite`, `SetRoster` | Fenced, and a version never goes back | Follows it in the log | The same version changes nothing. A refusal is unknown | `TrustTest` for versions |
+| `ArchivePayments` | Fenced | Refused while the first runs | A refusal is unknown | No test of its own |
+| `Vouch` | Not fenced. Its connection is to one process, and ends with it, so it can vouch only for the start that was meant | Harmless | Harmless | No test of its own |
+| `Reserve`, `Advance`, `Write`, which no operator sends | A serial, a chain's hash, and an epoch with a step | The same | The same | `RefusedCreateTest`, and the simulator's repeated and late packets |
+
+## What stays
+
+- A call whose reply is lost is carried out again by its repeat, before its caller has any answer. Another operator's change that came between the two is overwritten, as by any later call. `if_version` prevents that for a policy.
+- A call that timed out and is never repeated may still take effect, as its error says.
+- `RESOURCE_EXHAUSTED` is no answer, and speaks only for the copy that heard it. The Java client goes on waiting if it has sent another.
+- A session that names no client and sends before it is accepted is guarded only within one term.
+
+## Cost
+
+A caller without the Java client is asked to repeat a change once after an election, if its connection is older than that, and when another such caller has made the same call since it connected.

@@ -1,0 +1,142 @@
+package custody.simulator;
+
+import static custody.api.MoveReply.Outcome.DONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.DrainedJob;
+import custody.api.GetDrainRequest;
+import custody.api.LeftJob;
+import custody.api.MoveRequest;
+import custody.api.Policy;
+import custody.api.Request;
+import custody.api.WorkerInfo;
+import custody.core.Setting;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a drain says that it has moved, left and paused. */
+class DrainAnswersTest extends Script {
+  private static final String ONLY_US = "labels.region == 'us'";
+
+  private void letNoneIn() {
+    List.of(z2, z3)
+        .forEach(zone -> zone.operator.setPolicy(Policy.newBuilder().setEnter("false")).await());
+    seconds(2);
+  }
+
+  private void assertStaysPaused() {
+    z2.operator.setPolicy(Policy.newBuilder()).await();
+    seconds(10);
+    assertThat(holds(z1)).isTrue();
+
+    z1.operator.updateDrain("policy-1", DrainInfo.State.RUNNING).await();
+    until(() -> holds(z2));
+  }
+
+  @Test
+  void aMoveWithTheDrainsIdIsNotAmongItsJobs() {
+    List<String> jobs = createJobs(z1, "us", 3, 5000);
+    z1.operator.drain(DrainPlan.newBuilder().setId("ticket").putLabels("region", "us"));
+    awaitEnd(z1, "ticket");
+    var move = MoveRequest.newBuilder().setJob(JOB).setEpoch(1).setTo("z2").setRequestId("ticket");
+    assertThat(z1.operator.call(Request.newBuilder().setMove(move)).outcome()).isEqualTo(DONE);
+    seconds(2);
+
+    var moved = GetDrainRequest.newBuilder().setId("ticket").setMovedFrom(0);
+
+    assertThat(
+            z1.operator
+                .call(Request.newBuilder().setGetDrain(moved))
+                .await()
+                .getGetDrain()
+                .getMovedJobsList())
+        .extracting(DrainedJob::getJob)
+        .containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
+  @Test
+  void anEvictionThatWaitsForADestinationCanBePaused() {
+    letNoneIn();
+    z1.operator.setPolicy(Policy.newBuilder().setStay(ONLY_US)).await();
+    awaitEnd(z1, "policy-1");
+
+    assertThat(
+            z1.operator
+                .updateDrain("policy-1", DrainInfo.State.PAUSED)
+                .await()
+                .getUpdateDrain()
+                .getState())
+        .isEqualTo(DrainInfo.State.PAUSED);
+    assertStaysPaused();
+  }
+
+  @Test
+  void anEvictionThatIsPausedAsItFinishesStaysPaused() {
+    letNoneIn();
+    network.setRoundTrip("z1", "z2", 200);
+    z1.operator.setPolicy(Policy.newBuilder().setStay(ONLY_US)).await();
+    z1.setQuorumDelay(1000);
+
+    assertThat(z1.operator.updateDrain("policy-1", DrainInfo.State.PAUSED).await().hasUpdateDrain())
+        .isTrue();
+    z1.setQuorumDelay(2);
+    assertStaysPaused();
+  }
+
+  @Test
+  void aJobThatIsRetiredAfterItsRuleHasFailedIsNotNamedAsLeft() {
+    var _ = createJobs(z1, "us", 5, 5000);
+    String rule = "labels.region != 'us' && labels.hold == 'yes'";
+    z1.operator
+        .drain(DrainPlan.newBuilder().setId("night").setUnless(rule).setPerMinute(60))
+        .await();
+    seconds(1);
+
+    z1.operator.retire(JOB).await();
+
+    assertThat(awaitEnd(z1, "night").getLeftJobsList()).isEmpty();
+  }
+
+  @Test
+  void aJobThatIsHeldUpByItsOwnMoveIsNamedForThat() {
+    world.settings.put(Setting.DRAIN_PATIENCE_MS, 3000);
+    network.cut("z1", "z3");
+    seconds(5);
+    z1.operator.move(JOB, "z3");
+    seconds(1);
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2"));
+
+    assertThat(awaitEnd(z1, "night").getLeftJobsList())
+        .extracting(LeftJob::getReason)
+        .singleElement()
+        .asString()
+        .contains("another move");
+  }
+
+  @Test
+  void aJobThatCameBackForLackOfRoomGoesAgainOnceThereIsSome() {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2"));
+    awaitPacket(envelopes);
+    z2.workers().forEach(SimulatedWorker::kill);
+    z2.addWorker(1);
+    until(() ->
+        z2.operator.getZone().await().getGetZone().getWorkersList().stream()
+            .map(WorkerInfo::getRoomBytes)
+            .toList()
+            .equals(List.of(1L)));
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    envelopes.deliver();
+    awaitPacket(verdicts);
+    assertThat(lineage()).endsWith("z2 ABORT");
+    z2.addWorker();
+    seconds(1);
+
+    verdicts.deliver();
+
+    assertThat(awaitEnd(z1, "night").getLeftJobsList()).isEmpty();
+  }
+}
