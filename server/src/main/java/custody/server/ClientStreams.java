@@ -23,9 +23,6 @@ final class ClientStreams {
 
   /** Notes the message, unless its client has, or may have, gone on to another stream. */
   boolean isAbandoned(Requests message, long acceptedAt) {
-    if (message.getClient() == 0) {
-      return false;
-    }
     Newest newest = clients.get(message.getClient());
     if (newest == null ? acceptedAt < forgottenUpTo : message.getStream() < newest.stream()) {
       return true;

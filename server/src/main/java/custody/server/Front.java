@@ -12,6 +12,7 @@ import custody.server.health.ReplicaReport;
 import custody.server.http.Backend;
 import custody.transport.Dialer;
 import custody.transport.Listener;
+import custody.transport.Origin;
 import custody.transport.Protocol;
 import custody.transport.Trust;
 import java.nio.file.Path;
@@ -47,8 +48,8 @@ final class Front implements Backend {
   }
 
   @Override
-  public CompletableFuture<Reply> call(Caller caller, Request request) {
-    return seat.call(caller, request);
+  public List<CompletableFuture<Reply>> call(Caller caller, Origin origin, List<Request> requests) {
+    return seat.call(caller, origin, requests);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.grpc.Status;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,10 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private static final Status TOO_MUCH =
       Status.RESOURCE_EXHAUSTED.withDescription(
           "too many large messages at once; try again shortly");
+
+  private static final Status UNPARSED =
+      Status.INVALID_ARGUMENT.withDescription(
+          "a message does not parse; encode it by the .proto files");
 
   /** What one kind of stream does. Called on the loop. */
   interface Handler<I> {
@@ -42,6 +47,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private final Seat seat;
   private final ServerCall<I, O> call;
   private final O heartbeat;
+  private final Predicate<I> isUnparsed;
   private final Runnable open;
   private final Consumer<Throwable> fail = this::close;
   private final ReadAhead.Share ahead;
@@ -55,10 +61,12 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
       ServerCall<I, O> call,
       boolean isStandby,
       O heartbeat,
+      Predicate<I> isUnparsed,
       BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
     this.seat = seat;
     this.call = call;
     this.heartbeat = heartbeat;
+    this.isUnparsed = isUnparsed;
     encoder = new Encoder(seat.loop());
     ahead = seat.readAhead().new Share(() -> call.request(1));
     open = () -> open(isStandby, newHandler);
@@ -124,7 +132,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
           if (handler == null) {
             return;
           }
-          Status objection = handler.objection(message);
+          Status objection = isUnparsed.test(message) ? UNPARSED : handler.objection(message);
           if (objection != null) {
             close(objection.asException());
           } else if (isHeartbeat) {
@@ -152,7 +160,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     seat.loop().execute(this::detach);
   }
 
-  /** This is all that gRPC says when it ends a stream whose message it cannot parse. */
+  /** This may be all that is said of a stream that the transport has ended. */
   @Override
   public void onComplete() {
     onCancel();

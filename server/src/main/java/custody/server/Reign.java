@@ -31,6 +31,7 @@ final class Reign implements Host, Loop.Chores {
   private final Set<Consumer<Throwable>> calls = new HashSet<>();
   private final List<Runnable> afterFlush = new ArrayList<>();
   private final ClientStreams clientStreams = new ClientStreams();
+  private final AnsweredCalls answeredCalls = new AnsweredCalls(System.nanoTime());
   private boolean over;
 
   Reign(long term, Replica replica, Machine machine, Membership membership, Loop loop) {
@@ -61,6 +62,10 @@ final class Reign implements Host, Loop.Chores {
 
   ClientStreams clientStreams() {
     return clientStreams;
+  }
+
+  AnsweredCalls answeredCalls() {
+    return answeredCalls;
   }
 
   boolean isOver() {

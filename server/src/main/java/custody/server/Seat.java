@@ -21,6 +21,7 @@ import custody.replication.StateMachine;
 import custody.server.migration.UnownedData;
 import custody.transport.Directory;
 import custody.transport.Listener;
+import custody.transport.Origin;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -122,21 +123,32 @@ final class Seat implements StateMachine<Committed>, Siblings {
     return Membership.present(requireNonNull(directory.site(site)), status.leader());
   }
 
-  /** Makes one call, from any thread. */
-  CompletableFuture<Reply> call(Caller caller, Request request) {
-    var result = new CompletableFuture<Reply>();
+  /** Makes calls that came together, from any thread. If one may be a late copy, all fail. */
+  List<CompletableFuture<Reply>> call(Caller caller, Origin origin, List<Request> requests) {
+    var results = requests.stream().map(_ -> new CompletableFuture<Reply>()).toList();
     loop.execute(() -> {
       Reign current = reign;
-      if (current == null) {
-        result.completeExceptionally(notLeader());
+      if (current == null || current.answeredCalls().mayHaveLateCopy(requests, origin)) {
+        Throwable failure = current == null ? notLeader() : askToRepeat(origin);
+        results.forEach(result -> result.completeExceptionally(failure));
         return;
       }
-      Consumer<Throwable> fail = result::completeExceptionally;
-      current.track(fail);
-      var _ = result.whenCompleteAsync((_, _) -> current.forget(fail), loop);
-      current.onRequest(caller, request, result::complete);
+      for (int i = 0; i < requests.size(); i++) {
+        CompletableFuture<Reply> result = results.get(i);
+        Request request = requests.get(i);
+        Consumer<Throwable> fail = result::completeExceptionally;
+        current.track(fail);
+        var _ = result.whenCompleteAsync((_, _) -> current.forget(fail), loop);
+        current.onRequest(
+            caller, request, current.answeredCalls().watch(request, origin, result::complete));
+      }
     });
-    return result;
+    return results;
+  }
+
+  private Throwable askToRepeat(Origin origin) {
+    origin.renew().run();
+    return Listener.repeatAt(Membership.present(requireNonNull(directory.site(site)), address));
   }
 
   @Override

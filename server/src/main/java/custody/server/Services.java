@@ -25,6 +25,7 @@ import custody.core.leader.ZoneLeader;
 import custody.transport.Denials;
 import custody.transport.Hearing;
 import custody.transport.Listener;
+import custody.transport.Origin;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -57,7 +58,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
   private static final RateLimiter OLD_WORKER_WARNINGS = RateLimiter.create(0.1);
 
   private interface Opener<I, O> {
-    Inbound.Handler<I> open(Caller caller, Reign reign, Consumer<O> stream);
+    Inbound.Handler<I> open(Caller caller, Origin origin, Reign reign, Consumer<O> stream);
   }
 
   List<ServerServiceDefinition> all() {
@@ -81,7 +82,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
     return stream(
         Encodings.sharing(WorkersGrpc.getAttachMethod()),
         WorkerOrders.getDefaultInstance(),
-        (caller, _, orders) -> {
+        (caller, _, _, orders) -> {
           ZoneLeader leader = zone.wiring().leader();
           return new Inbound.Handler<WorkerReport>() {
             @Override
@@ -112,7 +113,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
     return stream(
         PeersGrpc.getLinkMethod(),
         PeerAnswer.getDefaultInstance(),
-        (caller, _, answers) ->
+        (caller, _, _, answers) ->
             zone.wiring()
                 .peerStreams()
                 .open(caller.site(), answers, () -> zone.wiring().onCalledBy(caller)));
@@ -156,7 +157,10 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
   }
 
   private <I extends MessageLite, O extends MessageLite> ServerServiceDefinition stream(
-      MethodDescriptor<I, O> method, O heartbeat, Opener<I, O> opener) {
+      MethodDescriptor<I, O> strict, O heartbeat, Opener<I, O> opener) {
+    var unparsed = new Unparsed<>(strict.getRequestMarshaller());
+    MethodDescriptor<I, O> method =
+        strict.toBuilder(unparsed, strict.getResponseMarshaller()).build();
     // Reflection leaves out a service that has no schema.
     var described =
         ServiceDescriptor.newBuilder(requireNonNull(method.getServiceName()))
@@ -168,12 +172,14 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
                 method,
                 (call, headers) -> {
                   Caller caller = Listener.caller();
+                  Origin origin = Listener.origin();
                   return new Inbound<>(
                       seat,
                       call,
                       headers.containsKey(Listener.STANDBY),
                       heartbeat,
-                      (reign, stream) -> opener.open(caller, reign, stream));
+                      unparsed::isStandIn,
+                      (reign, stream) -> opener.open(caller, origin, reign, stream));
                 });
     return ServerInterceptors.intercept(service.build(), new Hearing(site, seat::onHeardFrom));
   }

@@ -4,7 +4,9 @@ import custody.api.Caller;
 import custody.api.Limits;
 import custody.api.Replies;
 import custody.api.Reply;
+import custody.api.Request;
 import custody.api.Requests;
+import custody.transport.Origin;
 import io.grpc.Status;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Serves one Session stream. The replies of one turn of the loop leave in one message. */
 final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private static final int MESSAGE_BYTES = 256 << 10;
+  private static final Status LATE =
+      Status.UNAVAILABLE.withDescription(
+          "this stream may carry late copies of answered calls: dial again, and repeat");
 
   private final Caller caller;
+  private final Origin origin;
   private final Reign reign;
   private final Consumer<Replies> stream;
   private final Replies.Builder waiting = Replies.newBuilder();
@@ -22,7 +28,9 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private long unanswered;
   private Runnable onAllAnswered = () -> {};
 
-  SessionCalls(Caller caller, Reign reign, Consumer<Replies> stream) {
+  SessionCalls(Caller caller, Origin origin, Reign reign, Consumer<Replies> stream) {
+    // A standby is silent until it is accepted, so its calls cannot be from an earlier term.
+    this.origin = origin.notBefore(reign.answeredCalls().termBeganNanos());
     this.caller = caller;
     this.reign = reign;
     this.stream = stream;
@@ -37,16 +45,24 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
           "a message has %d requests; send at most %d in each"
               .formatted(requests.getRequestsCount(), Limits.REQUESTS_PER_MESSAGE));
     }
-    return reign.clientStreams().isAbandoned(requests, acceptedAt)
-        ? Status.UNAVAILABLE.withDescription(
-            "a newer stream may have replaced this one: dial again")
-        : null;
+    if (requests.getClient() != 0) {
+      return reign.clientStreams().isAbandoned(requests, acceptedAt) ? LATE : null;
+    } else if (reign.answeredCalls().mayHaveLateCopy(requests.getRequestsList(), origin)) {
+      origin.renew().run();
+      return LATE;
+    }
+    return null;
   }
 
   @Override
   public void onMessage(Requests requests) {
     unanswered += requests.getRequestsCount();
-    requests.getRequestsList().forEach(request -> reign.onRequest(caller, request, this));
+    for (Request request : requests.getRequestsList()) {
+      reign.onRequest(
+          caller,
+          request,
+          requests.getClient() == 0 ? reign.answeredCalls().watch(request, origin, this) : this);
+    }
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.grpc.Status;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves each method of the Zone or Sink service as the {@link Request} that has its type. */
@@ -40,8 +41,9 @@ final class UnaryCalls {
     definition.addMethod(
         method,
         ServerCalls.asyncUnaryCall((request, observer) -> {
+          var requests = List.of(Request.newBuilder().setField(call, request).build());
           CompletableFuture<Reply> answer =
-              seat.call(Listener.caller(), Request.newBuilder().setField(call, request).build());
+              seat.call(Listener.caller(), Listener.origin(), requests).getFirst();
           ((ServerCallStreamObserver<O>) observer).setOnCancelHandler(() -> answer.cancel(false));
           var _ =
               answer.whenComplete((reply, failure) -> {

@@ -53,7 +53,12 @@ class InboundTest {
     void open(Seat seat) {
       var _ =
           new Inbound<>(
-              seat, this, /* isStandby= */ false, Empty.getDefaultInstance(), (_, _) -> _ -> {});
+              seat,
+              this,
+              /* isStandby= */ false,
+              Empty.getDefaultInstance(),
+              _ -> false,
+              (_, _) -> _ -> {});
     }
 
     @Override

@@ -133,6 +133,7 @@ public final class Listener implements AutoCloseable {
     var local = Addresses.resolve(address);
     var connections = new Connections(credentials, directory);
     var buffers = new Buffers(bufferBytes, connections);
+    var origins = new Origins();
     var server =
         NettyServerBuilder.forAddress(local)
             .bossEventLoopGroup(loop)
@@ -141,6 +142,7 @@ public final class Listener implements AutoCloseable {
                 acceptInto(
                     connections,
                     buffers,
+                    origins,
                     grpc ->
                         new SiblingSockets.Sorter(
                             tls, directory.trust(), options.siblings(), grpc)))
@@ -157,6 +159,7 @@ public final class Listener implements AutoCloseable {
             .executor(Listener::runCallOrHandshake)
             .addStreamTracerFactory(buffers.meters())
             .addServices(guarded)
+            .intercept(origins)
             .build();
     Dialer dialer = options.dialer();
     Methods streams = dialer == null ? new Methods() : dialer.udp().served();
@@ -196,6 +199,18 @@ public final class Listener implements AutoCloseable {
   /** Who made the call that this thread is serving. */
   public static Caller caller() {
     return Objects.requireNonNull(CALLER.get(), "not inside a call");
+  }
+
+  /** Where that call came from. */
+  public static Origin origin() {
+    return Origins.current();
+  }
+
+  /** How a leader ends a call that may be a late copy. A caller that is still there repeats it. */
+  public static StatusRuntimeException repeatAt(String ownAddress) {
+    return Status.UNAVAILABLE
+        .withDescription("this may be a late copy of a call that has been answered: send it again")
+        .asRuntimeException(notLeader(ownAddress).getTrailers());
   }
 
   /** How a replica that does not lead ends a call. The address is empty if it knows no leader. */
@@ -251,6 +266,7 @@ public final class Listener implements AutoCloseable {
   private static ServerChannel acceptInto(
       Connections connections,
       Buffers buffers,
+      Origins origins,
       Function<Consumer<Channel>, ChannelHandler> newSorter) {
     var socket = Network.newServerSocket();
     socket
@@ -259,7 +275,7 @@ public final class Listener implements AutoCloseable {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
-                Channel caller = connections.add(buffers.watch((Channel) accepted));
+                Channel caller = connections.add(buffers.watch(origins.add((Channel) accepted)));
                 caller.config().setAllocator(Network.BUFFERS);
                 caller.pipeline().addLast(newSorter.apply(context::fireChannelRead));
                 var _ = socket.eventLoop().register(caller);

@@ -84,6 +84,15 @@ final class Holder implements AutoCloseable {
 
   /** Sends one empty message to any gRPC method. OK if that gets an answer. */
   Status.Code knock(String method) {
+    return send(method, new byte[0], /* endsAtAnswer= */ true);
+  }
+
+  /** How a gRPC method ends that is sent one message. */
+  Status.Code endOf(String method, byte[] message) {
+    return send(method, message, /* endsAtAnswer= */ false);
+  }
+
+  private Status.Code send(String method, byte[] message, boolean endsAtAnswer) {
     var descriptor =
         MethodDescriptor.newBuilder(BYTES, BYTES)
             .setFullMethodName(method)
@@ -95,7 +104,9 @@ final class Holder implements AutoCloseable {
         new ClientCall.Listener<>() {
           @Override
           public void onMessage(byte[] answer) {
-            code.complete(Status.Code.OK);
+            if (endsAtAnswer) {
+              code.complete(Status.Code.OK);
+            }
           }
 
           @Override
@@ -104,8 +115,8 @@ final class Holder implements AutoCloseable {
           }
         },
         new Metadata());
-    call.request(1);
-    call.sendMessage(new byte[0]);
+    call.request(Integer.MAX_VALUE);
+    call.sendMessage(message);
     call.halfClose();
     return code.join();
   }

@@ -1,16 +1,21 @@
 package custody.cli.e2e;
 
+import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
 import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.CreateJobRequest;
 import custody.api.DrainPlan;
+import custody.api.GetZoneRequest;
 import custody.api.Inventory;
 import custody.api.Limits;
 import custody.api.PreviewDrainRequest;
+import custody.api.ReopenRequest;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
@@ -20,15 +25,22 @@ import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.api.WorkersGrpc;
 import custody.api.ZoneGrpc;
+import io.grpc.Status;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServiceResponse;
+import io.grpc.stub.BlockingClientCall;
+import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client in another language does by habit, and the Java client never does. */
 class PlainGrpcIT {
+  private static final ReopenRequest REOPEN = ReopenRequest.getDefaultInstance();
+
   // An election mid-test would turn a direct call's answer into "ask another replica".
   @AutoClose
   private static final Cluster CLUSTER = Cluster.up("--zones=2", "--set=election_timeout_ms=3000");
@@ -130,5 +142,82 @@ class PlainGrpcIT {
       assertThatThrownBy(() -> ZoneGrpc.newBlockingStub(operator.grpc).previewDrain(request))
           .hasMessageStartingWith("INVALID_ARGUMENT");
     }
+  }
+
+  // A leader cannot tell a call that was held up on a connection from one that is sent on it later.
+
+  @Test
+  void aUnaryCallThatMayBeALateCopyIsObeyedOnlyIfItsCallerRepeatsIt() throws Exception {
+    try (var old = new Holder(CLUSTER, "z02/operator", "z02")) {
+      var zone = ZoneGrpc.newBlockingStub(old.grpc);
+      assertThat(zone.getZone(GetZoneRequest.getDefaultInstance()).hasSite()).isTrue();
+      reopenAndCloseOnANewConnection();
+
+      assertThatThrownBy(() -> zone.reopen(REOPEN)).hasMessageStartingWith("UNAVAILABLE");
+      assertThat(isClosed(old)).isTrue();
+
+      eventually(() -> assertThatCode(() -> zone.reopen(REOPEN)).doesNotThrowAnyException());
+      assertThat(isClosed(old)).isFalse();
+    }
+  }
+
+  @Test
+  void soIsOneOverHttp() throws Exception {
+    try (var old = new Holder(CLUSTER, "z02/operator", "z02")) {
+      assertThat(old.post("custody.v1.Zone/GetZone", "{}").statusCode()).isEqualTo(200);
+      reopenAndCloseOnANewConnection();
+
+      HttpResponse<String> repeat = old.post("custody.v1.Zone/Reopen", "{}");
+
+      assertThat(repeat.previousResponse().map(HttpResponse::statusCode)).contains(307);
+      assertThat(repeat.statusCode()).isEqualTo(200);
+      assertThat(isClosed(old)).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 77})
+  void aSessionThatMayCarryALateCopyIsEnded(long client) throws Exception {
+    var reopen =
+        Requests.newBuilder().setClient(client).addRequests(Request.newBuilder().setReopen(REOPEN));
+    try (var old = new Holder(CLUSTER, "z02/operator", "z02");
+        var fresh = new Holder(CLUSTER, "z02/operator", "z02")) {
+      var abandoned = accepted(old);
+      var session = accepted(fresh);
+      session.write(reopen.setStream(2).build());
+      assertThat(session.read().getReplies(0).hasReopen()).isTrue();
+      await(fresh.client.zone("z02").closeToArrivals());
+
+      abandoned.write(reopen.setStream(1).build());
+
+      assertThatThrownBy(abandoned::read).hasMessageStartingWith("UNAVAILABLE");
+      assertThat(isClosed(old)).isTrue();
+    }
+  }
+
+  @Test
+  void aMessageThatDoesNotParseEndsItsSessionWithTheCause() throws Exception {
+    try (var operator = new Holder(CLUSTER, "z01/operator", "z01")) {
+      String open = SessionGrpc.getOpenMethod().getFullMethodName();
+
+      assertThat(operator.endOf(open, new byte[] {-1})).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    }
+  }
+
+  private static BlockingClientCall<Requests, Replies> accepted(Holder holder) throws Exception {
+    var session = SessionGrpc.newBlockingV2Stub(holder.grpc).withDeadlineAfter(1, MINUTES).open();
+    assertThat(session.read().getRepliesList()).as("the greeting").isEmpty();
+    return session;
+  }
+
+  private static void reopenAndCloseOnANewConnection() throws Exception {
+    try (var fresh = new Holder(CLUSTER, "z02/operator", "z02")) {
+      assertThat(fresh.post("custody.v1.Zone/Reopen", "{}").statusCode()).isEqualTo(200);
+      assertThat(fresh.post("custody.v1.Zone/Close", "{}").statusCode()).isEqualTo(200);
+    }
+  }
+
+  private static boolean isClosed(Holder holder) {
+    return await(holder.client.zone("z02").info()).getClosed();
   }
 }

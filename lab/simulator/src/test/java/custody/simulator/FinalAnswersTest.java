@@ -260,14 +260,17 @@ class FinalAnswersTest extends Script {
 
   @Test
   void norWhatAReadHasShown() {
-    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2"));
-    while (z1.operator.getJob(JOB).await().getGetJob().getStatus() != JobInfo.Status.DEPARTED) {
+    z1.operator.create("later", "eu").await();
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2").setPerMinute(6));
+    until(() -> z2.view().countHeld() == 1);
+    String gone = holds(z2) ? JOB : "later";
+    while (z1.operator.getJob(gone).await().getGetJob().getStatus() != JobInfo.Status.DEPARTED) {
       world.time.runFor(1);
     }
     network.cut("z1", "z2");
     z1.replaceLeader();
 
-    assertThat(z1.operator.getJob(JOB).await().getGetJob().getStatus())
+    assertThat(z1.operator.getJob(gone).await().getGetJob().getStatus())
         .isEqualTo(JobInfo.Status.DEPARTED);
   }
 

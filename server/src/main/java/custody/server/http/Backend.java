@@ -6,16 +6,22 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Site;
 import custody.server.health.ReplicaReport;
+import custody.transport.Origin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The replica behind an {@link HttpFront}. Any thread may call it. */
 public interface Backend {
   /**
-   * Checks the caller's rights and makes the call. A refusal is a reply. On a replica that does not
-   * lead, the future fails with {@link custody.transport.Listener#notLeader}.
+   * Checks the caller's rights and makes the calls. A refusal is a reply. On a replica that does
+   * not lead, the futures fail with {@link custody.transport.Listener#notLeader}.
    */
-  CompletableFuture<Reply> call(Caller caller, Request request);
+  List<CompletableFuture<Reply>> call(Caller caller, Origin origin, List<Request> requests);
+
+  /** For a call of this process's own. */
+  default CompletableFuture<Reply> call(Caller caller, Request request) {
+    return call(caller, Origin.now(), List.of(request)).getFirst();
+  }
 
   /** Answers at once, leader or not. */
   ReplicaInfo replica();

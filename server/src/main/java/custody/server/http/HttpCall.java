@@ -1,6 +1,7 @@
 package custody.server.http;
 
 import com.google.protobuf.ByteString;
+import custody.transport.Origin;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.net.URI;
 import java.util.Objects;
@@ -9,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An HTTP request, whole. It has no session unless it came over TLS. */
 public record HttpCall(
-    String method, URI uri, HttpHeaders headers, ByteString body, @Nullable SSLSession session) {
+    String method,
+    URI uri,
+    HttpHeaders headers,
+    ByteString body,
+    @Nullable SSLSession session,
+    Origin origin) {
   public String path() {
     return Objects.requireNonNullElse(uri.getPath(), "");
   }

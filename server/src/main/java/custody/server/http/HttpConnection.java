@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import custody.transport.Origin;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -56,6 +57,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private ByteString body = ByteString.EMPTY;
   private @Nullable Response refusal;
   private boolean answering;
+
+  /** A caller sends its next request only once it has the last one's answer. */
+  private long answeredNanos = System.nanoTime();
+
   private @Nullable Thread call;
   private @Nullable Future<?> deadline;
 
@@ -168,12 +173,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpRequest request = requireNonNull(head);
     ByteString whole = body;
     SSLSession session = session();
+    var origin = new Origin(channel.id(), answeredNanos, () -> {});
     answering = true;
     stopAwaitingCaller();
     call =
         Thread.startVirtualThread(() -> {
           try {
-            FullHttpResponse answer = answer(request, whole, session).encode();
+            FullHttpResponse answer = answer(request, whole, session, origin).encode();
             channel.eventLoop().execute(() -> send(answer));
           } catch (InterruptedException _) {
             // The caller has hung up.
@@ -181,12 +187,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         });
   }
 
-  private Response answer(HttpRequest request, ByteString whole, @Nullable SSLSession session)
+  private Response answer(
+      HttpRequest request, ByteString whole, @Nullable SSLSession session, Origin origin)
       throws InterruptedException {
     try {
       URI uri = new URI(request.uri());
       return listener.handler.answer(
-          new HttpCall(request.method().name(), uri, request.headers(), whole, session));
+          new HttpCall(request.method().name(), uri, request.headers(), whole, session, origin));
     } catch (URISyntaxException e) {
       return Response.error(INVALID_ARGUMENT, "the path is malformed: " + e.getReason());
     } catch (IOException | RuntimeException e) {
@@ -200,6 +207,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     answering = true;
+    answeredNanos = System.nanoTime();
     call = null;
     refusal = null;
     body = ByteString.EMPTY;

@@ -12,6 +12,7 @@ import custody.api.Request;
 import custody.api.Request.CallCase;
 import custody.transport.Addresses;
 import custody.transport.Listener;
+import custody.transport.Origin;
 import io.grpc.Status;
 import java.util.EnumSet;
 import java.util.List;
@@ -73,20 +74,20 @@ final class JsonCalls {
       return Response.error(INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
     if (requests.stream().map(Request::getCallCase).noneMatch(PAGED::contains)) {
-      return call(caller, call.path(), endpoint, requests);
+      return call(caller, call, endpoint, requests);
     }
     pages.acquire();
     try {
-      return call(caller, call.path(), endpoint, requests);
+      return call(caller, call, endpoint, requests);
     } finally {
       pages.release();
     }
   }
 
-  private Response call(Caller caller, String path, Endpoint endpoint, List<Request> requests)
+  private Response call(Caller caller, HttpCall call, Endpoint endpoint, List<Request> requests)
       throws InterruptedException {
     try {
-      return endpoint.answer(callAll(caller, requests));
+      return endpoint.answer(callAll(caller, call.origin(), requests));
     } catch (TimeoutException e) {
       return Response.error(
           DEADLINE_EXCEEDED,
@@ -97,13 +98,15 @@ final class JsonCalls {
       String leader = Listener.leaderNamedBy(e);
       return leader == null || leader.isEmpty()
           ? failure
-          : failure.withStatus(307).with("Location", "https://" + Addresses.https(leader) + path);
+          : failure
+              .withStatus(307)
+              .with("Location", "https://" + Addresses.https(leader) + call.path());
     }
   }
 
-  private List<Reply> callAll(Caller caller, List<Request> requests)
+  private List<Reply> callAll(Caller caller, Origin origin, List<Request> requests)
       throws ExecutionException, InterruptedException, TimeoutException {
-    var answers = requests.stream().map(request -> backend.call(caller, request)).toList();
+    var answers = backend.call(caller, origin, requests);
     try {
       CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
           .get(ANSWER_SECONDS, SECONDS);

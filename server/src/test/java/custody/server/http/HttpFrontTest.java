@@ -25,6 +25,7 @@ import custody.transport.Credentials;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
 import custody.transport.Listener;
+import custody.transport.Origin;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -38,6 +39,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
@@ -75,9 +77,9 @@ class HttpFrontTest implements Backend {
   private HttpClient operator;
 
   @Override
-  public CompletableFuture<Reply> call(Caller caller, Request request) {
-    calls.add(new Call(caller, request));
-    return answer;
+  public List<CompletableFuture<Reply>> call(Caller caller, Origin origin, List<Request> requests) {
+    requests.forEach(request -> calls.add(new Call(caller, request)));
+    return Collections.nCopies(requests.size(), answer);
   }
 
   @Override

@@ -1,0 +1,103 @@
+package custody.server;
+
+import custody.api.Calls;
+import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.transport.Origin;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Guards callers that do not number their streams. A call that was held up on one connection may
+ * arrive after its repeat has been answered on another. It looks like a new call, but it is old
+ * enough, and only a caller that is still there will send it again. Used on the loop, for one term.
+ */
+final class AnsweredCalls {
+  static final int MAX_CALLS = 100_000;
+
+  /** When a call was last answered, and when last on a connection other than that one. */
+  private record Answered(Object connection, long nanos, long elsewhereNanos) {
+    long nanosBeside(Object other) {
+      return connection.equals(other) ? elsewhereNanos : nanos;
+    }
+
+    Answered and(Answered other) {
+      return other.nanos - nanos < 0
+          ? other.and(this)
+          : new Answered(
+              other.connection,
+              other.nanos,
+              later(other.elsewhereNanos, nanosBeside(other.connection)));
+    }
+  }
+
+  private final long termBeganNanos;
+  private final LinkedHashMap<Long, Answered> byContent = new LinkedHashMap<>();
+
+  /** Stands for every call that is not in the map, such as those that earlier leaders answered. */
+  private Answered forgotten;
+
+  AnsweredCalls(long termBeganNanos) {
+    this.termBeganNanos = termBeganNanos;
+    this.forgotten = new Answered(this, termBeganNanos, termBeganNanos);
+  }
+
+  long termBeganNanos() {
+    return termBeganNanos;
+  }
+
+  /** Whether any of them may have been sent before another connection had its answer. */
+  boolean mayHaveLateCopy(List<Request> requests, Origin origin) {
+    return requests.stream()
+        .filter(AnsweredCalls::needsGuard)
+        .map(request -> forgotten.and(byContent.getOrDefault(contentOf(request), forgotten)))
+        .anyMatch(answered -> answered.nanosBeside(origin.connection()) - origin.sinceNanos() > 0);
+  }
+
+  /** Returns where to send the request's reply. */
+  Consumer<Reply> watch(Request request, Origin origin, Consumer<Reply> replies) {
+    if (!needsGuard(request)) {
+      return replies;
+    }
+    long content = contentOf(request);
+    return reply -> {
+      if (leavesCopiesDangerous(reply)) {
+        add(content, new Answered(origin.connection(), System.nanoTime(), termBeganNanos));
+      }
+      replies.accept(reply);
+    };
+  }
+
+  private void add(long content, Answered answered) {
+    byContent.putLast(content, byContent.getOrDefault(content, answered).and(answered));
+    if (byContent.size() > MAX_CALLS) {
+      forgotten = forgotten.and(byContent.pollFirstEntry().getValue());
+    }
+  }
+
+  /** The log has a move's outcome, for every copy. */
+  private static boolean needsGuard(Request request) {
+    return Calls.changes(request) && !request.hasMove();
+  }
+
+  /** An id stays taken and a job retired. Overload is no answer, and a role is for good. */
+  private static boolean leavesCopiesDangerous(Reply reply) {
+    Refusal.Code code = reply.getRefusal().getCode();
+    return !reply.hasCreateJob()
+        && !reply.getRetireJob().getRetired()
+        && code != Refusal.Code.RESOURCE_EXHAUSTED
+        && code != Refusal.Code.PERMISSION_DENIED;
+  }
+
+  /** A collision costs a caller one repeat. */
+  private static long contentOf(Request request) {
+    int hash = request.toBuilder().clearId().clearMark().build().hashCode();
+    return ((long) request.getCallCase().getNumber() << Integer.SIZE) + hash;
+  }
+
+  private static long later(long oneNanos, long otherNanos) {
+    return oneNanos - otherNanos > 0 ? oneNanos : otherNanos;
+  }
+}
