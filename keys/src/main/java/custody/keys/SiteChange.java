@@ -1,5 +1,6 @@
 package custody.keys;
 
+import com.google.common.collect.Sets;
 import custody.api.Member;
 import custody.api.Shards;
 import custody.api.Site;
@@ -55,6 +56,24 @@ public record SiteChange(Path directory, RunningSites sites) {
           "too few of the other replicas are up to run %s. See `custody status %s`",
           site.getName(), site.getName());
     }
+    List<Integer> serving =
+        sites.askReplicas(only(site, member -> numbers.contains(member.getNumber()))).stream()
+            .filter(replica -> replica.obstacle().isEmpty())
+            .map(RunningSites.Replica::number)
+            .toList();
+    if (serving.size() < 2) {
+      return removeAtOnce(numbers);
+    }
+    // A site follows its description by itself, but its roster and the other sites wait for this
+    // command. So the newcomers join first, and no step leaves either without a majority.
+    List<String> told = removeAtOnce(Sets.difference(numbers, Set.copyOf(serving)));
+    for (int number : serving) {
+      told = removeAtOnce(Set.of(number));
+    }
+    return told;
+  }
+
+  private List<String> removeAtOnce(Set<Integer> numbers) {
     SiteKeys.removeReplicas(directory, numbers);
     return apply();
   }
