@@ -32,7 +32,10 @@ public record RosterChange(SiteChange change) {
     // Asks the replicas themselves: a roster of keys that they lack would stop the zone signing.
     for (Replica replica : change.sites().askReplicas(zone)) {
       ReplicaInfo info = replica.info();
-      if (info != null && info.getSigningKeysCount() > 0) {
+      if (info != null && info.getSigningKeysCount() > 0 && isRetired(info, zone, before)) {
+        keys.add(presentKey(replica, before));
+        unasked.add("replica " + replica.number() + " has only retired keys");
+      } else if (info != null && info.getSigningKeysCount() > 0) {
         keys.add(info.getSigningKeysList().getLast());
       } else {
         keys.add(presentKey(replica, before));
@@ -42,6 +45,7 @@ public record RosterChange(SiteChange change) {
     }
     zone.getRevokedKeysList().forEach(key -> checkRevocable(zone, key, keys));
     revoked.forEach(key -> checkRevocable(zone, key, keys));
+    retiredKeys().add(before.keys().stream().filter(key -> !keys.contains(key)).toList());
     // A roster that was signed but never installed is superseded too.
     Roster roster =
         keys.equals(before.keys()) && lastSigned == before.version()
@@ -51,6 +55,18 @@ public record RosterChange(SiteChange change) {
     List<String> told = change.tellOthers(List.of());
     told.forEach(site -> awaitAt(site, roster));
     return new Outcome(before, roster, told, unasked);
+  }
+
+  /** A revoked key is refused outright, and one in force stays until a roster has dropped it. */
+  private boolean isRetired(ReplicaInfo replica, Site zone, Roster inForce) {
+    String key = replica.getSigningKeysList().getLast();
+    return retiredKeys().all().contains(key)
+        && !inForce.keys().contains(key)
+        && !zone.getRevokedKeysList().contains(key);
+  }
+
+  private RetiredKeys retiredKeys() {
+    return new RetiredKeys(new SiteDirectory(change.directory()));
   }
 
   private void install(Site zone, Roster roster, List<String> revoked) {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.ProviderException;
+import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
@@ -25,22 +26,19 @@ public final class SigningKeys {
 
   private SigningKeys() {}
 
-  /** Oldest first. The sink's replicas have none. */
+  /** Oldest first. Of two files for one key, the newer counts. The sink's replicas have none. */
   public static List<NoteSigner> load(Path replicaDirectory) {
-    return files(replicaDirectory).list().stream().map(SigningKeys::read).toList();
+    var signers = new LinkedHashMap<String, NoteSigner>();
+    for (Path file : files(replicaDirectory).list()) {
+      NoteSigner signer = read(file);
+      signers.putLast(signer.verifierKey(), signer);
+    }
+    return List.copyOf(signers.values());
   }
 
-  /**
-   * Their verifier keys, in the same order. The newest must sign here and now, even in a token,
-   * since it is the one that a roster would list.
-   */
+  /** Their verifier keys, in the same order, whether or not they can sign. */
   public static List<String> list(Path replicaDirectory) {
-    List<NoteSigner> signers = load(replicaDirectory);
-    if (!signers.isEmpty() && !signers.getLast().isWhole()) {
-      throw new IllegalArgumentException(
-          "the token does not hold the key " + signers.getLast().verifierKey());
-    }
-    return signers.stream().map(NoteSigner::verifierKey).toList();
+    return load(replicaDirectory).stream().map(NoteSigner::verifierKey).toList();
   }
 
   /** Makes one more key on the replica's own disk, and returns its verifier key for a roster. */

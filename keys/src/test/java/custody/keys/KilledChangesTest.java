@@ -81,6 +81,31 @@ class KilledChangesTest {
     });
   }
 
+  /** Wherever the command ends, the site goes on to match the description that it has stored. */
+  @Test
+  void replacingEveryReplicaNeverLeavesTheZoneWithoutSignersOrUnknownToOthers() {
+    atEveryPoint(sites -> {
+      SiteKeys.addReplicas(sites.zone, List.of("d:1", "e:1", "f:1"));
+      sites.afterWrite =
+          () -> {
+            List<Member> present = sites.description("z01").getReplicasList();
+            assertThat(sites.roster.keys())
+                .filteredOn(key ->
+                    present.stream()
+                        .anyMatch(it -> key.startsWith(SigningKeys.name("z01", it.getNumber()))))
+                .hasSizeGreaterThanOrEqualTo(sites.roster.quorum());
+            assertThat(sites.description("z02").getReplicasList()).containsAnyElementsOf(present);
+          };
+
+      sites.run(change -> change.remove(Set.of(1, 2, 3)));
+
+      assertThat(sites.description("z02").getReplicasList())
+          .map(Member::getNumber)
+          .containsExactly(4, 5, 6);
+      assertThat(sites.roster.keys()).hasSize(3);
+    });
+  }
+
   @Test
   void aRevokedKeyDoesNotReturnWhenItsSuccessorIsLost() throws IOException {
     var sites = new FakeSites(home.resolve("z01"), 0);
@@ -92,6 +117,19 @@ class KilledChangesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> sites.run(change -> new RosterChange(change).apply(List.of())))
         .withMessageContaining("no newer key");
+  }
+
+  @Test
+  void aRetiredKeyDoesNotReturnWhenItsSuccessorIsLost() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    String old = sites.roster.keys().getFirst();
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    var change = new RosterChange(new SiteChange(sites.zone, sites));
+    change.apply(List.of());
+    Files.delete(sites.zone.resolve("replica-1/signing/0002.key"));
+
+    assertThat(change.apply(List.of()).unasked()).singleElement().asString().contains("retired");
+    assertThat(sites.roster.keys()).doesNotContain(old);
   }
 
   @Test
@@ -131,6 +169,7 @@ class KilledChangesTest {
     final Map<String, Site> known = new HashMap<>();
     Roster roster;
     ReplicaInfo said = ReplicaInfo.newBuilder().setRole(ReplicaInfo.Role.LEADER).build();
+    Runnable afterWrite = () -> {};
     boolean killed;
     private int pointsLeft;
 
@@ -154,6 +193,7 @@ class KilledChangesTest {
     private void write(Runnable effect) {
       pass();
       effect.run();
+      afterWrite.run();
       pass();
     }
 

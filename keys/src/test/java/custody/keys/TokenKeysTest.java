@@ -55,6 +55,12 @@ class TokenKeysTest {
           .isEqualTo(inMemory.signCheckpoint("z01", size, root));
     }
     assertThat(Files.readString(replica.resolve("signing/0002.key"))).doesNotContain("PRIVATE");
+
+    Files.move(home.resolve("pin"), home.resolve("moved-pin"));
+    SigningKeys.addFromToken(replica, uri("zone", "key", MODULE, "moved-pin"));
+    assertThat(SigningKeys.list(replica))
+        .as("the newer file takes its place")
+        .containsOnlyOnce(added);
   }
 
   @Test
@@ -72,6 +78,7 @@ class TokenKeysTest {
     run("softhsm2-util --import late.pem --token late --label key --id 01 --pin 1234");
     String added = SigningKeys.addFromToken(replica, late);
     assertThat(SigningKeys.list(replica)).endsWith(added);
+    assertThat(SigningKeys.load(replica).getLast().isWhole()).isTrue();
     assertThat(earlier.isWhole()).isTrue();
   }
 

@@ -85,6 +85,7 @@ final class RaftReplica<E> implements Replica {
   private final StallMeter stalls = new StallMeter(Mesh.TICK);
   private final Set<String> heard = ConcurrentHashMap.newKeySet();
   private volatile View view;
+  private volatile List<Member> stragglers = List.of();
   private volatile @Nullable Throwable failure;
   private boolean retiring;
   private boolean mustEraseDamaged;
@@ -247,7 +248,13 @@ final class RaftReplica<E> implements Replica {
     if (threads.isStopped()) {
       String reason = failure == null ? "it has stopped" : "it failed: " + failure;
       return new Status(
-          false, "", now.term, applier.appliedIndex(), "a restart, since " + reason, List.of());
+          false,
+          "",
+          now.term,
+          applier.appliedIndex(),
+          "a restart, since " + reason,
+          List.of(),
+          List.of());
     }
     return new Status(
         self.equals(now.leader) && applier.leadingTerm() == now.term,
@@ -255,7 +262,8 @@ final class RaftReplica<E> implements Replica {
         now.term,
         applier.appliedIndex(),
         now.waitingFor,
-        now.newest.getSuspendedList().stream().map(Member::getNumber).toList());
+        now.newest.getSuspendedList().stream().map(Member::getNumber).toList(),
+        stragglers.stream().map(Member::getNumber).toList());
   }
 
   @Override
@@ -323,6 +331,7 @@ final class RaftReplica<E> implements Replica {
       raft.onHeardFrom(site);
     }
     raft.tick();
+    stragglers = raft.stragglers();
     compactor.tick();
     copier.tick();
     scrubber.tick();

@@ -16,6 +16,7 @@ public interface Replica extends AutoCloseable {
    * @param leader the leader's address, or empty if none is known
    * @param waitingFor what keeps it from voting, signing and serving, or empty if nothing does
    * @param suspended the numbers of the members that its newest membership suspends
+   * @param stragglers if it leads, those of the voters that have yet to catch up
    */
   record Status(
       boolean leading,
@@ -23,7 +24,8 @@ public interface Replica extends AutoCloseable {
       long term,
       long appliedIndex,
       String waitingFor,
-      List<Integer> suspended) {}
+      List<Integer> suspended,
+      List<Integer> stragglers) {}
 
   /** The service that the other replicas call. The host must let in only its own site. */
   ServerServiceDefinition service();

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Front implements Backend {
   private final int number;
   private final Path directory;
+  private final KeyCheck keyCheck = new KeyCheck();
   private final Seat seat;
   private final Notary notary;
   private final Dialer dialer;
@@ -66,6 +67,7 @@ final class Front implements Backend {
         .setTerm(status.term())
         .setAppliedIndex(status.appliedIndex())
         .addAllSuspended(status.suspended())
+        .addAllStragglers(status.stragglers())
         .setTimeMs(System.currentTimeMillis())
         .setProtocol(Protocol.VERSION)
         .setSignatures(notary.signatures())
@@ -97,7 +99,7 @@ final class Front implements Backend {
               .setExpiryMs(expiry.time().toEpochMilli()));
     }
     try {
-      info.addAllSigningKeys(SigningKeys.list(directory));
+      keyCheck.describe(SigningKeys.load(directory), info);
     } catch (RuntimeException e) {
       info.setSigningProblem(String.valueOf(e.getMessage()));
     }

@@ -9,9 +9,12 @@ import custody.keys.SigningKeys;
 import custody.lineage.NoteSigner;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -34,20 +37,20 @@ final class Notary implements AutoCloseable {
 
   private final Path directory;
   private final long gapNanos;
-  private final AtomicReference<@Nullable Task> newest = new AtomicReference<>();
   private final AtomicLong signatures = new AtomicLong();
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("notary").daemon().factory());
+
+  /** By key, so that a token that hangs holds up no key that replaces it. */
+  private final Map<String, Queue> queues = new ConcurrentHashMap<>();
+
+  private final AtomicBoolean reloading = new AtomicBoolean();
   private volatile List<NoteSigner> keys;
   private @Nullable Ask asked;
-  private long loadedNanos = System.nanoTime() - RELOAD_EVERY_NANOS;
-  private long signedNanos;
+  private volatile long loadedNanos = System.nanoTime() - RELOAD_EVERY_NANOS;
 
   Notary(Path directory, int perSecond) {
     this.directory = directory;
     this.gapNanos = TimeUnit.SECONDS.toNanos(1) / perSecond;
     this.keys = SigningKeys.load(directory);
-    this.signedNanos = System.nanoTime() - gapNanos;
   }
 
   long signatures() {
@@ -74,22 +77,37 @@ final class Notary implements AutoCloseable {
     Cosigning cosigning = Cosigning.of(state, asked.size(), keys);
     if (cosigning != null && isQuick(cosigning.key())) {
       sign(new Task(cosigning, asked.reply()));
-    } else if (cosigning != null && newest.getAndSet(new Task(cosigning, asked.reply())) == null) {
-      thread.execute(this::signNewest);
-    } else if (cosigning == null && System.nanoTime() - loadedNanos > RELOAD_EVERY_NANOS) {
+    } else if (cosigning != null) {
+      queues
+          .computeIfAbsent(cosigning.key().verifierKey(), _ -> new Queue())
+          .offer(new Task(cosigning, asked.reply()));
+    } else {
       // A new roster may list a key that was added since the start. The leader will ask again.
-      loadedNanos = System.nanoTime();
-      thread.execute(this::reload);
+      reloadSoon();
     }
     asked = null;
   }
 
-  private void signNewest() {
-    while (System.nanoTime() - signedNanos < gapNanos) {
-      LockSupport.parkNanos(signedNanos + gapNanos - System.nanoTime());
+  /** Holds only the newest task. */
+  private final class Queue {
+    private final AtomicReference<@Nullable Task> newest = new AtomicReference<>();
+    private final ExecutorService thread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("notary").daemon().factory());
+    private long signedNanos = System.nanoTime() - gapNanos;
+
+    void offer(Task task) {
+      if (newest.getAndSet(task) == null) {
+        thread.execute(this::signNewest);
+      }
     }
-    signedNanos = System.nanoTime();
-    sign(requireNonNull(newest.getAndSet(null)));
+
+    private void signNewest() {
+      while (System.nanoTime() - signedNanos < gapNanos) {
+        LockSupport.parkNanos(signedNanos + gapNanos - System.nanoTime());
+      }
+      signedNanos = System.nanoTime();
+      sign(requireNonNull(newest.getAndSet(null)));
+    }
   }
 
   private boolean isQuick(NoteSigner key) {
@@ -102,6 +120,15 @@ final class Notary implements AutoCloseable {
       signatures.incrementAndGet();
     } catch (IllegalStateException e) {
       LOG.warn("Cannot sign: {}", e.getMessage());
+      // A newer file may say where the same key, or its PIN, now is.
+      reloadSoon();
+    }
+  }
+
+  private void reloadSoon() {
+    if (System.nanoTime() - loadedNanos > RELOAD_EVERY_NANOS && !reloading.getAndSet(true)) {
+      loadedNanos = System.nanoTime();
+      Thread.startVirtualThread(this::reload);
     }
   }
 
@@ -111,10 +138,11 @@ final class Notary implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.warn("Cannot read the signing keys: {}", e.getMessage());
     }
+    reloading.set(false);
   }
 
   @Override
   public void close() {
-    thread.shutdown();
+    queues.values().forEach(queue -> queue.thread.shutdown());
   }
 }

@@ -43,11 +43,13 @@ final class KeyProblems {
       Roster roster = Roster.open(zone.getRoster(), site.name(), zone.getSite().getRootKey());
       checkRoster(zone.getSite(), roster, site.answers(), problems);
       checkQuorum(site, zone, roster, problems);
-      if (zone.getSite().getVersion() > site.site().getVersion()) {
-        problems.add(
-            CHANGE_UNFINISHED.saying(
-                "the federation file has an old description of it. See `custody federation add`"));
-      }
+    }
+    // The replicas that are asked, and counted, are those that the file lists.
+    long own = versionsKnownTo(List.of(site)).getOrDefault(site.name(), 0L);
+    if (Math.max(own, zone == null ? 0 : zone.getSite().getVersion()) > site.site().getVersion()) {
+      problems.add(
+          CHANGE_UNFINISHED.saying(
+              "the federation file has an old description of it. See `custody federation add`"));
     }
     if (site.answered()) {
       checkDescriptions(site, newestVersions, problems);
@@ -82,7 +84,7 @@ final class KeyProblems {
           && !holdsKeyOf(roster, replica)) {
         problems.add(
             SIGNER_LOST.saying(
-                "replica %d lacks the key that the roster lists. Run `custody keys add-signing` on its disk, then `custody keys rotate-signing %s`",
+                "replica %d lacks the key that the roster lists, or its token. Run `custody keys add-signing` on its disk, then `custody keys rotate-signing %s`",
                 replica.getNumber(), site.getName()));
       }
     }

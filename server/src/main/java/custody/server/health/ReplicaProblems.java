@@ -43,10 +43,12 @@ final class ReplicaProblems {
       SiteReport site, ReplicaReport replica, List<Problem> problems) {
     int number = replica.number();
     ReplicaInfo info = replica.info();
+    // With no leader to say, a suspension may be the very reason.
+    List<ReplicaInfo> leaders =
+        site.answers().stream().filter(it -> it.getRole() == ReplicaInfo.Role.LEADER).toList();
     boolean suspended =
-        site.answers().stream()
-            .anyMatch(it ->
-                it.getRole() == ReplicaInfo.Role.LEADER && it.getSuspendedList().contains(number));
+        (leaders.isEmpty() ? site.answers() : leaders)
+            .stream().anyMatch(it -> it.getSuspendedList().contains(number));
     if (info == null) {
       problems.add(
           REPLICA_DOWN.saying(
@@ -57,11 +59,21 @@ final class ReplicaProblems {
               replica.distrusted() ? "" : ". Start it, or replace it"));
     } else if (!replica.serves()) {
       problems.add(REPLICA_WAITING.saying("replica %d %s", number, replica.obstacle()));
+    } else if (suspended && leaders.isEmpty()) {
+      problems.add(
+          REPLICA_WAITING.saying(
+              "replica %d runs, but is suspended, so it cannot vote. Start the others or, if they are gone for good, vouch for each that is left",
+              number));
     } else if (suspended || (site.answered() && info.getLeader().isEmpty())) {
       problems.add(
           REPLICA_WAITING.saying(
               "replica %d runs, but %s. Check its links to the others",
               number, suspended ? "is suspended for its silence" : "hears no leader"));
+    } else if (leaders.stream().anyMatch(it -> it.getStragglersList().contains(number))) {
+      problems.add(
+          REPLICA_WAITING.saying(
+              "replica %d has yet to catch up with its leader. If that lasts, check its disk and its links",
+              number));
     } else {
       return true;
     }
