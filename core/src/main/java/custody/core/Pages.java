@@ -32,6 +32,7 @@ public final class Pages {
   private final List<ByteString> last = new ArrayList<>();
   private long lastNumber;
   private boolean changed;
+  private long bytesRead;
 
   /** Opens a list of this length. The size of its pages is part of the stored format. */
   public Pages(Store store, char table, int itemsInPage, long length) {
@@ -64,6 +65,11 @@ public final class Pages {
     return number == lastNumber ? last.get(offset) : page(number).item(offset);
   }
 
+  /** How much {@link #get} has fetched from the store so far. */
+  public long bytesRead() {
+    return bytesRead;
+  }
+
   /** Deletes the pages whose items are all below {@code to}, given those below {@code from} are. */
   public void deleteBelow(long from, long to) {
     for (long number = from / itemsInPage; number < to / itemsInPage; number++) {
@@ -83,6 +89,7 @@ public final class Pages {
     Encoded page = recent.get(number);
     if (page == null) {
       page = encode(read(number));
+      bytesRead += page.bytes().length;
       recent.put(number, page);
     }
     return page;

@@ -96,6 +96,10 @@ final class ArchiveCommand implements Runnable {
         reply,
         "%s has %s in its archive."
             .formatted(shard.name(), Text.count(reply.getArchived(), "payment")));
+    String problem = await(shard.info()).getArchiveProblem();
+    if (!problem.isEmpty()) {
+      throw Failure.failed("%s cannot read all of them: %s", shard.name(), problem);
+    }
     return reply.getNext();
   }
 }

@@ -29,7 +29,7 @@ final class PatternCost {
   private static final Pattern ONE_CHAR = token("(" + CHAR + ")");
   private static final Pattern RANGE = token("(" + CHAR + ")(?:-(?!])(" + CHAR + "))?");
   private static final Pattern QUOTED = token("\\\\Q(.*?)(?:\\\\E|\\z)");
-  private static final Pattern FLAGS = token("\\(\\?([a-zA-Z]*)(?:-[a-zA-Z]*)?([:)])");
+  private static final Pattern FLAGS = token("\\(\\?([a-zA-Z]*)(?:-([a-zA-Z]*))?([:)])");
   private static final Pattern OPEN = token("\\((?:\\?P?<\\w*>)?");
   private static final Pattern CLOSE = token("\\)");
   private static final Pattern BAR = token("\\|");
@@ -40,9 +40,12 @@ final class PatternCost {
   private static final Pattern NAMED_CLASS = token("\\[:.*?:]|\\\\[dDsSwW]");
   private static final Pattern CLOSE_CLASS = token("]");
 
+  /** What a group interrupted. Its flags end with it. */
+  private record Outer(long size, boolean ignoresCase) {}
+
   private final Matcher found;
   private final int end;
-  private final Deque<Long> outer = new ArrayDeque<>();
+  private final Deque<Outer> outer = new ArrayDeque<>();
   private int at;
   private boolean ignoresCase;
 
@@ -59,10 +62,10 @@ final class PatternCost {
     end = pattern.length();
   }
 
-  /** Stops counting soon after {@link #MAX}. */
+  /** A part counts up to just over {@link #MAX}, since a repeat of none may yet drop it. */
   static long of(String pattern) {
     var cost = new PatternCost(pattern);
-    while (cost.at < cost.end && cost.size + cost.tables <= MAX) {
+    while (cost.at < cost.end && cost.tables <= MAX) {
       cost.next();
     }
     return 3 + cost.size + cost.tables;
@@ -72,19 +75,22 @@ final class PatternCost {
     if (take(QUOTED)) {
       found.group(1).codePoints().forEach(this::literal);
     } else if (take(FLAGS)) {
-      ignoresCase |= found.group(1).contains("i");
-      if (found.group(2).equals(":")) {
+      if (found.group(3).equals(":")) {
         open();
       }
+      ignoresCase |= found.group(1).contains("i");
+      ignoresCase &= found.group(2) == null || !found.group(2).contains("i");
     } else if (take(OPEN)) {
       open();
     } else if (!outer.isEmpty() && take(CLOSE)) {
       long group = size + 3;
-      size = outer.pop();
+      ignoresCase = outer.element().ignoresCase();
+      size = outer.pop().size();
       add(group);
     } else if (take(REPEAT)) {
       int copies = Integer.parseInt(found.group(found.group(2) == null ? 1 : 2));
-      growLast((last + 1) * Math.max(copies, 1) + 2);
+      boolean none = copies == 0 && !found.group().endsWith(",}");
+      growLast(none ? 2 : (last + 1) * Math.max(copies, 1) + 2);
     } else if (take(LOOP)) {
       growLast(last + 2);
     } else if (take(BAR)) {
@@ -112,8 +118,10 @@ final class PatternCost {
   }
 
   private void open() {
-    outer.push(size);
-    size = outer.size() > MAX_DEPTH ? TOO_MUCH : 0;
+    outer.push(new Outer(size, ignoresCase));
+    size = 0;
+    last = 0;
+    tables += outer.size() > MAX_DEPTH ? TOO_MUCH : 0;
   }
 
   private void literal(int codePoint) {
@@ -129,8 +137,8 @@ final class PatternCost {
   }
 
   private void add(long part) {
-    size += part;
-    last = part;
+    last = Math.min(part, TOO_MUCH);
+    size += last;
   }
 
   private void growLast(long grown) {

@@ -1,39 +1,79 @@
 package custody.core.sink;
 
-import static java.util.Objects.requireNonNull;
-
-import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.core.Host;
 import custody.core.Refused;
 import custody.core.log.ArchiveFile;
 import custody.core.sink.InArchive.Wanted;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Brings archived payments into the leader's memory, so that a read which lacked them can work. */
+/**
+ * Brings archived payments into the leader's memory, so that a read which lacked them can work. A
+ * job's payments are found by walking back from block to block, so blocks are read in sweeps from
+ * newest to oldest, and each read serves every walk that has reached it.
+ */
 final class ArchiveReader {
-  /** Few enough that what they bring is still in memory when their reads are repeated. */
-  private static final int MAX_FETCHES = 256;
-
+  private static final int MAX_READS = 4;
   private static final int MAX_WAITERS_EACH = 16;
 
-  /** A job that waits for the archive asks again within a second. */
+  /** A job that waits for the archive asks again within so long. */
+  private static final int RETRY_MS = 1000;
+
+  private static final int LEAST_WALK_BYTES = 16 << 10;
   private static final int PROBLEM_MS = 60_000;
 
-  private final Ledger ledger;
+  /** Where a fetch begins. */
+  private record Start(long sequence, boolean forward) {}
+
+  private static final class Fetch {
+    final Start start;
+    final List<Consumer<Optional<Refused>>> waiters = new ArrayList<>();
+    long downToStep = Long.MAX_VALUE;
+    long at;
+    long bytes;
+
+    Fetch(Start start) {
+      this.start = start;
+      at = start.sequence();
+    }
+  }
+
+  private record Brought(long atMs, long bytes) {}
+
+  private final Payments payments;
   private final ArchiveFiles files;
   private final Host host;
-  private final Map<Wanted, List<Consumer<Optional<Refused>>>> waiting = new HashMap<>();
+  private final Map<Start, Fetch> fetches = new HashMap<>();
+
+  /** Each fetch, by the payment that it needs next. */
+  private final NavigableMap<Long, List<Fetch>> needs = new TreeMap<>();
+
+  /** The last sequence of each block that is being read. */
+  private final Set<Long> reading = new HashSet<>();
+
+  private final Queue<Brought> lately = new ArrayDeque<>();
+  private long latelyBytes;
+
+  /** What a walk is expected to bring: about the most that any has lately. */
+  private long walkBytes = 4 * LEAST_WALK_BYTES;
+
+  private long sweptTo;
   private String problem = "";
   private long problemAtMs;
 
   ArchiveReader(Ledger ledger, ArchiveFiles files, Host host) {
-    this.ledger = ledger;
+    this.payments = ledger.payments();
     this.files = files;
     this.host = host;
   }
@@ -43,11 +83,11 @@ final class ArchiveReader {
     return host.monotonicMs() - problemAtMs < PROBLEM_MS ? problem : "";
   }
 
-  /** Goes on once the listing's first payment is at hand, or with the reason why it is not. */
-  void prepare(ListPaymentsRequest listing, Consumer<Optional<Refused>> next) {
+  /** Goes on once the payment after this one is at hand, or with the reason why it is not. */
+  void prepare(long after, Consumer<Optional<Refused>> next) {
     try {
-      if (ledger.payments().freed() > 0) {
-        Listings.visit(ledger, listing, _ -> false);
+      if (after >= 0 && after < payments.freed()) {
+        payments.visit(after, _ -> false);
       }
     } catch (InArchive missing) {
       fetch(missing.wanted(), next);
@@ -56,54 +96,106 @@ final class ArchiveReader {
     next.accept(Optional.empty());
   }
 
+  /** For a read that its caller will repeat, by when what this brings must still be in memory. */
+  void fetchForLater(Wanted wanted) {
+    while (!lately.isEmpty() && host.monotonicMs() - lately.element().atMs() > RETRY_MS) {
+      latelyBytes -= lately.remove().bytes();
+    }
+    if (hasRoomBeside(latelyBytes) && !fetches.containsKey(new Start(wanted.sequence(), false))) {
+      fetch(
+          wanted,
+          _ -> {
+            lately.add(new Brought(host.monotonicMs(), walkBytes));
+            latelyBytes += walkBytes;
+          });
+    }
+  }
+
   void fetch(Wanted wanted, Consumer<Optional<Refused>> next) {
-    var waiters = waiting.get(wanted);
-    if (waiters == null ? waiting.size() >= MAX_FETCHES : waiters.size() >= MAX_WAITERS_EACH) {
+    var start = new Start(wanted.sequence(), wanted.downToStep() == 0);
+    Fetch known = fetches.get(start);
+    if (known == null
+        ? !start.forward() && !hasRoomBeside(0)
+        : known.waiters.size() >= MAX_WAITERS_EACH) {
       next.accept(Optional.of(Refused.overloaded("reads of the archive are waiting")));
-    } else if (waiters == null) {
-      waiting.put(wanted, new ArrayList<>(List.of(next)));
-      read(wanted, wanted.sequence());
-    } else {
-      waiters.add(next);
+      return;
+    }
+    Fetch fetch = known == null ? new Fetch(start) : known;
+    fetch.downToStep = Math.min(fetch.downToStep, wanted.downToStep());
+    fetch.waiters.add(next);
+    if (known == null) {
+      fetches.put(start, fetch);
+      await(fetch);
+      readMore();
     }
   }
 
-  private void read(Wanted wanted, long sequence) {
-    ArchiveFile file = ledger.payments().fileOf(sequence);
-    int block = 0;
-    while (file.getBlocks(block).getLast() < sequence) {
-      block++;
-    }
-    files.read(
-        file,
-        block,
-        payments -> onRead(wanted, sequence, payments),
-        refused -> {
-          problem = refused.reason();
-          problemAtMs = host.monotonicMs();
-          end(wanted, Optional.of(refused));
-        });
+  private boolean hasRoomBeside(long bytes) {
+    return bytes + fetches.size() * walkBytes <= Payments.AT_HAND_BYTES / 2;
   }
 
-  private void onRead(Wanted wanted, long sequence, List<Payment> block) {
-    long first = block.getFirst().getSequence();
-    if (wanted.downToStep() == 0) {
-      block.forEach(ledger.payments()::keepAtHand);
-    } else {
-      for (long at = sequence; at != 0; ) {
-        if (at < first) {
-          read(wanted, at);
-          return;
-        }
-        Payment payment = block.get((int) (at - first));
-        ledger.payments().keepAtHand(payment);
-        at = payment.getStep() > wanted.downToStep() ? payment.getPreviousSequence() : 0;
+  private void await(Fetch fetch) {
+    needs.computeIfAbsent(fetch.at, _ -> new ArrayList<>(1)).add(fetch);
+  }
+
+  private void readMore() {
+    while (reading.size() < MAX_READS && !needs.isEmpty()) {
+      Long below = needs.lowerKey(sweptTo);
+      long sequence = below == null ? needs.lastKey() : below;
+      ArchiveFile file = payments.fileOf(sequence);
+      int block = 0;
+      while (file.getBlocks(block).getLast() < sequence) {
+        block++;
       }
+      long first = block == 0 ? file.getFirst() : file.getBlocks(block - 1).getLast() + 1;
+      long last = file.getBlocks(block).getLast();
+      if (!reading.add(last)) {
+        return;
+      }
+      sweptTo = first;
+      files.read(
+          file,
+          block,
+          read -> onRead(first, last, fetch -> walk(fetch, read)),
+          refused -> {
+            problem = refused.reason();
+            problemAtMs = host.monotonicMs();
+            onRead(first, last, fetch -> end(fetch, Optional.of(refused)));
+          });
     }
-    end(wanted, Optional.empty());
   }
 
-  private void end(Wanted wanted, Optional<Refused> failure) {
-    requireNonNull(waiting.remove(wanted)).forEach(waiter -> waiter.accept(failure));
+  private void onRead(long first, long last, Consumer<Fetch> each) {
+    reading.remove(last);
+    Map<Long, List<Fetch>> inBlock = needs.subMap(first, true, last, true);
+    List<Fetch> served = inBlock.values().stream().flatMap(List::stream).toList();
+    inBlock.clear();
+    served.forEach(each);
+    readMore();
+  }
+
+  private void walk(Fetch fetch, List<Payment> block) {
+    long first = block.getFirst().getSequence();
+    if (fetch.start.forward()) {
+      block.forEach(payments::keepAtHand);
+      fetch.at = 0;
+    }
+    while (fetch.at >= first) {
+      Payment payment = block.get((int) (fetch.at - first));
+      payments.keepAtHand(payment);
+      fetch.bytes += Payments.footprint(payment);
+      fetch.at = payment.getStep() > fetch.downToStep ? payment.getPreviousSequence() : 0;
+    }
+    if (fetch.at == 0) {
+      end(fetch, Optional.empty());
+    } else {
+      await(fetch);
+    }
+  }
+
+  private void end(Fetch fetch, Optional<Refused> failure) {
+    fetches.remove(fetch.start);
+    walkBytes = Math.max(Math.max(fetch.bytes, LEAST_WALK_BYTES), walkBytes - walkBytes / 16);
+    fetch.waiters.forEach(waiter -> waiter.accept(failure));
   }
 }

@@ -30,7 +30,7 @@ public final class Feed {
 
   /** Call it before each read. Goes on when the next payment is at hand, or says why it is not. */
   public void prepare(long after, Consumer<Optional<Refused>> next) {
-    archive.prepare(ListPaymentsRequest.newBuilder().setAfter(after).build(), next);
+    archive.prepare(after, next);
   }
 
   /** Throws {@link Refused} if the cursor is not in this shard's history. */

@@ -46,6 +46,19 @@ final class Listings {
   }
 
   static ListPaymentsReply.Builder payments(Ledger ledger, ListPaymentsRequest request) {
+    try {
+      return page(ledger, request);
+    } catch (InArchive _) {
+      throw inArchive();
+    }
+  }
+
+  static Refused inArchive() {
+    return Refused.unavailable("these payments are in the archive; try again shortly");
+  }
+
+  /** Ends early at {@link InArchive} or {@link SliceOver}, and throws that only if it is empty. */
+  static ListPaymentsReply.Builder page(Ledger ledger, ListPaymentsRequest request) {
     int limit = Inputs.pageSize(request.getLimit());
     var reply = ListPaymentsReply.newBuilder();
     var page =
@@ -67,16 +80,17 @@ final class Listings {
         };
     try {
       visit(ledger, request, page);
-    } catch (InArchive _) {
+    } catch (InArchive | SliceOver end) {
       if (reply.getPaymentsCount() == 0) {
-        throw Refused.unavailable("these payments are in the archive; try again shortly");
+        throw end;
       }
       reply.setNext(page.last);
     }
     return reply;
   }
 
-  static void visit(Ledger ledger, ListPaymentsRequest request, Predicate<Payment> visitor) {
+  private static void visit(
+      Ledger ledger, ListPaymentsRequest request, Predicate<Payment> visitor) {
     if (request.getAfter() < 0 || request.getAfter() == Long.MAX_VALUE) {
       throw Refused.invalid("after is past every payment; use 0, or the next of an earlier page");
     }

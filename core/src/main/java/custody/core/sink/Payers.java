@@ -4,6 +4,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
 import custody.core.Barriers;
+import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
@@ -43,11 +44,17 @@ final class Payers {
   private final ArchiveReader archive;
   private final Proposals<Reply.Builder> proposals;
   private final Barriers barriers;
+  private final Host host;
+
+  /** Requests with long replays, which take turns at a slice of the loop, and hold up no others. */
+  private final Queue<Screened> slow = new ArrayDeque<>();
+
   private final Queue<Screened> awaitingClocks = new ArrayDeque<>();
   private final Map<Label, Waiting> waiting = new HashMap<>();
   private final Line arrivals = new Line();
   private final Line periodic = new Line();
   private long submittedBytes;
+  private long slowBytes;
 
   Payers(
       Steps steps,
@@ -56,7 +63,9 @@ final class Payers {
       Witnesses witnesses,
       ArchiveReader archive,
       Proposals<Reply.Builder> proposals,
-      Barriers barriers) {
+      Barriers barriers,
+      Host host) {
+    this.host = host;
     this.steps = steps;
     this.calendar = calendar;
     this.leaps = leaps;
@@ -73,7 +82,7 @@ final class Payers {
     Line line = request.getWrite().getArrivals() ? arrivals : periodic;
     if (earlier != null && resent && earlier.answers().size() < MAX_COPIES) {
       earlier.answers().add(answer);
-    } else if (resent || line.bytes > LINE_BYTES) {
+    } else if (resent || line.bytes + slowBytes > LINE_BYTES) {
       throw Refused.overloaded("payments are waiting at the sink");
     } else {
       line.add(new Waiting(label, request, new ArrayList<>(List.of(answer))));
@@ -81,9 +90,20 @@ final class Payers {
   }
 
   void flush() {
-    while (submittedBytes < SUBMITTED_BYTES && arrivals.bytes + periodic.bytes > 0) {
+    int slowBefore = slow.size();
+    while (submittedBytes < SUBMITTED_BYTES
+        && arrivals.bytes + periodic.bytes > 0
+        && slow.size() == slowBefore) {
       arrivals.takeTurn();
       periodic.takeTurn();
+    }
+    if (slowBefore > 0) {
+      Screened next = slow.remove();
+      slowBytes -= next.waiting().request().getSerializedSize();
+      screen(next);
+    }
+    if (!slow.isEmpty() || slowBefore > 0) {
+      host.askForTurn();
     }
     calendar.flush();
     while (!awaitingClocks.isEmpty() && isReady(awaitingClocks.element())) {
@@ -92,11 +112,20 @@ final class Payers {
   }
 
   private void submit(Waiting next) {
-    submittedBytes += next.request().getSerializedSize();
-    var screened =
+    screen(
         new Screened(
             next,
-            new Screening(steps, calendar, leaps, archive, next.label().zone(), next.request()));
+            new Screening(steps, calendar, leaps, archive, next.label().zone(), next.request())));
+  }
+
+  private void screen(Screened screened) {
+    int bytes = screened.waiting().request().getSerializedSize();
+    if (!screened.screening().screenSome()) {
+      slow.add(screened);
+      slowBytes += bytes;
+      return;
+    }
+    submittedBytes += bytes;
     if (isReady(screened)) {
       decide(screened);
     } else {

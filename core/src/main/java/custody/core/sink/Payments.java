@@ -13,6 +13,7 @@ import custody.core.migration.Format1Ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The payments in order of sequence, so that they are only ever appended, and cost the same however
@@ -25,7 +26,13 @@ public final class Payments {
   private static final char MILESTONES = 'i';
   private static final char FILES = 'a';
   private static final int IN_PAGE = 32;
-  private static final int AT_HAND_BYTES = 64 << 20;
+  static final int AT_HAND_BYTES = 64 << 20;
+
+  /** A few milliseconds of reading. One page may be half of it, and hold one payment of the job. */
+  private static final int SLICE_BYTES = 4 << 20;
+
+  /** What finding a row costs, as if in bytes. */
+  private static final int ROW_BYTES = 1 << 10;
 
   /** Roughly what a payment's objects take beside its bytes. */
   private static final int PARSED_BYTES = 600;
@@ -35,8 +42,10 @@ public final class Payments {
   private final Milestones milestones;
   private final PaymentsRow.Builder extent = PaymentsRow.newBuilder();
   private final HeldRow<PaymentsRow> storedExtent;
-  private final Lru<Long, Payment> atHand =
-      new Lru<>(AT_HAND_BYTES, payment -> PARSED_BYTES + payment.getSerializedSize());
+  private final Lru<Long, Payment> atHand = new Lru<>(AT_HAND_BYTES, Payments::footprint);
+  private final List<Payment> walkedInSlice = new ArrayList<>();
+  private long rowBytesRead;
+  private long sliceEndsAt = Long.MAX_VALUE;
 
   /** If there are no pages yet, the count is of payments that 0.2.0 wrote. */
   Payments(Store store, long count) {
@@ -124,6 +133,25 @@ public final class Payments {
     return found.getFirst();
   }
 
+  static int footprint(Payment payment) {
+    return PARSED_BYTES + payment.getSerializedSize();
+  }
+
+  /** Runs reads that may throw {@link SliceOver} once their walks along jobs have read enough. */
+  <T> T inSlice(Supplier<T> reads) {
+    sliceEndsAt = bytesRead() + SLICE_BYTES;
+    try {
+      return reads.get();
+    } finally {
+      sliceEndsAt = Long.MAX_VALUE;
+      walkedInSlice.clear();
+    }
+  }
+
+  private long bytesRead() {
+    return pages.bytesRead() + rowBytesRead;
+  }
+
   void keepAtHand(Payment archived) {
     atHand.put(archived.getSequence(), archived);
   }
@@ -155,10 +183,27 @@ public final class Payments {
         end == job.getLastStep() ? job.getLastSequence() : milestones.link(job.getJob(), end);
     var payments = new ArrayList<Payment>();
     for (long at = end; at >= step; at--) {
-      payments.add(get(sequence, step));
+      payments.add(walkTo(sequence, step));
       sequence = payments.getLast().getPreviousSequence();
     }
     return payments.reversed();
+  }
+
+  private Payment walkTo(long sequence, long downToStep) {
+    Payment payment = atHand.get(sequence);
+    if (payment != null) {
+      return payment;
+    }
+    if (bytesRead() >= sliceEndsAt) {
+      walkedInSlice.forEach(this::keepAtHand);
+      throw new SliceOver();
+    }
+    payment = get(sequence, downToStep);
+    rowBytesRead += ROW_BYTES + payment.getSerializedSize();
+    if (sliceEndsAt != Long.MAX_VALUE) {
+      walkedInSlice.add(payment);
+    }
+    return payment;
   }
 
   private Payment get(long sequence, long downToStep) {

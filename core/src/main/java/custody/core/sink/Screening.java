@@ -42,7 +42,8 @@ final class Screening {
   private final String zone;
   private final Request request;
   private final List<Item> items = new ArrayList<>();
-  private final long round;
+  private final ArchiveReader archive;
+  private long round;
   private final Map<Long, Long> dueAfter = new HashMap<>();
 
   Screening(
@@ -57,21 +58,36 @@ final class Screening {
     this.leaps = leaps;
     this.zone = zone;
     this.request = request;
-    boolean needsClocks = calendar.isOld();
+    this.archive = archive;
     steps.expect(request.getWrite());
-    for (Write write : request.getWrite().getWritesList()) {
-      var item = new Item(write);
-      Job job = steps.job(write.getJob());
+  }
+
+  /**
+   * Goes on through its writes for one slice of the loop, and says whether it has seen them all.
+   */
+  boolean screenSome() {
+    try {
+      round = steps.inSlice(this::screenRest) || calendar.isOld() ? calendar.nextRound() : 0;
+      return true;
+    } catch (SliceOver _) {
+      return false;
+    }
+  }
+
+  /** Returns whether any write needs a newer reading of the clocks. */
+  private boolean screenRest() {
+    while (items.size() < request.getWrite().getWritesCount()) {
+      var item = new Item(request.getWrite().getWrites(items.size()));
+      Job job = steps.job(item.write.getJob());
       try {
         screen(item, job);
       } catch (InArchive missing) {
-        archive.fetch(missing.wanted(), _ -> {});
+        archive.fetchForLater(missing.wanted());
         item.answer = Steps.notYet(job);
       }
       items.add(item);
-      needsClocks |= item.needsAnchor || item.dueMs > calendar.reachedMs();
     }
-    round = needsClocks ? calendar.nextRound() : 0;
+    return items.stream().anyMatch(item -> item.needsAnchor || item.dueMs > calendar.reachedMs());
   }
 
   /** Whether it needs no newer reading of the clocks than the calendar has. */

@@ -44,6 +44,7 @@ public final class SinkLeader implements Leader {
   private final MarkDesk marks;
   private final WriteOffDesk writeOffs;
   private final ArchiveReader archive;
+  private final ArchiveWatch watch;
   private final Archiver archiver;
 
   /** The secret must be random. It becomes the key of the shard's marks, if there is none yet. */
@@ -65,6 +66,7 @@ public final class SinkLeader implements Leader {
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
     this.writeOffs = new WriteOffDesk(state, proposals, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
+    this.watch = new ArchiveWatch(state.ledger(), files, host);
     this.archiver =
         new Archiver(
             state.ledger(),
@@ -73,7 +75,7 @@ public final class SinkLeader implements Leader {
             host,
             () -> witnesses.lacksDatabase() ? 0 : Long.MAX_VALUE);
     this.payers =
-        new Payers(state.steps(), calendar, leaps, witnesses, archive, proposals, barriers);
+        new Payers(state.steps(), calendar, leaps, witnesses, archive, proposals, barriers, host);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     proposals.submit(learn(Shards.sinksIn(federation).getFirst()), _ -> barriers.release());
@@ -133,11 +135,7 @@ public final class SinkLeader implements Leader {
       } else if (request.hasArchivePayments()) {
         archiver.start(request.getArchivePayments().getBeforeMs(), answer);
       } else if (request.hasListPayments()) {
-        archive.prepare(
-            request.getListPayments(),
-            failure ->
-                failure.ifPresentOrElse(
-                    refused -> answer.send(refused.reply()), () -> read(caller, request, answer)));
+        list(caller, request, answer, /* mayFetch= */ true);
       } else if (!SinkRequests.changesState(request)) {
         read(caller, request, answer);
       } else if (request.hasWrite()) {
@@ -186,6 +184,32 @@ public final class SinkLeader implements Leader {
     return command;
   }
 
+  private void list(Caller caller, Request request, Answer answer, boolean mayFetch) {
+    turns.work(caller, request, answer, to -> () -> listSome(caller, request, to, mayFetch));
+  }
+
+  /** Returns whether it needs another slice of the loop. */
+  private boolean listSome(Caller caller, Request request, Answer answer, boolean mayFetch) {
+    Ledger ledger = state.ledger();
+    try {
+      var page = ledger.payments().inSlice(() -> Listings.page(ledger, request.getListPayments()));
+      answer.send(Reply.newBuilder().setListPayments(page));
+    } catch (SliceOver _) {
+      return true;
+    } catch (InArchive missing) {
+      if (!mayFetch) {
+        throw Listings.inArchive();
+      }
+      Runnable again = () -> list(caller, request, answer, /* mayFetch= */ false);
+      archive.fetch(
+          missing.wanted(),
+          failure ->
+              failure.ifPresentOrElse(
+                  refused -> answer.send(refused.reply()), () -> answer.attempt(again)));
+    }
+    return false;
+  }
+
   private void read(Caller caller, Request request, Answer answer) {
     answer.attempt(() -> turns.read(caller, request, answer, () -> withOwn(state.read(request))));
   }
@@ -197,7 +221,7 @@ public final class SinkLeader implements Leader {
           .getGetSinkBuilder()
           .setClocksDisagree(calendar.isInDispute())
           .setAwaiting(witnesses.describe())
-          .setArchiveProblem(archive.problem());
+          .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());
       if (witnesses.lacksDatabase()) {
         reply.getGetSinkBuilder().getDatabaseBuilder().setProblem(NO_SETTING);
       }
@@ -231,7 +255,9 @@ public final class SinkLeader implements Leader {
   }
 
   @Override
-  public void tick() {}
+  public void tick() {
+    watch.tick();
+  }
 
   @Override
   public void flush() {

@@ -15,6 +15,7 @@ import custody.core.log.SinkCall;
 import custody.lineage.Receipts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The rules of `write`: which steps are paid, and when. */
@@ -47,6 +48,11 @@ final class Steps {
   /** Only the logs of earlier releases have new steps that are not. */
   static boolean isHashed(Write write) {
     return !write.getStateHash().isEmpty();
+  }
+
+  /** See {@link Payments#inSlice}. */
+  <T> T inSlice(Supplier<T> reads) {
+    return ledger.payments().inSlice(reads);
   }
 
   Job job(String id) {

@@ -85,6 +85,9 @@ class Format1Test {
       strings = {
         "kind.matches(labels.pattern)",
         "kind.matches('(?!x)') || true",
+        "kind.matches('loan((a{1000}){1000}){0}')",
+        "kind.matches('(?i:LOAN)|\\u1c80')",
+        "kind.matches('(?i)LOAN(?-i)|\\u1c80')",
         OVERSIZED + " || true"
       })
   void aRuleThatIsNowRefusedStillAllowsWhatItAllowed(String rule) {

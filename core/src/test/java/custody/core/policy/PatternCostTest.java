@@ -51,6 +51,11 @@ class PatternCostTest {
         "(?:a{0,1000}){1000,}",
         "(?i)\\x{1c80}",
         "(?i:[а-ᴀ])",
+        "(?i)((?-i)a)\\x{1c80}",
+        "(?i)(?-i:a)|\\x{1c80}",
+        "(?i)(\\x{1c80}){0}",
+        NESTED + "{0,}",
+        NESTED + "a{0}",
         "(?i)[\\x{2000}-\\x{10ffff}]"
       })
   void aPatternThatWouldExhaustRe2jIsOverTheLimit(String pattern) {

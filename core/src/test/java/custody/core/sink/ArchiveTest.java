@@ -10,8 +10,10 @@ import static custody.core.sink.PayingSink.DAY_MS;
 import static custody.core.sink.PayingSink.START_MS;
 import static custody.core.sink.PayingSink.effect;
 import static custody.core.sink.PayingSink.step;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsReply.Next;
 import custody.api.ArchivePaymentsRequest;
@@ -30,6 +32,7 @@ import custody.core.log.Command;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -166,6 +169,56 @@ final class ArchiveTest {
     assertThat(results(sink.call(replay))).containsExactly(NOT_YET, NOT_YET, PAID);
     assertThat(results(sink.call(replay))).endsWith(CONFLICT, REPEATED);
     assertThat(results(sink.call(replay))).containsExactly(REPEATED, CONFLICT, REPEATED);
+  }
+
+  @Test
+  void replaysOfEveryStepOfManyJobsShareTheirReadsOfTheArchive() {
+    pay(1, 60);
+    archive(Long.MAX_VALUE);
+    var reads = new AtomicInteger();
+    var counting =
+        new HashMap<>(sink.archived) {
+          @Override
+          public List<ByteString> get(Object file) {
+            reads.incrementAndGet();
+            return requireNonNull(super.get(file));
+          }
+        };
+    sink = new PayingSink(sink.restarted().rows, counting, DAY_MS);
+    Write.Builder[] replays =
+        IntStream.range(0, JOBS * 60)
+            .mapToObj(i -> step("j" + i / 60, 1 + i % 60, 0))
+            .toArray(Write.Builder[]::new);
+
+    assertThat(results(sink.call(replays))).containsOnly(NOT_YET);
+    assertThat(results(sink.call(replays))).containsOnly(REPEATED);
+    assertThat(reads).as("of three blocks").hasValueLessThan(10);
+  }
+
+  @Test
+  void aMissingFileIsReportedThoughNothingNeedsItUntilItIsBack() {
+    pay(1, 3);
+    IntStream.rangeClosed(1, 3).forEach(ms -> archive(START_MS + ms));
+    var second =
+        sink.archived.keySet().stream()
+            .filter(it -> it.getFirst() == JOBS + 1)
+            .findAny()
+            .orElseThrow();
+    List<ByteString> blocks = sink.archived.remove(second);
+
+    idle();
+    assertThat(info().getArchiveProblem()).contains("missing");
+    sink.archived.put(second, blocks);
+    idle();
+    assertThat(info().getArchiveProblem()).isEmpty();
+  }
+
+  private void idle() {
+    for (int second = 0; second < 5; second++) {
+      sink.pass(1000);
+      sink.leader.tick();
+      sink.settle();
+    }
   }
 
   @Test

@@ -53,6 +53,9 @@ final class PayingSink implements Host, Clocks {
   /** Commits, barriers and readings that have yet to reach the leader. */
   private final Queue<Runnable> pending = new ArrayDeque<>();
 
+  /** Whether time passes whenever the leader looks at it, so that its slices end. */
+  boolean readsTakeTime;
+
   private long elapsedMs;
   private long lastId;
 
@@ -232,6 +235,7 @@ final class PayingSink implements Host, Clocks {
 
   @Override
   public long monotonicMs() {
+    elapsedMs += readsTakeTime ? 1 : 0;
     return elapsedMs + monotonicSkewMs[0];
   }
 

@@ -355,7 +355,7 @@ abstract class LedgerConformance {
     calls.write(
         z1,
         LongStream.rangeClosed(1, 100).mapToObj(n -> step(job, n, large)).toArray(Write[]::new));
-    assertThat(calls.pages("a", 0)).extracting(List::size).containsExactly(70, 30);
+    assertThat(calls.pages("", 0)).extracting(List::size).containsExactly(70, 30);
   }
 
   private Advanced.Result advance(Notary zone, HashedRecord... records) {

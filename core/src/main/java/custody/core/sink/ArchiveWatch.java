@@ -1,0 +1,56 @@
+package custody.core.sink;
+
+import custody.core.Host;
+import custody.core.log.ArchiveFile;
+
+/**
+ * Reads a block of each archived file in turn, so that a lost file, mount or setting is reported
+ * before a job needs it. It stays at one that fails, and takes each file's next block on each pass.
+ */
+final class ArchiveWatch {
+  private static final int EVERY_MS = 1000;
+
+  private final Payments payments;
+  private final ArchiveFiles files;
+  private final Host host;
+  private long checkedThrough;
+  private long pass;
+  private long nextMs;
+  private String problem = "";
+
+  ArchiveWatch(Ledger ledger, ArchiveFiles files, Host host) {
+    this.payments = ledger.payments();
+    this.files = files;
+    this.host = host;
+    nextMs = host.monotonicMs();
+  }
+
+  String problem() {
+    return problem;
+  }
+
+  void tick() {
+    if (payments.archived() == 0 || host.monotonicMs() < nextMs) {
+      return;
+    }
+    if (checkedThrough == payments.archived()) {
+      checkedThrough = 0;
+      pass++;
+    }
+    nextMs = Long.MAX_VALUE;
+    ArchiveFile file = payments.fileOf(checkedThrough + 1);
+    files.read(
+        file,
+        (int) (pass % file.getBlocksCount()),
+        _ -> {
+          checkedThrough = file.getLast();
+          onChecked("");
+        },
+        refused -> onChecked(refused.reason()));
+  }
+
+  private void onChecked(String found) {
+    problem = found;
+    nextMs = host.monotonicMs() + EVERY_MS;
+  }
+}

@@ -1,0 +1,72 @@
+package custody.core.sink;
+
+import static custody.api.Written.Result.PAID;
+import static custody.api.Written.Result.REPEATED;
+import static custody.core.sink.DueTimesTest.results;
+import static custody.core.sink.PayingSink.effect;
+import static custody.core.sink.PayingSink.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.ListPaymentsRequest;
+import custody.api.Payment;
+import custody.api.Reply;
+import custody.api.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A small job whose every payment shares its page with 31 big ones. */
+final class LongReadsTest {
+  private static final int STEPS = 64;
+
+  private final PayingSink sink = new PayingSink();
+
+  LongReadsTest() {
+    sink.open("small", "big", "other");
+    var wide = effect(1).setReference("x".repeat(30_000));
+    for (int step = 1, big = 0; step <= STEPS; step++) {
+      sink.write(step("small", step, 0));
+      for (int i = 0; i < 31; i++) {
+        sink.write(step("big", ++big, 0).setEffects(0, wide));
+      }
+    }
+    sink.log.clear();
+  }
+
+  @Test
+  void aPaymentOvertakesAListingOfIt() {
+    var listed = new ArrayList<Payment>();
+    var list = ListPaymentsRequest.newBuilder().setJob("small");
+    sink.readsTakeTime = true;
+    do {
+      List<Reply> replies = sink.ask(Request.newBuilder().setListPayments(list));
+      if (listed.isEmpty()) {
+        assertAPaymentOvertakes(replies);
+      }
+      sink.settle();
+      listed.addAll(replies.getFirst().getListPayments().getPaymentsList());
+      list.setAfter(replies.getFirst().getListPayments().getNext());
+    } while (list.getAfter() != 0);
+
+    assertThat(listed.stream().map(Payment::getStep))
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, STEPS).boxed().toList());
+  }
+
+  @Test
+  void andAReplayOfIt() {
+    List<Reply> replies = sink.send(step("small", 1, 0), step("small", STEPS, 0));
+    assertAPaymentOvertakes(replies);
+    sink.settle();
+    assertThat(results(replies.getFirst())).containsExactly(REPEATED, REPEATED);
+  }
+
+  private void assertAPaymentOvertakes(List<Reply> slow) {
+    List<Reply> paid = sink.send(step("other", 1, 0));
+    while (paid.isEmpty()) {
+      sink.step();
+    }
+    assertThat(results(paid.getFirst())).containsExactly(PAID);
+    assertThat(slow).isEmpty();
+  }
+}
