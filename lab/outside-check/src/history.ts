@@ -42,6 +42,17 @@ export interface Call<K extends CallName = CallName> {
   expect?: string;
   /** The job of another shard that it names on purpose. */
   stray?: string;
+  /** If the answer says that an epoch has ended: the job at the sink, read straight afterwards. */
+  sinkAfter?: SinkJob;
+}
+
+/** The job's epochs that the answer says have ended: those up to this one. */
+export function endedBy({ name, asked, answer }: Call): { job: string; epoch: number } | undefined {
+  const { job, epoch } = asked as { job: string; epoch?: number };
+  const { outcome, retired } = (answer ?? {}) as { outcome?: string; retired?: boolean };
+  if (name === 'retireJob' && retired) return { job, epoch: Infinity };
+  const hasMoved = name === 'move' && (outcome === 'DONE' || outcome === 'RETURNED');
+  return hasMoved ? { job, epoch: Number(epoch) } : undefined;
 }
 
 export interface Fault {

@@ -1,5 +1,7 @@
 import type { Payment } from '../api.js';
 import { STEP_MS, stateHashes } from '../hash-chain.js';
+import { endedBy } from '../history.js';
+import { OPENINGS } from '../load/jobs.js';
 import { FICKLE } from '../scenes/payments.js';
 import { bytes, groupBy, must } from '../util.js';
 import { byTrials } from './trials.js';
@@ -166,23 +168,24 @@ export const oneRunner: Check[] = [
     },
   },
   {
+    // It uses no clock, since a payment's date is the sink's calendar, and no one replica's time.
     name: 'ENDED_EPOCH_PAYS_NOTHING',
     *run(view) {
-      const retired = view.answered('retireJob').filter(({ answer }) => answer.retired);
-      for (const call of [...view.moves('DONE', 'RETURNED'), ...retired]) {
-        const ended = 'epoch' in call.asked ? Number(call.asked.epoch) : Infinity;
-        const paid = view.payments.get(must(call.asked.job)) ?? [];
-        const late = paid.find((p) => p.epoch <= ended && view.paidAt(p).from > call.answeredAt);
+      for (const call of view.history.calls) {
+        const ended = endedBy(call);
+        if (!ended) continue;
+        const { head, lastStep } = must(call.sinkAfter, `the read after ${quote(call)}`);
+        if (!head || (head.epoch <= ended.epoch && OPENINGS.includes(head.type)))
+          yield `the sink had not ended the epoch after ${quote(call)}`;
+        const paid = view.payments.get(ended.job) ?? [];
+        const late = paid.find(({ epoch, step }) => epoch <= ended.epoch && step > lastStep);
         if (late) yield `${quote(late)} after ${quote(call)}`;
       }
     },
     doctor(view) {
-      const { asked, answeredAt } = view.moves('DONE')[0];
-      Object.assign(lastPayment(view), {
-        job: asked.job,
-        epoch: asked.epoch,
-        timeMs: view.shown(view.homeOf(asked.job), 'after', answeredAt),
-      });
+      const { asked, sinkAfter } = view.moves('DONE')[0];
+      const step = must(sinkAfter).lastStep + 1;
+      Object.assign(lastPayment(view), { job: asked.job, epoch: asked.epoch, step });
     },
   },
 ];

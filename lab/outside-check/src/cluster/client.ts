@@ -1,5 +1,5 @@
 import type { Answer, Asked, CallName, SinkJob } from '../api.js';
-import type { Call, Trial, Tried } from '../history.js';
+import { type Call, endedBy, type Trial, type Tried } from '../history.js';
 import { must } from '../util.js';
 import type { Cluster } from './cluster.js';
 import type { Process } from './process.js';
@@ -10,6 +10,7 @@ export class Client {
   readonly calls: Call[] = [];
   readonly trials: Trial[] = [];
   private readonly sessions = new Map<string, Session>();
+  private readonly followUps: Promise<unknown>[] = [];
   private halted = false;
 
   constructor(private readonly cluster: Cluster) {}
@@ -30,7 +31,13 @@ export class Client {
     call.answeredAt = Date.now();
     call.answer = reply[name] as Answer<K>;
     call.refusal = reply.refusal;
+    this.followUp(call);
     return call.answer;
+  }
+
+  /** Waits for the reads that follow answers. */
+  async awaitFollowUps(): Promise<void> {
+    await Promise.all(this.followUps);
   }
 
   /** Later calls are never sent, so that whatever is still running leaves the evidence alone. */
@@ -63,7 +70,9 @@ export class Client {
     const answer = JSON.parse(body, (key, value) => (key === 'epoch' ? Number(value) : value));
     const { site } = replica;
     const times = { sentAt, resentAt: sentAt, answeredAt: Date.now() };
-    this.calls.push({ name, site, as: `${site}/operator`, asked, answer, ...times });
+    const call: Call<K> = { name, site, as: `${site}/operator`, asked, answer, ...times };
+    this.calls.push(call);
+    this.followUp(call);
   }
 
   expect(check: Tried, what: string, expected: unknown, got: unknown, detail?: string): void {
@@ -75,6 +84,15 @@ export class Client {
     const { code, out, errors } = await this.cluster.command(...args);
     this.expect(check, `custody ${args.join(' ')}`, expected, code, (out + errors).slice(-500));
     return out;
+  }
+
+  private followUp(call: Call): void {
+    const ended = endedBy(call);
+    if (!ended) return;
+    const read = this.head(ended.job).then((job) => {
+      call.sinkAfter = job;
+    });
+    this.followUps.push(read);
   }
 
   private session(site: string, as: string): Session {

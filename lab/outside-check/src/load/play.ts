@@ -37,6 +37,9 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
   }
   const evidence = await collect(stage, !plan.borrowed);
   const judged = { ...evidence, calls: [...client.calls], faults: [...faults.record] };
+  await within(30, 'the sink to show what had ended', client.awaitFollowUps()).catch(
+    (error: Error) => stalls.push(error.message),
+  );
   // A scene that throws has recorded that itself.
   if (stalls.length === 0 && !plan.borrowed) {
     await playScene(stage, restoredSink)

@@ -1,0 +1,14 @@
+# K27
+
+**Found by** the project's outside check, and judged by the tester who checked a record of requests (a model).
+
+**How it showed.** With the sink's clocks skewed, `ENDED_EPOCH_PAYS_NOTHING` dated ten payments 7 to 139 ms after their moves' "done".
+
+**Cause.** The check was wrong. It took a payment's date for the leader's clock, and corrected it by that leader's offset, but the sink dates by the majority's [calendar](../calendar.md). The tester read 91,877 heads straight after such answers, with no clock, and every one showed the epoch ended. Seven of the ten old payments stay undecided.
+
+**Fix.** The check uses no clock. After every "done", "returned" or "retired" the client reads the job at the sink. Its head must have ended that epoch, and the final ledger may have no later step of it.
+That is stricter in one way: an epoch that is still open fails the check even if it happens not to pay. It cannot see a fence that comes between the answer and the read, so the scenes that cut zones from the sink hold that gap open.
+
+**Test.** The check's doctor adds such a payment, which it must catch in every run.
+
+**Cost.** One more read for each move.
