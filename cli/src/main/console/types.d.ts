@@ -77,6 +77,7 @@ interface Link {
   silent: boolean;
   closed: boolean;
   written_off: boolean;
+  unfit: string;
   round_trip_ms: number;
   unsettled: Count;
   handoff?: { bounds_ms: Count[]; counts: Count[] };

@@ -8,12 +8,15 @@ import { empty, prose, route } from "./parts.js";
 import { sitePage } from "./site.js";
 
 const REFRESH_MS = 1000;
+const LATE_MS = 2000;
+const LATE = "The console is not answering, so what is shown here may no longer be true.";
 
 /** @type {{job: string, lineage?: Lineage, problem?: string} | undefined} */
 let trace;
 
 /** Why there is no fresh reading, if there is none. */
 let failure = "";
+let isLate = false;
 
 const address = () => new URLSearchParams(location.hash.slice(1));
 
@@ -27,11 +30,11 @@ const explain = (error) => (error instanceof Error ? error.message : String(erro
 function page() {
   // Old readings would say that all is well. A lineage that was checked stays true.
   const notice =
-    failure &&
+    (failure || isLate) &&
     html(
       "p",
       { id: "notice", class: "verdict bad", role: "alert", "data-key": "notice" },
-      prose(failure),
+      prose(failure || LATE),
     );
   return [notice, (!failure || trace?.lineage) && view()];
 }
@@ -94,6 +97,10 @@ async function navigate(from = location.href) {
 async function refresh() {
   if (!document.hidden) {
     const before = failure;
+    const lateness = setTimeout(() => {
+      isLate = !trace && moments.length > 0;
+      if (isLate) draw();
+    }, LATE_MS);
     try {
       record(await readSites(address().get("site") ?? ""));
       failure = "";
@@ -101,6 +108,8 @@ async function refresh() {
       moments.length = 0;
       failure = explain(error);
     }
+    clearTimeout(lateness);
+    isLate = false;
     if (!trace || failure !== before) draw();
   }
   setTimeout(() => void refresh(), REFRESH_MS);

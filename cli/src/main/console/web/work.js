@@ -69,9 +69,12 @@ function drainState({ name, zone }, { state, plan, left }, down) {
     .filter((link) => plan.to.length === 0 || plan.to.includes(link.zone))
     .map((link) => {
       const why = down.includes(link.zone) ? "down" : linkState(link);
-      return why && `${link.zone} is ${why}`;
+      return why ? `${link.zone} is ${why}` : link.unfit && `${link.zone} ${link.unfit}`;
     });
-  return obstacles.includes("") ? ["busy", "running"] : ["warn", "stalled", obstacles.join(", ")];
+  if (!obstacles.includes("")) return ["warn", "stalled", obstacles.join(", ")];
+  return zone.sink_reachable
+    ? ["busy", "running"]
+    : ["warn", "running", `${name} cannot reach the sink, which each move waits for`];
 }
 
 /** @type {(sites: Reading[]) => Element} */

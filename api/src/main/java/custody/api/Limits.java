@@ -24,4 +24,18 @@ public final class Limits {
   public static final int EFFECT_BYTES_PER_STEP = 64 << 10;
 
   private Limits() {}
+
+  public static boolean isName(String text) {
+    if (text.isEmpty()
+        || text.length() > Limits.NAME_CHARS
+        || text.strip().length() != text.length()) {
+      return false;
+    }
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isISOControl(text.charAt(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
 }

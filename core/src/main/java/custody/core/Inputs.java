@@ -8,22 +8,8 @@ import java.util.Map;
 public final class Inputs {
   private Inputs() {}
 
-  public static boolean isName(String text) {
-    if (text.isEmpty()
-        || text.length() > Limits.NAME_CHARS
-        || text.strip().length() != text.length()) {
-      return false;
-    }
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isISOControl(text.charAt(i))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   public static String name(String field, String text) {
-    if (!isName(text)) {
+    if (!Limits.isName(text)) {
       throw Refused.invalid(
           "%s must be 1 to %d characters, with no control characters and no space at either end"
               .formatted(field, Limits.NAME_CHARS));

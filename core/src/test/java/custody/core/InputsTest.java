@@ -20,8 +20,8 @@ class InputsTest {
 
   @Test
   void aNameMayReachTheLimitButNotPassIt() {
-    assertThat(Inputs.isName("é".repeat(Limits.NAME_CHARS))).isTrue();
-    assertThat(Inputs.isName("é".repeat(Limits.NAME_CHARS + 1))).isFalse();
+    assertThat(Limits.isName("é".repeat(Limits.NAME_CHARS))).isTrue();
+    assertThat(Limits.isName("é".repeat(Limits.NAME_CHARS + 1))).isFalse();
   }
 
   @ParameterizedTest

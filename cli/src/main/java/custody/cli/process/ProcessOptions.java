@@ -112,9 +112,13 @@ final class ProcessOptions {
       Logging.flush();
       Runtime.getRuntime().halt(Exit.BAD_INPUT);
     }
-    log.error("Stopping: " + cause.getMessage(), cause);
-    Logging.flush();
-    Runtime.getRuntime().halt(Exit.FAILED);
+    try {
+      log.error("Stopping: " + cause.getMessage(), cause);
+      Logging.flush();
+    } finally {
+      // The heap may be too full even to log.
+      Runtime.getRuntime().halt(Exit.FAILED);
+    }
   }
 
   private String commandFor(Caller self) {

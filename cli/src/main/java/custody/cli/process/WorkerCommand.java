@@ -10,6 +10,7 @@ import custody.client.worker.WorkerConfig;
 import custody.drill.job.SettlementJob;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -50,12 +51,27 @@ public final class WorkerCommand implements Callable<Integer> {
     }
     Worker worker = Worker.start(config, jobs);
     options.serveProbes(new WorkerPages(worker));
-    ProcessOptions.closeOnSignal(worker);
+    ProcessOptions.closeOnSignal(() -> {
+      if (isEndExplained()) {
+        worker.close();
+      }
+    });
     try {
       worker.awaitEnd();
-    } catch (IllegalStateException e) {
+    } catch (IllegalStateException | OutOfMemoryError e) {
       ProcessOptions.halt(e);
     }
     return Exit.OK;
+  }
+
+  /**
+   * Whether a signal or a step's own thread is ending the process. After any other exit the worker
+   * must not leave in good order, since only a death makes its zone look for the job that did it.
+   */
+  private static boolean isEndExplained() {
+    return Thread.getAllStackTraces().entrySet().stream()
+        .filter(thread -> thread.getKey().getName().matches("SIG\\w+ handler|step-.*"))
+        .flatMap(thread -> Arrays.stream(thread.getValue()))
+        .anyMatch(frame -> frame.getClassName().equals("java.lang.Shutdown"));
   }
 }

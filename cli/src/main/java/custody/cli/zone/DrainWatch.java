@@ -4,6 +4,8 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.DrainInfo;
 import custody.api.LeftJob;
+import custody.api.LinkInfo;
+import custody.api.ZoneInfo;
 import custody.cli.Exit;
 import custody.cli.Text;
 import custody.cli.output.Output;
@@ -13,7 +15,9 @@ import custody.client.Polling;
 import custody.client.ZoneClient;
 import custody.core.zone.Drains;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Tells how a zone's drain is going. */
 public record DrainWatch(String zone, ZoneClient source, Output output) {
@@ -41,16 +45,40 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
 
   private DrainInfo awaitEnd(DrainInfo start) {
     try (var progress = new Progress("Draining " + zone, start.getTotal())) {
+      var moved = new AtomicLong(-1);
       return Polling.until(
           () -> {
             DrainInfo drain = await(source.drain(start.getPlan().getId()));
+            boolean isStill = moved.getAndSet(drain.getMoved()) == drain.getMoved();
             boolean paused = drain.getState() == DrainInfo.State.PAUSED;
-            progress.update(drain.getMoved(), drain.getTotal(), paused ? "paused" : "");
+            progress.update(
+                drain.getMoved(),
+                drain.getTotal(),
+                paused ? "paused" : isStill ? obstacles(drain) : "");
             return drain;
           },
           Drains::hasEnded,
           ChronoUnit.FOREVER.getDuration());
     }
+  }
+
+  /** What a drain that is not getting on may be waiting for. */
+  private String obstacles(DrainInfo drain) {
+    ZoneInfo info = await(source.info());
+    var obstacles = new ArrayList<String>();
+    if (!info.getSinkReachable()) {
+      obstacles.add(zone + " cannot reach the sink");
+    }
+    List<String> to = drain.getPlan().getToList();
+    for (LinkInfo link : info.getLinksList()) {
+      String why = link.getSilent() ? "is silent" : link.getUnfit();
+      if (!why.isEmpty()
+          && !link.getWrittenOff()
+          && (to.isEmpty() || to.contains(link.getZone()))) {
+        obstacles.add(link.getZone() + " " + why);
+      }
+    }
+    return String.join(", ", obstacles);
   }
 
   private void print(DrainInfo drain, List<LeftJob> left) {

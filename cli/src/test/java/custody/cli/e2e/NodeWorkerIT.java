@@ -94,17 +94,21 @@ class NodeWorkerIT {
   @Test
   void paysOnAfterALeadersRestartAndUnderANewAuthority() throws IOException {
     try (var cluster = Cluster.up("--zones=1", "--workers=0");
-        CustodyClient client = cluster.client();
-        LocalCluster processes = cluster.processes();
         var _ = worker(cluster, "z01")) {
       create(cluster, "node-long", "{\"owed\":1000000,\"instalment\":7,\"everyMs\":200}");
-      awaitPaymentIn(client, 1);
+      try (CustodyClient client = cluster.client()) {
+        awaitPaymentIn(client, 1);
+      }
       cluster.ok("keys", "rotate-tls", "sink");
       eventually(() -> cluster.ok("keys", "revoke-old-tls", "sink"));
-      processes.stop(processes.leader("sink"));
-      long paid = client.sink().payments("node-long").count();
-      eventually(
-          () -> assertThat(client.sink().payments("node-long")).hasSizeGreaterThan((int) paid + 3));
+      try (LocalCluster processes = cluster.processes()) {
+        processes.stop(processes.leader("sink"));
+      }
+      try (CustodyClient client = cluster.client()) {
+        long paid = client.sink().payments("node-long").count();
+        eventually(() ->
+            assertThat(client.sink().payments("node-long")).hasSizeGreaterThan((int) paid + 3));
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -34,6 +35,9 @@ class WorkerProcessIT {
     public Step step(ByteString state, long number) {
       if (number == 3 && Files.exists(Path.of(state.toStringUtf8()))) {
         System.exit(7);
+      }
+      if (number == 3 && state.toStringUtf8().endsWith("elsewhere")) {
+        CompletableFuture.runAsync(() -> System.exit(7)).join();
       }
       return new Step.Continue(List.of(), state, Duration.ofMillis(100));
     }
@@ -67,6 +71,20 @@ class WorkerProcessIT {
         second.terminate();
       }
     }
+  }
+
+  @Test
+  void anExitOnAnotherThreadIsADeathWhoseCauseTheZoneSeeks(Cluster cluster) throws IOException {
+    Path jar = JobJar.of(Quitter.class, cluster.file("delegator.jar"));
+    try (var first = worker(cluster, jar, freeAddress())) {
+      create(cluster, "delegator", cluster.file("elsewhere"));
+      first.await();
+    }
+    try (var second = worker(cluster, jar, freeAddress())) {
+      second.await();
+    }
+    cluster.ok("lineage", "show", "delegator").says("went silent");
+    cluster.ok("job", "retire", "delegator");
   }
 
   private static Custody.Running worker(Cluster cluster, Path jar, String health) {

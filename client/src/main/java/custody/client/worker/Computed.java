@@ -9,7 +9,21 @@ public sealed interface Computed {
   Task task();
 
   /** Steps for the sink to pay or compare, in order. The last one left {@code state}. */
-  record Stepped(Task task, List<Write> writes, ByteString state) implements Computed {}
+  record Stepped(Task task, List<Write> writes, ByteString state) implements Computed {
+    /** An effect's own object, and those of its texts. */
+    private static final int BYTES_BESIDE_EFFECT = 256;
+
+    long heapBytesOfWrites() {
+      long bytes = 0;
+      for (Write write : writes) {
+        bytes += write.getSerializedSize() + (long) BYTES_BESIDE_EFFECT * write.getEffectsCount();
+      }
+      return bytes;
+    }
+  }
+
+  /** It was not begun, since others' results fill its window. */
+  record PutBack(Task task) implements Computed {}
 
   /** A long replay has further to go, and {@code rest} goes on with it. */
   record Interrupted(Task task, Task rest) implements Computed {}

@@ -1,14 +1,20 @@
 package custody.client.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import custody.api.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 
 /** Finds the kinds of job that a worker can run. */
 public final class Jobs {
@@ -17,38 +23,89 @@ public final class Jobs {
   private Jobs() {}
 
   /**
-   * Loads every {@link Job} that the class path or one of the jars declares as a service. The jars
-   * share a class loader, so some may be the others' libraries, which win over the class path's.
+   * Loads every {@link Job} that the class path or one of the jars declares as a service. Some jars
+   * may be the others' libraries. A job looks for a class or resource in its own jar, then in the
+   * libraries, in the other jars of jobs, and on the class path.
    *
    * @throws IllegalArgumentException if a jar is unreadable, two disagree on a class, or the jars
    *     add no working job
    */
   public static List<Job> load(List<Path> jars) {
-
-    var classes = new JarClasses();
-    boolean declared = jars.isEmpty();
+    if (jars.isEmpty()) {
+      return providers(Job.class.getClassLoader()).stream().map(Jobs::make).toList();
+    }
+    var declared = new LinkedHashMap<Path, List<String>>();
+    JarClasses classes = JarClasses.ofCode();
     for (Path jar : jars) {
       try (var file = new JarFile(jar.toFile())) {
-        declared |= file.getEntry(SERVICE_FILE) != null;
         classes.add(file);
-
+        if (file.getEntry(SERVICE_FILE) != null) {
+          declared.put(jar, declaredIn(file));
+        }
       } catch (IOException e) {
-        throw new IllegalArgumentException(
-            "cannot read %s as a jar (%s): give the path of a built jar".formatted(jar, e), e);
+        throw unreadable(jar, e);
       }
     }
-    if (!declared) {
+    if (declared.isEmpty()) {
       throw new IllegalArgumentException(
           "no job is declared in %s: list your Job classes in its %s"
               .formatted(jars, SERVICE_FILE));
     }
-    ClassLoader loader = jars.isEmpty() ? Job.class.getClassLoader() : new JobLoader(jars);
+    List<Path> libraries = jars.stream().filter(jar -> !declared.containsKey(jar)).toList();
+    // With several jars of jobs, nothing says whose a library is.
+    checkAgree(
+        libraries, declared.size() > 1 ? JarClasses.ofCodeAndResources() : JarClasses.ofCode());
+    var byClass = new LinkedHashMap<String, ServiceLoader.Provider<Job>>();
+    declared.forEach((jar, own) -> {
+      List<Path> order =
+          Stream.of(List.of(jar), libraries, jars).flatMap(List::stream).distinct().toList();
+      for (ServiceLoader.Provider<Job> job : providers(new JobLoader(order))) {
+        String name = job.type().getName();
+        if (own.contains(name) || !byClass.containsKey(name)) {
+          byClass.put(name, job);
+        }
+      }
+    });
+    return byClass.values().stream().map(Jobs::make).toList();
+  }
+
+  private static List<String> declaredIn(JarFile jar) throws IOException {
+    try (var in = jar.getInputStream(jar.getEntry(SERVICE_FILE))) {
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .map(line -> line.replaceFirst("#.*", "").strip())
+          .toList();
+    }
+  }
+
+  private static void checkAgree(List<Path> libraries, JarClasses entries) {
+    for (Path jar : libraries) {
+      try {
+        entries.addWithItsLibraries(jar);
+      } catch (IOException e) {
+        throw unreadable(jar, e);
+      }
+    }
+  }
+
+  private static IllegalArgumentException unreadable(Path jar, IOException e) {
+    return new IllegalArgumentException(
+        "cannot read %s as a jar (%s): give the path of a built jar".formatted(jar, e), e);
+  }
+
+  private static List<ServiceLoader.Provider<Job>> providers(ClassLoader loader) {
+    return with(loader, () -> ServiceLoader.load(Job.class, loader).stream().toList());
+  }
+
+  private static Job make(ServiceLoader.Provider<Job> provider) {
+    return with(provider.type().getClassLoader(), provider);
+  }
+
+  private static <T> T with(ClassLoader loader, Supplier<T> loading) {
     ClassLoader callers = Thread.currentThread().getContextClassLoader();
     Thread.currentThread().setContextClassLoader(loader);
     try {
-      return ServiceLoader.load(Job.class, loader).stream()
-          .map(ServiceLoader.Provider::get)
-          .toList();
+      return loading.get();
     } catch (ServiceConfigurationError | LinkageError e) {
       throw new IllegalArgumentException(
           "cannot load a job (%s): each class in %s must be public, with a public constructor that takes nothing"
@@ -62,6 +119,11 @@ public final class Jobs {
   static Map<String, Job> byKind(Collection<? extends Job> jobs) {
     var byKind = new TreeMap<String, Job>();
     for (Job job : jobs) {
+      if (!Limits.isName(job.kind())) {
+        throw new IllegalArgumentException(
+            "%s has the kind \"%s\", which no zone would take: use 1 to %d characters, with no control character and no space at either end"
+                .formatted(job.getClass().getName(), job.kind(), Limits.NAME_CHARS));
+      }
       Job other = byKind.put(job.kind(), job);
       if (other != null) {
         throw new IllegalArgumentException(

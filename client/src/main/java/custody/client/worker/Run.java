@@ -77,10 +77,15 @@ final class Run {
   /** Whether the zone waits to hear that its next step does not end the process. */
   boolean onTrial;
 
-  /** When it last fell due, and what its step counts for in its window. */
+  /** When its step fell due, if {@link Lateness} counts it. */
   long dueSinceMs;
 
+  boolean isDue;
+
+  /** The window of its kind and shard, and the one in which its step now counts for so much. */
   @Nullable StepWindow window;
+
+  @Nullable StepWindow chargedTo;
   long chargedBytes;
   boolean chargedAsComputing;
 
@@ -114,7 +119,7 @@ final class Run {
     this.keys = new byte[saltAt + start.getSalt().size()];
     start.getOpening().copyTo(keys, 0);
     start.getSalt().copyTo(keys, saltAt);
-    this.state.set(start.getState());
+    this.state.set(KeptBytes.compact(start.getState()));
     this.step = start.getStep();
     this.checkpointedStep = step;
     this.checkpointedBytes = Footprint.of(state.size());
@@ -132,8 +137,8 @@ final class Run {
   }
 
   void leaveWindow() {
-    if (window != null) {
-      window.release(this);
+    if (chargedTo != null) {
+      chargedTo.release(this);
     }
   }
 

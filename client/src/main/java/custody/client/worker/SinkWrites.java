@@ -215,17 +215,6 @@ final class SinkWrites {
     return connected && unheardSinceMs > nowMs - UNREACHABLE_AFTER_MS;
   }
 
-  /** When the step that has waited longest fell due, going by the first of each line and batch. */
-  long oldestDueMs() {
-    return Stream.concat(
-            Stream.of(arrivals, periodic).flatMap(line -> line.queued.values().stream().limit(1)),
-            unanswered.values().stream()
-                .flatMap(batch -> batch.steps().stream().filter(Unconfirmed::wanted).limit(1)))
-        .mapToLong(step -> step.run().dueSinceMs)
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
   long nextResendMs() {
     if (!connected) {
       return Long.MAX_VALUE;

@@ -1,35 +1,28 @@
 package custody.client.worker;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The runs whose due step waits for room or a thread, through no fault of their own. */
 final class Stalls {
   static final long RETRY_MS = 1000;
 
-  private record Stall(long dueSinceMs, long lackedBytes) {}
-
-  private final SequencedMap<Run, Stall> byAge = new LinkedHashMap<>();
+  private final Map<Run, Long> lackedBy = new HashMap<>();
   private long lackedBytes;
 
-  /** A run that stalls again keeps its place. */
   void add(Run run, long lacked) {
-    if (byAge.putIfAbsent(run, new Stall(run.dueSinceMs, lacked)) == null) {
+    if (lackedBy.putIfAbsent(run, lacked) == null) {
       lackedBytes += lacked;
     }
   }
 
   void remove(Run run) {
-    Stall stall = byAge.isEmpty() ? null : byAge.remove(run);
-    lackedBytes -= stall == null ? 0 : stall.lackedBytes();
+    Long lacked = lackedBy.isEmpty() ? null : lackedBy.remove(run);
+    lackedBytes -= lacked == null ? 0 : lacked;
   }
 
   /** How much more room they need together. */
   long lackedBytes() {
     return lackedBytes;
-  }
-
-  long oldestDueMs() {
-    return byAge.isEmpty() ? Long.MAX_VALUE : byAge.firstEntry().getValue().dueSinceMs();
   }
 }

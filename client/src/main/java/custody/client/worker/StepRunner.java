@@ -44,7 +44,7 @@ final class StepRunner implements AutoCloseable {
   private final Runnable wake;
   private final ExecutorService pool;
   private final Backlog tasks = new Backlog();
-  private final Queue<Computed> results = new ConcurrentLinkedQueue<>();
+  private final Results results = new Results();
   private final List<StepThread> threads = new ArrayList<>();
   private final List<SlowLine> slowLines = List.of(new SlowLine(false), new SlowLine(true));
   private long checkAtMs;
@@ -66,9 +66,7 @@ final class StepRunner implements AutoCloseable {
 
   /** Hands over the results that are ready. */
   void collect(Consumer<Computed> onComputed) {
-    for (Computed result = results.poll(); result != null; result = results.poll()) {
-      onComputed.accept(result);
-    }
+    results.collect(onComputed);
   }
 
   /** Starts threads for waiting tasks and gives up on hung ones. Returns when to call again. */
@@ -205,8 +203,7 @@ final class StepRunner implements AutoCloseable {
   }
 
   private void hire(@Nullable Task slow) {
-    var thread =
-        new StepThread(job, tasks, results::add, task -> lineOf(task).waiting.add(task), wake);
+    var thread = new StepThread(job, tasks, results, task -> lineOf(task).waiting.add(task), wake);
     thread.waitedFor = slow;
     threads.add(thread);
     thread.start(pool, slow);

@@ -14,7 +14,7 @@ final class StepThread implements Job {
 
   private final Job job;
   private final Backlog tasks;
-  private final Consumer<Computed> results;
+  private final Results results;
   private final Consumer<Task> onPutOff;
   private final Runnable wake;
 
@@ -41,8 +41,7 @@ final class StepThread implements Job {
   /** The task that this thread was told to give up. It takes no other. */
   @Nullable Task abandoned;
 
-  StepThread(
-      Job job, Backlog tasks, Consumer<Computed> results, Consumer<Task> onPutOff, Runnable wake) {
+  StepThread(Job job, Backlog tasks, Results results, Consumer<Task> onPutOff, Runnable wake) {
     this.onPutOff = onPutOff;
     this.job = job;
     this.tasks = tasks;
@@ -107,7 +106,7 @@ final class StepThread implements Job {
         if (done % RESULTS_PER_WAKE == 0) {
           wake.run();
         }
-        task = tasks.poll();
+        task = results.areTooMany() ? null : tasks.poll();
       }
     } finally {
       synchronized (this) {
@@ -144,7 +143,7 @@ final class StepThread implements Job {
     }
     unanswered = null;
     if (!interrupted) {
-      results.accept(result);
+      results.add(result);
     } else if (wasSlow || result instanceof Computed.Failed) {
       onPutOff.accept(task);
     } else {

@@ -1,8 +1,8 @@
 package custody.client.worker;
 
-import custody.api.Write;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -17,7 +17,12 @@ final class StepWindow {
 
   private final long limitBytes;
   private final Queue<Run> waiting = new ArrayDeque<>();
+  private final Queue<Run> putBack = new ArrayDeque<>();
   private long bytes;
+
+  /** Of the steps that have been computed. Steps' threads read it. */
+  private final AtomicLong resultBytes = new AtomicLong();
+
   private int computing;
 
   StepWindow(long limitBytes) {
@@ -29,10 +34,30 @@ final class StepWindow {
     waiting.add(run);
   }
 
+  /** The run was let in, and then found the window full of others' results. It goes first. */
+  void putBack(Run run) {
+    release(run);
+    putBack.add(run);
+  }
+
+  /** Any thread may ask. */
+  boolean isFullOfResults() {
+    return resultBytes.get() >= limitBytes;
+  }
+
+  /** Takes over a run that is computing in another window, if there is room. */
+  void takeOver(Run run) {
+    if (bytes < limitBytes) {
+      charge(run, STEP_BYTES + run.state.size(), true);
+    }
+  }
+
   /** Passes on the runs that may step now. Each is expected to leave a state as big as its last. */
   void admit(Consumer<Run> step) {
-    while (!waiting.isEmpty() && bytes < limitBytes && computing < MAX_COMPUTING) {
-      Run run = waiting.remove();
+    while (!(putBack.isEmpty() && waiting.isEmpty())
+        && bytes < limitBytes
+        && computing < MAX_COMPUTING) {
+      Run run = (putBack.isEmpty() ? waiting : putBack).remove();
       if (run.phase == Run.Phase.COMPUTING) {
         charge(run, STEP_BYTES + run.state.size(), true);
         step.accept(run);
@@ -44,22 +69,20 @@ final class StepWindow {
   void onStepped(Run run, Computed.Stepped stepped) {
     long held =
         STEP_BYTES + (stepped.state() == stepped.task().fromState ? 0 : stepped.state().size());
-    for (Write write : stepped.writes()) {
-      held += write.getSerializedSize();
-    }
-    charge(run, held, false);
+    charge(run, held + stepped.heapBytesOfWrites(), false);
   }
 
   void release(Run run) {
     charge(run, 0, false);
   }
 
-  /** When the run that has waited longest fell due. */
-  long oldestDueMs() {
-    return waiting.isEmpty() ? Long.MAX_VALUE : waiting.element().dueSinceMs;
-  }
-
   private void charge(Run run, long runBytes, boolean isComputing) {
+    if (!equals(run.chargedTo)) {
+      run.leaveWindow();
+      run.chargedTo = this;
+    }
+    resultBytes.addAndGet(
+        (isComputing ? 0 : runBytes) - (run.chargedAsComputing ? 0 : run.chargedBytes));
     bytes += runBytes - run.chargedBytes;
     computing += (isComputing ? 1 : 0) - (run.chargedAsComputing ? 1 : 0);
     run.chargedBytes = runBytes;

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call for a job's next write: of the sink's last step if there are steps to replay, and
@@ -32,6 +33,10 @@ public final class Task {
   final boolean newcomer;
 
   private final Room room;
+
+  /** Null once a replay is under way, since putting it back would lose its progress. */
+  private final @Nullable StepWindow window;
+
   final ByteString fromState;
   private final long fromStep;
   private final long paidStep;
@@ -49,6 +54,7 @@ public final class Task {
   private Task(Run run, Room room, ByteString fromState, long fromStep) {
     this.run = run;
     this.room = room;
+    this.window = fromStep == run.step ? run.window : null;
     this.newcomer = !run.hasPaid;
     this.fromState = fromState;
     this.fromStep = fromStep;
@@ -73,6 +79,9 @@ public final class Task {
 
   /** Calls the step function. Whatever it throws or returns, this returns an answer. */
   public Computed compute(Job job) {
+    if (window != null && window.isFullOfResults()) {
+      return new Computed.PutBack(this);
+    }
     ByteString state = fromState;
     long number = fromStep + 1;
     var writes = new ArrayList<Write>(1);
@@ -96,6 +105,7 @@ public final class Task {
           if (state.size() > fromState.size() && !room.claim(run, Footprint.of(state.size()))) {
             return new Computed.Stalled(this, Footprint.of(state.size()));
           }
+          state = kept(state);
           return writes.isEmpty()
               ? new Computed.Interrupted(this, new Task(run, room, state, number))
               : new Computed.Stepped(this, List.copyOf(writes), state);
@@ -109,6 +119,11 @@ public final class Task {
       String threw = "step " + number + " threw ";
       return new Computed.Failed(this, threw + e + where, threw + e.getClass().getName());
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A state that a step hands on is compact already.
+  private ByteString kept(ByteString state) {
+    return state == fromState ? state : KeptBytes.compact(state);
   }
 
   /** Shows that the step does not end the process. Its result counts only after the replay's. */

@@ -82,9 +82,14 @@ public final class WorkerCore {
   private final Map<String, Run> runs = new HashMap<>();
   private final Alarms alarms = new Alarms();
   private final Stalls stalls = new Stalls();
+  private final Lateness lateness = new Lateness();
   private final ZoneReports zone = new ZoneReports();
   private final Checkpoints checkpoints = new Checkpoints();
   private final Map<WindowKey, StepWindow> windows = new LinkedHashMap<>();
+
+  /** Holds the big states of slow steps, so that they hold up no others until it is full. */
+  private final StepWindow slowSteps;
+
   private final Shards shards;
   private final List<SinkWrites> sinks;
   private List<Task> tasks = new ArrayList<>();
@@ -102,6 +107,7 @@ public final class WorkerCore {
    */
   public WorkerCore(String worker, Collection<String> kinds, Shards shards, long roomBytes) {
     this.room = new Room(roomBytes);
+    this.slowSteps = new StepWindow(roomBytes / 8);
     this.worker = worker;
     this.kinds = List.copyOf(kinds);
     this.shards = shards;
@@ -173,14 +179,24 @@ public final class WorkerCore {
         endTrial(run);
         stalls.remove(run);
         requireNonNull(run.window).onStepped(run, stepped);
+        lateness.onDue(run, nowMs);
         pay(run, stepped);
       }
       case Computed.Interrupted(_, Task rest) -> tasks.add(rest);
       case Computed.Stalled(_, long neededBytes) -> stall(run, neededBytes, nowMs);
-      case Computed.Slow _ -> run.leaveWindow();
+      case Computed.PutBack _ -> requireNonNull(run.window).putBack(run);
+      case Computed.Slow _ -> onSlow(run);
       case Computed.Failed(_, String problem, String publicProblem) ->
           fail(run, problem, publicProblem, false);
       case Computed.Fatal(_, String problem) -> fail(run, problem, problem, true);
+    }
+  }
+
+  private void onSlow(Run run) {
+    if (run.state.size() <= room.limitBytes / 8 / StepRunner.MAX_THREADS) {
+      run.leaveWindow();
+    } else {
+      slowSteps.takeOver(run);
     }
   }
 
@@ -223,25 +239,24 @@ public final class WorkerCore {
   }
 
   public WorkerStatus status(long nowMs) {
-    long dueMs = Math.min(nowMs, stalls.oldestDueMs());
-    int unreachable = 0;
-    for (SinkWrites sink : sinks) {
-      dueMs = Math.min(dueMs, sink.oldestDueMs());
-      unreachable += sink.isReachable(nowMs) ? 0 : 1;
-    }
-    for (StepWindow window : windows.values()) {
-      dueMs = Math.min(dueMs, window.oldestDueMs());
-    }
     return new WorkerStatus(
         runs.size(),
         failedJobs,
         room.usedBytes() + stalls.lackedBytes(),
         room.limitBytes,
         paidSteps,
-        nowMs - dueMs,
+        lateness.worstMs(nowMs),
         zone.isConnected(),
-        unreachable,
+        Long.bitCount(unreachableShardBits(nowMs)),
         leaving);
+  }
+
+  private long unreachableShardBits(long nowMs) {
+    long bits = 0;
+    for (int shard = 0; shard < sinks.size(); shard++) {
+      bits |= sinks.get(shard).isReachable(nowMs) ? 0 : 1L << shard;
+    }
+    return bits;
   }
 
   /** The epoch at which it has the job, or 0. */
@@ -320,7 +335,7 @@ public final class WorkerCore {
                   .formatted(write.getStep(), written.getProblem(), USE_THE_OLD_CODE));
         }
       }
-      case EARLY -> sleep(run, Math.max(1, written.getWaitMs()), nowMs);
+      case EARLY -> sleepUntilDue(run, Math.max(1, written.getWaitMs()), nowMs);
       case NOT_YET -> awaitEpoch(run, stepped, nowMs);
       case OUT_OF_ORDER ->
           fail(
@@ -370,6 +385,11 @@ public final class WorkerCore {
 
   /** R13: the one place where a run's state changes, once the ledger has agreed with it. */
   private void confirm(Run run, Write write, ByteString state, Written written, long nowMs) {
+    if (written.getResult() == Written.Result.PAID && written.getWaitMs() == 0) {
+      lateness.onBehind(run, write.getDelayMs(), nowMs);
+    } else {
+      lateness.clear(run);
+    }
     if (written.getResult() == Written.Result.PAID) {
       paidSteps++;
       run.hasPaid = true;
@@ -408,7 +428,7 @@ public final class WorkerCore {
     if (waitMs > 0) {
       run.arriving &= waitMs < Alarms.SLOT_MS;
       endTrial(run);
-      sleep(run, waitMs, nowMs);
+      sleepUntilDue(run, waitMs, nowMs);
     } else {
       compute(run, nowMs);
     }
@@ -426,6 +446,12 @@ public final class WorkerCore {
       run.ready = true;
       ready.add(new Ready(run.job, run.epoch));
     }
+  }
+
+  /** This clock may run slow, so a long sleep ends a hundredth early, and asks the sink again. */
+  private void sleepUntilDue(Run run, long waitMs, long nowMs) {
+    lateness.clear(run);
+    sleep(run, waitMs > LONGEST_FIRST_WAIT_MS ? waitMs - waitMs / 100 : waitMs, nowMs);
   }
 
   private void sleep(Run run, long waitMs, long nowMs) {
@@ -453,6 +479,7 @@ public final class WorkerCore {
     endTrial(run);
     run.leaveWindow();
     run.neededBytes = neededBytes;
+    lateness.onDue(run, nowMs);
     if (neededBytes > run.reportedBytes) {
       reportSize(run, neededBytes);
     }
@@ -462,7 +489,9 @@ public final class WorkerCore {
 
   private void compute(Run run, long nowMs) {
     run.phase = Phase.COMPUTING;
-    run.dueSinceMs = nowMs;
+    if (run.step >= run.lastStep) {
+      lateness.onDue(run, nowMs);
+    }
     windows
         .computeIfAbsent(new WindowKey(run.kind, run.shard, run.arriving), _ -> newWindow())
         .add(run);
@@ -483,6 +512,7 @@ public final class WorkerCore {
   /** No inventory says that a job has finished, so the report repeats until the zone stops it. */
   private void finish(Run run, long nowMs) {
     run.phase = Phase.FINISHED;
+    lateness.clear(run);
     zone.add(run.report(FINISHED).build());
     alarms.set(run, nowMs, REPEAT_FINISHED_MS);
   }
@@ -496,6 +526,7 @@ public final class WorkerCore {
     run.leaveWindow();
     stalls.remove(run);
     room.resize(run, Footprint.of(run.state.size()));
+    lateness.clear(run);
     failedJobs++;
     run.phase = Phase.FAILED;
     run.problem = Ascii.truncate(problem, Limits.REASON_CHARS, "");
@@ -515,6 +546,7 @@ public final class WorkerCore {
     checkpoints.cancel(run);
     run.leaveWindow();
     stalls.remove(run);
+    lateness.clear(run);
     room.leave(run);
     failedJobs -= run.phase == Phase.FAILED ? 1 : 0;
     run.phase = Phase.DROPPED;
@@ -533,6 +565,7 @@ public final class WorkerCore {
         .setUsedBytes(status.usedBytes())
         .setOverdueMs(status.overdueMs())
         .setUnreachableShards(status.unreachableShards())
+        .setUnreachableShardBits(unreachableShardBits(nowMs))
         .setLeaving(leaving)
         .setWorker(worker)
         .setProtocol(PROTOCOL)

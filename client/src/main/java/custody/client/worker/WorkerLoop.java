@@ -2,7 +2,10 @@ package custody.client.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Encodings;
 import custody.api.JobReport;
 import custody.api.Refusal;
@@ -26,7 +29,9 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -52,6 +57,7 @@ final class WorkerLoop {
   private final AtomicBoolean turnIsDue = new AtomicBoolean();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final Map<String, StepRunner> runners = new HashMap<>();
+  private final Watchdog watchdog = new Watchdog();
   private final WorkerCore core;
   private final Dialer dialer;
   private final FederationWatch federation;
@@ -115,6 +121,9 @@ final class WorkerLoop {
         stream.start();
       }
       wake();
+      while (!endsWithinASecond()) {
+        watchdog.checkEachSecond();
+      }
       ended.join();
     } catch (RuntimeException | Error e) {
       LOG.error("The worker broke down", e);
@@ -123,6 +132,14 @@ final class WorkerLoop {
       streams.forEach(LeaderStream::close);
       dialer.close();
       runners.values().forEach(StepRunner::close);
+    }
+  }
+
+  private boolean endsWithinASecond() {
+    try {
+      return Uninterruptibles.getUninterruptibly(ended, 1, SECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      return ended.isDone();
     }
   }
 
@@ -153,6 +170,7 @@ final class WorkerLoop {
 
   private void turn() {
     turnIsDue.set(false);
+    watchdog.onTurn();
     if (ended.isDone()) {
       return;
     }
@@ -304,6 +322,10 @@ final class WorkerLoop {
 
     @Override
     public void onAttemptFailed(String address, Status status) {
+      if (status.getCause() != null
+          && Throwables.getRootCause(status.getCause()) instanceof OutOfMemoryError) {
+        watchdog.onOutOfMemory();
+      }
       post(federation::refresh);
       if (logged.put(address, status.getCode()) != status.getCode()) {
         String cause = status.getCause() == null ? "" : ": " + status.getCause().getMessage();

@@ -8,6 +8,7 @@ import custody.api.Limits;
 import custody.api.WorkerReport;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -100,18 +101,22 @@ final class ZoneReports {
 
   /**
    * Jobs that would not fit in a message are left out. That is safe: the zone starts them again,
-   * and the worker ignores a Start for an epoch that it has.
+   * and the worker ignores a Start for an epoch that it has. But it would not hear again that one
+   * has failed.
    */
   private static void list(Collection<Run> runs, Inventory.Builder inventory) {
     inventory.setComplete(true);
     int bytes = 0;
     long problemChars = 0;
-    for (Run run : runs) {
+    var failedFirst = new ArrayList<>(runs);
+    failedFirst.sort(Comparator.comparing(run -> run.phase != Run.Phase.FAILED));
+    for (Run run : failedFirst) {
       var held =
           HeldJob.newBuilder()
               .setJob(run.job)
               .setEpoch(run.epoch)
-              .setFootprintBytes(run.reportedBytes);
+              .setFootprintBytes(run.reportedBytes)
+              .setOnTrial(run.onTrial);
       if (run.phase == Run.Phase.FAILED) {
         problemChars += run.problem.length() + run.publicProblem.length();
         boolean fits = problemChars <= INVENTORY_PROBLEM_CHARS;

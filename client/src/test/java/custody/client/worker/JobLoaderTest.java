@@ -1,6 +1,7 @@
 package custody.client.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.Start;
 import java.io.IOException;
@@ -18,6 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class JobLoaderTest {
   @TempDir Path directory;
+
+  /** Of the jar that is being made, and of its job. */
+  private String name = "Card";
 
   @Test
   void aJobsOwnLibraryWinsOverTheWorkers() throws Exception {
@@ -42,10 +46,45 @@ class JobLoaderTest {
     assertThat(amountOf("java.util.ServiceLoader.load(Runnable.class).stream().count()")).isOne();
   }
 
+  @Test
+  void eachJarOfJobsReadsItsOwnResources() throws Exception {
+    String fee = "Long.parseLong(java.util.ResourceBundle.getBundle(\"fees\").getString(\"fee\"))";
+    write("fees.properties", "fee=30");
+    Path card = jarThatPays(fee);
+    name = "Wire";
+    write("fees.properties", "fee=1500");
+    List<Job> jobs = Jobs.load(List.of(card, jarThatPays(fee)));
+    assertThat(List.of(amountOf(jobs.get(0)), amountOf(jobs.get(1)))).containsExactly(30L, 1500L);
+  }
+
+  @Test
+  void librariesThatDifferAreRefusedIfSeveralJarsCouldMeanEither() throws Exception {
+    var jars = new ArrayList<Path>();
+    for (String team : List.of("Card", "Wire")) {
+      name = team;
+      jars.add(jarThatPays("1"));
+      name = team + "Fees";
+      write("fees.properties", "fee=" + team);
+      write("LICENSE.txt", team);
+      jars.add(jar());
+    }
+    assertThatThrownBy(() -> Jobs.load(jars)).hasMessageContaining("versions of fees.properties");
+  }
+
+  @Test
+  void aKindThatNoZoneWouldTakeIsRefused() {
+    assertThatThrownBy(() -> Jobs.byKind(List.of(new ScriptedJob("loan ", Counter.every(1)::step))))
+        .hasMessageContaining("no space at either end");
+  }
+
   private long amountOf(String expression) throws Exception {
+    return amountOf(Jobs.load(List.of(jarThatPays(expression))).getFirst());
+  }
+
+  private static long amountOf(Job job) throws InterruptedException {
     var wakes = new Semaphore(0);
     var results = new ArrayList<Computed>();
-    Job job = Jobs.load(List.of(jarThatPays(expression))).getFirst();
+
     try (var runner = new StepRunner(job, Duration.ofDays(1), wakes::release)) {
       runner.add(new Task(new Run(Start.getDefaultInstance(), "fee", 0), new Room(1 << 20)));
       runner.supervise(0);
@@ -56,26 +95,31 @@ class JobLoaderTest {
   }
 
   private Path jarThatPays(String amount) throws IOException {
-    write("META-INF/services/" + Job.class.getName(), "Fee");
+    write("META-INF/services/" + Job.class.getName(), name);
     write(
-        "Fee.java",
+        name + ".java",
         """
         import custody.client.worker.*;
-        public class Fee implements Job {
-          public String kind() { return "fee"; }
+        public class %1$s implements Job {
+          public String kind() { return "%1$s"; }
           public Step step(com.google.protobuf.ByteString state, long number) {
             return new Step.Finish(java.util.List.of(custody.api.Effect.newBuilder()
-                .setPayer("a").setPayee("b").setCurrency("EUR").setAmount(%s).build()));
+                .setPayer("a").setPayee("b").setCurrency("EUR").setAmount(%2$s).build()));
           }
         }
         """
-            .formatted(amount));
-    String folder = directory.resolve("job").toString();
+            .formatted(name, amount));
+    String folder = directory.resolve(name).toString();
     var javac = new ArrayList<>(List.of("-proc:none", "-d", folder));
     try (var files = Files.list(Path.of(folder))) {
-      files.map(Path::toString).filter(name -> name.endsWith(".java")).forEach(javac::add);
+      files.map(Path::toString).filter(file -> file.endsWith(".java")).forEach(javac::add);
     }
     run("javac", javac.toArray(String[]::new));
+    return jar();
+  }
+
+  private Path jar() {
+    String folder = directory.resolve(name).toString();
     run("jar", "cf", folder + ".jar", "-C", folder, ".");
     return Path.of(folder + ".jar");
   }
@@ -85,8 +129,8 @@ class JobLoaderTest {
         .isZero();
   }
 
-  private void write(String name, String text) throws IOException {
-    Path file = directory.resolve("job").resolve(name);
+  private void write(String path, String text) throws IOException {
+    Path file = directory.resolve(name).resolve(path);
     Files.createDirectories(file.getParent());
     Files.writeString(file, text);
   }

@@ -3,6 +3,8 @@ package custody.client.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import custody.api.Effect;
 import custody.api.Footprint;
 import custody.api.JobReport;
 import custody.api.Order;
@@ -12,6 +14,8 @@ import custody.api.WriteReply;
 import custody.api.Written;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -153,6 +157,81 @@ class WorkerLimitsTest {
     bench.answersProbes = true;
     bench.runFor(SinkWrites.PROBE_EVERY_MS);
     assertThat(bench.core.status(bench.nowMs).isReady()).isTrue();
+  }
+
+  @Test
+  void aStateIsKeptInSmallArraysOfItsOwn() {
+    byte[] file = new byte[3 << 20];
+    ByteString part = UnsafeByteOperations.unsafeWrap(file).substring(1 << 20, 2 << 20);
+    bench.job = new ScriptedJob(Counter.KIND, (_, _) -> asleep(part));
+    bench.create("j");
+    bench.runFor(0);
+    Arrays.fill(file, (byte) 1);
+    bench.order(Orders.stop("j", 1));
+
+    ByteString kept = bench.reports(JobReport.Event.STOPPED).getFirst().getState();
+    assertThat(kept.equals(BIG))
+        .as("untouched by a change to the array that it came from")
+        .isTrue();
+    assertThat(kept.asReadOnlyByteBufferList()).allMatch(piece -> piece.remaining() <= 64 << 10);
+  }
+
+  @Test
+  void stepsWithManyEffectsAreComputedOnlyAsFastAsTheSinkTakesThem() {
+    List<Effect> wages = Collections.nCopies(1000, Counter.pay(1).getFirst());
+    bench.job =
+        new ScriptedJob(
+            Counter.KIND,
+            (state, number) -> {
+              computed.add(number);
+              return new Step.Continue(wages, state, Duration.ofDays(30));
+            });
+    List<String> jobs = IntStream.range(0, 400).mapToObj(i -> "firm-" + i).toList();
+    jobs.forEach(bench::create);
+    bench.computeAll();
+    // Each job's first step is computed twice.
+    assertThat(computed.size() / 2).isBetween(1, 130);
+
+    bench.runFor(0);
+    assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) == 1);
+  }
+
+  @Test
+  void slowStepsWithBigStatesDoNotAllBeginAtOnce() {
+    startBig(400);
+    int begun = 0;
+    while (!bench.tasks.isEmpty()) {
+      begun++;
+      bench.core.onComputed(new Computed.Slow(bench.tasks.removeFirst()), 0);
+      bench.poll();
+    }
+    assertThat(begun).isBetween(33, 170);
+  }
+
+  @Test
+  void aJobThatFallsEverFurtherBehindIsAsLateAsItsScheduleSays() {
+    bench.job = Counter.every(1000);
+    bench.create("j");
+    bench.runFor(0);
+    for (int step = 0; step < 20; step++) {
+      bench.skip(3000);
+      bench.compute();
+      bench.pay();
+    }
+    assertThat(bench.core.status(bench.nowMs).overdueMs()).isBetween(36_000L, 40_000L);
+
+    bench.runFor(0);
+    assertThat(bench.core.status(bench.nowMs).overdueMs()).isZero();
+  }
+
+  @Test
+  void aLongSleepIsCheckedWithTheSinkBeforeItEnds() {
+    bench.job = new ScriptedJob(Counter.KIND, (state, _) -> asleep(state));
+    bench.create("j");
+    bench.runFor(0);
+    // As if this worker's clock had lost four minutes in the day.
+    bench.skip(Duration.ofDays(1).minusMinutes(4).toMillis());
+    assertThat(bench.tasks).hasSize(1);
   }
 
   private static Step asleep(ByteString state) {

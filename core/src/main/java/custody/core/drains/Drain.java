@@ -385,7 +385,7 @@ final class Drain implements Move.Listener {
     }
     return routes()
         .filter(to -> !isSilent(to) && objection(job, to.zone()) == null)
-        .flatMap(to -> Stream.ofNullable(zones.whyNotYet(job.head(), to.zone())))
+        .flatMap(to -> Stream.ofNullable(zones.whyNotYetInDrain(job.head(), to.zone())))
         .findFirst()
         .orElse("no destination that may admit it is answering");
   }

@@ -98,7 +98,8 @@ final class Reception {
             .setSentMs(listener.ping().getSentMs())
             .setShardsReachable(sink.reachable())
             .addAllRooms(vacancies.offer())
-            .setRoomInDoubt(vacancies.areInDoubt());
+            .setRoomInDoubt(vacancies.areInDoubt())
+            .setShardsUnpayable(term.pool().unpayableShards());
     if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
       pong.setAdvert(term.state().advert());
     }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a job may be sealed to: by the zones' policies and workers, and by what the sink says. */
 public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
+  private static final String CANNOT_PAY = "has workers that cannot reach the sink";
+
   /** Why a move there is refused. */
   public @Nullable Obstacle obstacle(Head job, String to) {
     return obstacle(job, to, term.state().policy(), 0);
@@ -57,7 +59,35 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     if (objection != null) {
       return objection;
     }
-    return neighbours.get(to).isSilent() ? to + " is silent" : whyNotYet(job, to, aheadBytes);
+    return neighbours.get(to).isSilent()
+        ? to + " is silent"
+        : whyNotYetInDrain(job, to, aheadBytes);
+  }
+
+  /** A drain also waits while the job could pay here and not there. */
+  public @Nullable String whyNotYetInDrain(Head job, String zone) {
+    return whyNotYetInDrain(job, zone, 0);
+  }
+
+  private @Nullable String whyNotYetInDrain(Head job, String zone, long aheadBytes) {
+    return (shardsLostIn(zone) >> sink.shards().indexOf(job.getJob()) & 1) != 0
+        ? zone + " " + CANNOT_PAY
+        : whyNotYet(job, zone, aheadBytes);
+  }
+
+  private long shardsLostIn(String zone) {
+    long there = neighbours.get(zone).room().unpayableShards();
+    long all = -1L >>> (Long.SIZE - sink.shards().count());
+    return there == 0 ? 0 : there & all & ~term.pool().unpayableShards();
+  }
+
+  /** Why its workers could pay for no job that went there, or "". It follows the zone's name. */
+  public String unfitness(String zone) {
+    PeerRoom room = neighbours.get(zone).room();
+    if (room.hasNoWorker()) {
+      return "has no worker";
+    }
+    return shardsLostIn(zone) == 0 ? "" : CANNOT_PAY;
   }
 
   /** Why the job could not pay there yet. Until this is null, a move waits unsealed. */
@@ -92,7 +122,9 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
    * it may go.
    */
   long spareBytes(Head job, String to) {
-    return term.pool().hasHeardAll() && sink.all().stream().allMatch(shard -> shard.accepts(to))
+    return term.pool().hasHeardAll()
+            && shardsLostIn(to) == 0
+            && sink.all().stream().allMatch(shard -> shard.accepts(to))
         ? neighbours.get(to).room().freeBytes(job.getKind()) - Footprint.of(Limits.STATE_BYTES)
         : 0;
   }

@@ -46,7 +46,7 @@ public final class Loading {
     Head head = job.head();
     Destinations zones = all.destinations();
     if (zones.objectionToDrain(head, route.zone()) != null
-        || zones.whyNotYet(head, route.zone()) != null) {
+        || zones.whyNotYetInDrain(head, route.zone()) != null) {
       return false;
     }
     cleared = head;

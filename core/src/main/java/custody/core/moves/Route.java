@@ -207,7 +207,10 @@ public final class Route {
   }
 
   public LinkInfo.Builder describe() {
-    return LinkInfo.newBuilder().setWaiting(waiting.count()).setHandoff(handoffs.describe());
+    return LinkInfo.newBuilder()
+        .setWaiting(waiting.count())
+        .setUnfit(all.destinations().unfitness(zone()))
+        .setHandoff(handoffs.describe());
   }
 
   boolean isIdle() {

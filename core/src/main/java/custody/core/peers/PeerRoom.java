@@ -13,6 +13,7 @@ public final class PeerRoom {
 
   private @Nullable List<Room> rooms;
   private boolean inDoubt = true;
+  private long unpayableShards;
   private long onTheWayBytes;
   private long spentBytes;
 
@@ -20,6 +21,7 @@ public final class PeerRoom {
   void onHeard(Pong pong) {
     rooms = pong.getRoomsList();
     inDoubt = pong.getRoomInDoubt();
+    unpayableShards = pong.getShardsUnpayable();
     spentBytes = onTheWayBytes;
   }
 
@@ -44,7 +46,12 @@ public final class PeerRoom {
 
   /** Whether it is worth asking again. */
   boolean isStale() {
-    return inDoubt || spentBytes > STALE_BYTES;
+    return inDoubt || unpayableShards != 0 || spentBytes > STALE_BYTES;
+  }
+
+  /** A bit for each shard of the sink that none of its workers reaches. */
+  public long unpayableShards() {
+    return unpayableShards;
   }
 
   public boolean hasNoWorker() {

@@ -3,39 +3,58 @@ package custody.core.term;
 import com.google.protobuf.ByteString;
 import custody.core.zone.Job;
 import custody.core.zone.Jobs;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Times one unconfirmed record at a time, which costs a move next to nothing. Whatever keeps the
- * sink from taking a zone's records soon holds up the one that is timed.
- */
+/** Times the records that the sink has yet to confirm. */
 final class ConfirmationWatch {
+  private static final int LEAST_SWEPT = 1024;
+
+  private record Wait(Job job, ByteString hash, long sinceMs) {
+    boolean isOver() {
+      return job.unconfirmed().isEmpty() || !job.unconfirmed().getFirst().hash().equals(hash);
+    }
+  }
+
   private final LongSupplier clock;
-  private @Nullable Job job;
-  private ByteString hash = ByteString.EMPTY;
-  private long sinceMs;
+
+  /** Oldest first. Those that are over stay behind one that is not, until the next sweep. */
+  private final Queue<Wait> waits = new ArrayDeque<>();
+
+  private int sweepAt = LEAST_SWEPT;
 
   ConfirmationWatch(Jobs jobs, LongSupplier clock) {
     this.clock = clock;
     jobs.activeJobs().forEach(this::onChanged);
   }
 
-  void onChanged(Job changed) {
-    if (!isWaiting() && !changed.unconfirmed().isEmpty()) {
-      job = changed;
-      hash = changed.unconfirmed().getFirst().hash();
-      sinceMs = clock.getAsLong();
+  void onChanged(Job job) {
+    dropThoseOver();
+    if (!job.unconfirmed().isEmpty()) {
+      waits.add(new Wait(job, job.unconfirmed().getFirst().hash(), clock.getAsLong()));
+    }
+    if (waits.size() >= sweepAt) {
+      var seen = new HashSet<Job>();
+      for (int left = waits.size(); left > 0; left--) {
+        Wait wait = waits.remove();
+        if (!wait.isOver() && seen.add(wait.job())) {
+          waits.add(wait);
+        }
+      }
+      sweepAt = Math.max(LEAST_SWEPT, 4 * waits.size());
     }
   }
 
   long waitedMs() {
-    return isWaiting() ? clock.getAsLong() - sinceMs : 0;
+    dropThoseOver();
+    return waits.isEmpty() ? 0 : clock.getAsLong() - waits.element().sinceMs();
   }
 
-  private boolean isWaiting() {
-    return job != null
-        && !job.unconfirmed().isEmpty()
-        && job.unconfirmed().getFirst().hash().equals(hash);
+  private void dropThoseOver() {
+    while (!waits.isEmpty() && waits.element().isOver()) {
+      waits.remove();
+    }
   }
 }

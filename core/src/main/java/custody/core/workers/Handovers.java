@@ -1,6 +1,8 @@
 package custody.core.workers;
 
+import custody.api.DrainInfo;
 import custody.api.Footprint;
+import custody.api.Shards;
 import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
@@ -28,6 +30,8 @@ final class Handovers {
   private static final double UNEVEN = 1.25;
 
   private static final long UNEVEN_BYTES = 16 * Footprint.JOB_BYTES;
+  private static final long ALL_SHARDS = -1;
+
   private static final int RUN_JOBS = 256;
   private static final int RUN_BYTES = 2 << 20;
 
@@ -65,6 +69,7 @@ final class Handovers {
 
   private final WorkerPool pool;
   private final Scheduler scheduler;
+  private final Shards shards;
   private final Sidework sidework;
   private final Map<WorkerLink, Pass> passes = new LinkedHashMap<>();
   private long stoppedBytes;
@@ -72,7 +77,8 @@ final class Handovers {
   private long mishapMs;
   private int mishaps;
 
-  Handovers(WorkerPool pool, Scheduler scheduler) {
+  Handovers(WorkerPool pool, Scheduler scheduler, Shards shards) {
+    this.shards = shards;
     this.pool = pool;
     this.scheduler = scheduler;
     this.sidework = new Sidework(pool.host);
@@ -97,7 +103,8 @@ final class Handovers {
       if (worker.handicap() == 0
           || passes.containsKey(worker)
           || ready.stream()
-              .noneMatch(other -> paysBetter(other, worker) && shareAKind(worker, other))) {
+              .noneMatch(
+                  other -> paysBetter(other, worker, ALL_SHARDS) && shareAKind(worker, other))) {
         worker.fitMs = nowMs;
       } else if (nowMs - Math.max(worker.fitMs, changedMs) >= CUT_OFF_FOR_MS && worker.jobs > 0) {
         begin(worker, Cause.CUT_OFF);
@@ -128,10 +135,16 @@ final class Handovers {
     }
   }
 
-  /** A zone that is being drained is left as it is. */
+  /** While a zone is being emptied, only jobs that have outgrown their worker change hands. */
   private void evenOut(List<WorkerLink> ready) {
+    boolean isEmptying =
+        pool.state.isClosed()
+            && pool.state
+                .drains()
+                .unfinished()
+                .anyMatch(it -> it.getState() == DrainInfo.State.RUNNING);
     for (WorkerLink worker : ready) {
-      if (!pool.state.isClosed()
+      if ((!isEmptying || worker.load.freeBytes(100) < 0)
           && ready.stream()
               .anyMatch(other -> isUneven(worker, other) && shareAKind(worker, other))) {
         begin(worker, Cause.UNEVEN);
@@ -140,8 +153,10 @@ final class Handovers {
   }
 
   /** A worker that states no room does not say what it reaches either. */
-  private static boolean paysBetter(WorkerLink one, WorkerLink other) {
-    return one.load.statesRoom() && one.handicap() < other.handicap();
+  private static boolean paysBetter(WorkerLink one, WorkerLink other, long shardBits) {
+    return one.load.statesRoom()
+        && (one.reachesMoreThan(other, shardBits)
+            || (one.handicap() < other.handicap() && !other.reachesMoreThan(one, shardBits)));
   }
 
   private static boolean isUneven(WorkerLink from, WorkerLink to) {
@@ -151,7 +166,11 @@ final class Handovers {
 
   /** A worker that states no room may be one whose states the zone cannot store. */
   private static boolean mayEvenOut(WorkerLink from, WorkerLink to) {
-    return from.load.statesRoom() && to.load.statesRoom() && to.handicap() == 0;
+    return from.load.statesRoom()
+        && to.load.statesRoom()
+        && to.handicap() <= from.handicap()
+        && !from.reachesMoreThan(to, ALL_SHARDS)
+        && to.unreachableBits() != ALL_SHARDS;
   }
 
   private static boolean shareAKind(WorkerLink one, WorkerLink other) {
@@ -225,21 +244,22 @@ final class Handovers {
 
   private @Nullable WorkerLink heir(JobRow row, Placement placement, Cause cause, long shedBytes) {
     WorkerLink from = placement.worker;
-    WorkerLink to = pool.best(row.getHead().getKind(), placement.bytes, from);
-    if (to == null) {
-      return null;
-    }
-    boolean gains =
-        switch (cause) {
-          case LEAVING -> true;
-          case CUT_OFF -> paysBetter(to, from);
-          case UNEVEN ->
-              mayEvenOut(from, to)
-                  && !placement.hasFailed()
-                  && to.load.shareWith(placement.bytes)
-                      <= from.load.shareWith(-shedBytes - placement.bytes);
-        };
-    return gains ? to : null;
+    String kind = row.getHead().getKind();
+    long shard = 1L << shards.indexOf(row.getHead().getJob());
+    return switch (cause) {
+      case LEAVING -> pool.best(kind, placement.bytes);
+      case CUT_OFF -> pool.best(kind, placement.bytes, to -> paysBetter(to, from, shard));
+      case UNEVEN -> {
+        WorkerLink to =
+            pool.best(kind, placement.bytes, it -> !it.equals(from) && mayEvenOut(from, it));
+        boolean gains =
+            to != null
+                && !placement.hasFailed()
+                && to.load.shareWith(placement.bytes)
+                    <= from.load.shareWith(-shedBytes - placement.bytes);
+        yield gains ? to : null;
+      }
+    };
   }
 
   private void log(

@@ -16,12 +16,15 @@ import custody.core.zone.Notes;
 import custody.core.zone.ZoneState;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps each held job running on the one worker that the log names, and nowhere else (R4, R7). */
 final class Scheduler {
@@ -53,6 +56,9 @@ final class Scheduler {
   /** Jobs to leave alone until a command about them has been applied. */
   private final Set<String> setAside = new HashSet<>();
 
+  /** Quarantined jobs that the log had no place for. They are held for this term only. */
+  private final Map<String, String> unlisted = new HashMap<>();
+
   private long runs;
   private long unobeyedBytes;
   private long lookForRoomMs = Long.MIN_VALUE;
@@ -76,6 +82,15 @@ final class Scheduler {
 
   void review(String id) {
     review(state.jobs().find(id));
+  }
+
+  /** Why no worker may be given the job, if that is so. */
+  @Nullable String quarantineOf(String job) {
+    return state.workers().quarantined().getOrDefault(job, unlisted.get(job));
+  }
+
+  int countQuarantined() {
+    return state.workers().quarantined().size() + unlisted.size();
   }
 
   int countWithoutWorker() {
@@ -124,6 +139,7 @@ final class Scheduler {
     boolean told = placement != null && placement.started && placement.worker.isReady();
     if (placement != null && told) {
       placement.worker.stop(job.id(), placement.epoch, token);
+      trials.callOff(job.id(), placement.worker);
     }
     return told;
   }
@@ -157,6 +173,11 @@ final class Scheduler {
     pool.proposals.submit(
         Command.newBuilder().setQuarantine(Quarantine.newBuilder().setJob(job).setProblem(problem)),
         _ -> {
+          if (problem.isEmpty() || state.workers().quarantined().containsKey(job)) {
+            unlisted.remove(job);
+          } else {
+            unlisted.put(job, problem);
+          }
           onDecided(job);
           onLogged.run();
         });
@@ -211,7 +232,7 @@ final class Scheduler {
 
   private void bringInLine(Job job) {
     String id = job.id();
-    boolean quarantined = state.workers().quarantined().containsKey(id);
+    boolean quarantined = quarantineOf(id) != null;
     Placement placement = placements.get(job);
     pool.unplaced.remove(id);
     if (placement != null && (quarantined || !isRightful(job, placement.worker, placement.epoch))) {

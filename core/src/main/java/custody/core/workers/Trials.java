@@ -1,15 +1,22 @@
 package custody.core.workers;
 
+import custody.api.HeldJob;
+import custody.api.Inventory;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a job that ends its worker's process. A dead worker's jobs start on trial, some hundreds at
  * a time. If that worker dies too, those that were on trial start one at a time on the next. Any
  * death would take some job's trial with it, so a job is blamed only at its second alone.
+ *
+ * <p>A replay may take minutes, and only its end clears a job. Meanwhile it soon gives up its place
+ * to the next, unless one more death would have it blamed.
  */
 final class Trials {
   static final int GROUP_JOBS = 512;
@@ -20,7 +27,7 @@ final class Trials {
    */
   private static final int HEARD_WITHIN_MS = 600;
 
-  /** A worker that sends this many inventories meanwhile has outlived the step. */
+  /** A trial keeps its place for this many inventories. */
   private static final int INVENTORIES = 3;
 
   private enum Suspicion {
@@ -31,12 +38,14 @@ final class Trials {
 
   /** One worker's trials. */
   static final class Docket {
-    /** How many more inventories end each. */
-    private final Map<String, Integer> onTrial = new HashMap<>();
+    private final Set<String> onTrial = new HashSet<>();
+
+    /** For how many more inventories each of those keeps its place. */
+    private final Map<String, Integer> places = new HashMap<>();
 
     private final SequencedSet<String> awaitingGroup = new LinkedHashSet<>();
     private final SequencedSet<String> awaitingAlone = new LinkedHashSet<>();
-    private boolean alone;
+    private Suspicion latest = Suspicion.ONE_OF_ALL;
   }
 
   private final Map<String, Suspicion> suspects = new HashMap<>();
@@ -56,41 +65,53 @@ final class Trials {
   /** Puts a suspect on trial, or else in line for {@link #next}. */
   boolean begin(String job, WorkerLink worker) {
     Docket docket = worker.docket;
-    boolean alone = suspects.get(job) != Suspicion.ONE_OF_ALL;
-    if (!hasPlace(worker, alone)) {
-      (alone ? docket.awaitingAlone : docket.awaitingGroup).add(job);
+    Suspicion suspicion = suspicionOf(job);
+    if (!hasPlace(worker, suspicion)) {
+      (suspicion == Suspicion.ONE_OF_ALL ? docket.awaitingGroup : docket.awaitingAlone).add(job);
       return false;
     }
-    docket.alone = alone;
-    docket.onTrial.put(job, INVENTORIES);
+    docket.latest = suspicion;
+    docket.onTrial.add(job);
+    docket.places.put(job, suspicion == Suspicion.ALONE ? Integer.MAX_VALUE : INVENTORIES);
     return true;
   }
 
   /** A job whose trial may now begin. */
   @Nullable String next(WorkerLink worker) {
     Docket docket = worker.docket;
-    boolean alone = docket.awaitingGroup.isEmpty();
-    SequencedSet<String> line = alone ? docket.awaitingAlone : docket.awaitingGroup;
-    return !line.isEmpty() && hasPlace(worker, alone) ? line.removeFirst() : null;
+    SequencedSet<String> line =
+        docket.awaitingGroup.isEmpty() ? docket.awaitingAlone : docket.awaitingGroup;
+    return !line.isEmpty() && hasPlace(worker, suspicionOf(line.getFirst()))
+        ? line.removeFirst()
+        : null;
   }
 
   void onTried(String job, WorkerLink worker) {
-    if (worker.docket.onTrial.remove(job) != null) {
+    if (callOff(job, worker)) {
       acquit(job);
     }
   }
 
-  void onInventory(WorkerLink worker) {
-    Map<String, Integer> onTrial = worker.docket.onTrial;
-    onTrial.replaceAll((_, left) -> left - 1);
-    onTrial
-        .entrySet()
-        .removeIf(trial -> {
-          if (trial.getValue() == 0) {
-            acquit(trial.getKey());
-          }
-          return trial.getValue() == 0;
-        });
+  /** Ends the job's trial, if it has one, with no verdict. */
+  boolean callOff(String job, WorkerLink worker) {
+    worker.docket.places.remove(job);
+    return worker.docket.onTrial.remove(job);
+  }
+
+  void onInventory(WorkerLink worker, Inventory inventory) {
+    Docket docket = worker.docket;
+    if (inventory.getComplete() && !docket.onTrial.isEmpty()) {
+      // Its reports, and its Starts, may have been lost with a stream.
+      var missing = new HashSet<>(docket.onTrial);
+      for (HeldJob held : inventory.getJobsList()) {
+        if (missing.remove(held.getJob()) && !held.getOnTrial()) {
+          onTried(held.getJob(), worker);
+        }
+      }
+      missing.forEach(job -> callOff(job, worker));
+    }
+    docket.places.replaceAll((_, left) -> left - 1);
+    docket.places.values().removeIf(left -> left == 0);
   }
 
   /** Returns the job that killed it, if that is now known. One that has its stream is not dead. */
@@ -98,8 +119,8 @@ final class Trials {
     Docket docket = worker.docket;
     worker.docket = new Docket();
     String culprit = null;
-    for (String job : docket.onTrial.keySet()) {
-      if (!docket.alone) {
+    for (String job : docket.onTrial) {
+      if (suspicionOf(job) == Suspicion.ONE_OF_ALL) {
         suspects.replace(job, Suspicion.ONE_OF_A_GROUP);
       } else if (!worker.isAttached()
           && suspects.replace(job, Suspicion.ALONE) == Suspicion.ALONE) {
@@ -109,13 +130,20 @@ final class Trials {
     return culprit;
   }
 
-  private static boolean hasPlace(WorkerLink worker, boolean alone) {
+  private Suspicion suspicionOf(String job) {
+    return suspects.getOrDefault(job, Suspicion.ONE_OF_ALL);
+  }
+
+  private static boolean hasPlace(WorkerLink worker, Suspicion suspicion) {
     Docket docket = worker.docket;
-    if (!worker.isReady() || worker.silentMs > (alone ? 0 : HEARD_WITHIN_MS)) {
+    if (!worker.isReady()
+        || worker.silentMs > (suspicion == Suspicion.ONE_OF_ALL ? HEARD_WITHIN_MS : 0)) {
       return false;
     }
-    return alone
-        ? docket.onTrial.isEmpty() && docket.awaitingGroup.isEmpty()
-        : docket.onTrial.size() < (docket.alone ? 1 : GROUP_JOBS);
+    return switch (suspicion) {
+      case ONE_OF_ALL -> docket.places.size() < (docket.latest == suspicion ? GROUP_JOBS : 1);
+      case ONE_OF_A_GROUP -> docket.places.isEmpty() && docket.awaitingGroup.isEmpty();
+      case ALONE -> docket.onTrial.isEmpty() && docket.awaitingGroup.isEmpty();
+    };
   }
 }

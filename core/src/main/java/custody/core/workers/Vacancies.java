@@ -71,7 +71,7 @@ public final class Vacancies {
 
   /** The worker for a job that arrives, or "" if none can have it. The job takes its room. */
   public String choose(String kind, long bytes) {
-    WorkerLink best = pool.best(kind, bytes, null);
+    WorkerLink best = pool.best(kind, bytes);
     if (best == null || !leavesEnough(best, kind, bytes)) {
       return "";
     }

@@ -70,7 +70,11 @@ final class WorkerLink {
 
   private int protocol;
   private int unreachableShards;
+  private long unreachableBits;
   private long overdueMs;
+
+  /** For how long it has had orders and obeyed none, on whatever streams. */
+  private long unobeyedMs;
 
   WorkerLink(String id) {
     this.id = id;
@@ -112,6 +116,21 @@ final class WorkerLink {
     return ready ? unreachableShards : Integer.MAX_VALUE;
   }
 
+  /** A bit for each shard that it does not reach, or for all if it does not say which. */
+  long unreachableBits() {
+    return ready ? unreachableBits : -1;
+  }
+
+  /** Whether it reaches some shard that the other does not. */
+  boolean reachesMoreThan(WorkerLink other, long ofShardBits) {
+    return (other.unreachableBits() & ~unreachableBits() & ofShardBits) != 0;
+  }
+
+  void onTimePassed(long ms) {
+    silentMs += ms;
+    unobeyedMs += unobeyed.isEmpty() ? 0 : ms;
+  }
+
   void hear(Inventory inventory) {
     silentMs = 0;
     marksWanted = true;
@@ -119,6 +138,8 @@ final class WorkerLink {
     protocol = inventory.getProtocol();
     leaving |= inventory.getLeaving();
     unreachableShards = Math.max(0, inventory.getUnreachableShards());
+    long bits = inventory.getUnreachableShardBits();
+    unreachableBits = bits == 0 && unreachableShards > 0 ? -1 : bits;
     overdueMs = inventory.getOverdueMs();
     load.setRoom(inventory);
   }
@@ -130,6 +151,7 @@ final class WorkerLink {
         .setRoomBytes(load.roomBytes())
         .setUnreachableShards(unreachableShards)
         .setOverdueMs(overdueMs)
+        .setUnobeyedMs(unobeyedMs)
         .build();
   }
 
@@ -175,6 +197,7 @@ final class WorkerLink {
     while (inventory.getTerm() == term
         && !unobeyed.isEmpty()
         && unobeyed.element().sequence() <= inventory.getSequence()) {
+      unobeyedMs = unobeyed.element().bytes() > 0 ? 0 : unobeyedMs;
       unobeyedBytes -= unobeyed.remove().bytes();
     }
     boolean upToDate = orders.isEmpty() && unobeyed.isEmpty();
@@ -182,6 +205,7 @@ final class WorkerLink {
       ready = false;
       inventoryWanted = true;
     } else if (upToDate) {
+      unobeyedMs = 0;
       load.setUsed(inventory);
     }
   }

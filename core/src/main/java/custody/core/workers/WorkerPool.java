@@ -1,10 +1,10 @@
 package custody.core.workers;
 
 import custody.api.Inventory;
+import custody.api.Limits;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import custody.core.Host;
-import custody.core.Inputs;
 import custody.core.Proposals;
 import custody.core.log.Command;
 import custody.core.zone.Applied;
@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which workers are alive, and which has room for a job. It keeps the log's list up to date. */
@@ -79,7 +80,7 @@ public final class WorkerPool {
    * takes its room from now on.
    */
   public String choose(String kind, long bytes) {
-    WorkerLink best = best(kind, bytes, null);
+    WorkerLink best = best(kind, bytes);
     if (best == null) {
       return "";
     }
@@ -89,7 +90,7 @@ public final class WorkerPool {
 
   /** Whether workers have the job's kind and none has room for it. */
   boolean isFull(Job job) {
-    return best(job.kind(), footprints.toStart(job), null) == null && has(job.kind());
+    return best(job.kind(), footprints.toStart(job)) == null && has(job.kind());
   }
 
   public static String fullMessage(String zone) {
@@ -135,6 +136,15 @@ public final class WorkerPool {
     return changes;
   }
 
+  /** A bit for each shard of the sink that its workers have all said they do not reach. */
+  public long unpayableShards() {
+    return links.values().stream()
+        .filter(worker -> worker.isReady() && isLive(worker))
+        .mapToLong(WorkerLink::unreachableBits)
+        .reduce((one, other) -> one & other)
+        .orElse(0);
+  }
+
   public boolean isEmpty() {
     return links.values().stream().allMatch(worker -> worker.leaving || !isLive(worker));
   }
@@ -151,13 +161,17 @@ public final class WorkerPool {
   }
 
   /** Of the workers that have the kind and room: one that can pay, and of those the least full. */
-  @Nullable WorkerLink best(String kind, long bytes, @Nullable WorkerLink except) {
+  @Nullable WorkerLink best(String kind, long bytes) {
+    return best(kind, bytes, _ -> true);
+  }
+
+  @Nullable WorkerLink best(String kind, long bytes, Predicate<WorkerLink> eligible) {
     WorkerLink best = null;
     for (String id : state.workers().having(kind)) {
       WorkerLink worker = links.get(id);
       if (worker != null
           && !worker.leaving
-          && !worker.equals(except)
+          && eligible.test(worker)
           && worker.load.freeBytes(100) >= bytes
           && (best == null || isBetter(worker, best, bytes))) {
         best = worker;
@@ -196,9 +210,9 @@ public final class WorkerPool {
   /** The worker that sent this inventory, or null if it is past a limit. */
   @Nullable WorkerLink onInventory(Inventory inventory) {
     String id = inventory.getWorker();
-    if (!Inputs.isName(id)
+    if (!Limits.isName(id)
         || inventory.getKindsCount() > MAX_KINDS
-        || !inventory.getKindsList().stream().allMatch(Inputs::isName)
+        || !inventory.getKindsList().stream().allMatch(Limits::isName)
         || (links.size() >= MAX_WORKERS && !links.containsKey(id))) {
       return null;
     }
@@ -241,7 +255,7 @@ public final class WorkerPool {
   }
 
   private boolean hasGone(WorkerLink worker, long elapsedMs) {
-    worker.silentMs += elapsedMs;
+    worker.onTimePassed(elapsedMs);
     int doublings = worker.isAttached() ? Math.min(worker.drops, MOST_DOUBLINGS) : 0;
     if (worker.silentMs <= (long) timeoutMs << doublings || worker.changing) {
       return false;

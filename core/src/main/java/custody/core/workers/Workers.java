@@ -8,6 +8,7 @@ import custody.api.JobReport;
 import custody.api.Reply;
 import custody.api.RetryJobReply;
 import custody.api.RetryJobRequest;
+import custody.api.Shards;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
@@ -53,7 +54,7 @@ public final class Workers {
     this.sink = sink;
     this.scheduler = new Scheduler(term, pool, notes, sink, randomBytes);
     this.placements = scheduler.placements;
-    this.handovers = new Handovers(pool, scheduler);
+    this.handovers = new Handovers(pool, scheduler, new Shards(sink.marks().size()));
     this.finishes = new Finishes(sink, this::onFinished);
   }
 
@@ -79,7 +80,7 @@ public final class Workers {
   public void retry(RetryJobRequest request, Answer answer) {
     Job job = state.jobs().find(Inputs.name("the job's id", request.getJob()));
     Placement placement = placements.get(job);
-    boolean quarantined = state.workers().quarantined().containsKey(job.id());
+    boolean quarantined = scheduler.quarantineOf(job.id()) != null;
     boolean failed = quarantined || (placement != null && placement.hasFailed());
     var reply = Reply.newBuilder().setRetryJob(RetryJobReply.newBuilder().setRetried(failed));
     if (quarantined) {
@@ -137,7 +138,7 @@ public final class Workers {
 
   /** Adds the status of a held job. R16: other sites are told less of why it failed. */
   public JobInfo.Builder describe(JobRow row, JobInfo.Builder info, boolean ownSite) {
-    String quarantine = state.workers().quarantined().get(info.getJob());
+    String quarantine = scheduler.quarantineOf(info.getJob());
     Placement placement = placements.get(state.jobs().findActive(info.getJob()));
     if (quarantine != null) {
       return info.setStatus(JobInfo.Status.FAILED).setProblem(quarantine);
@@ -160,7 +161,7 @@ public final class Workers {
 
   /** Adds the workers, and the counts of jobs that run, have failed or have no worker. */
   public void describe(ZoneInfo.Builder zone) {
-    int quarantined = state.workers().quarantined().size();
+    int quarantined = scheduler.countQuarantined();
     zone.setFailed(quarantined);
     for (WorkerInfo logged : state.workers().all()) {
       WorkerLink worker = pool.get(logged.getId());
@@ -203,7 +204,7 @@ public final class Workers {
     } else {
       worker.onCount(stream, inventory, term);
     }
-    scheduler.trials.onInventory(worker);
+    scheduler.trials.onInventory(worker, inventory);
     worker.deferred.forEach(scheduler::review);
     worker.deferred.clear();
   }
@@ -213,7 +214,7 @@ public final class Workers {
     if (job == null
         || !Scheduler.isRightful(job, worker, held.getEpoch())
         || scheduler.stops.has(job)
-        || state.workers().quarantined().containsKey(job.id())) {
+        || scheduler.quarantineOf(job.id()) != null) {
       worker.stop(held.getJob(), held.getEpoch(), ByteString.EMPTY);
       return;
     }

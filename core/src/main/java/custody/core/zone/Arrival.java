@@ -2,9 +2,9 @@ package custody.core.zone;
 
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
+import custody.api.Limits;
 import custody.api.Parcel;
 import custody.api.RecordType;
-import custody.core.Inputs;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ record Arrival(int offset, HashedRecord seal, Job sealed, @Nullable Admit admit)
   /** Whether the record is a Seal on which a verdict can be given. */
   static boolean isSeal(CustodyRecord record) {
     return record.getType() == RecordType.SEAL
-        && Inputs.isName(record.getJob())
+        && Limits.isName(record.getJob())
         && isCountable(record.getPosition())
         && isCountable(record.getEpoch());
   }

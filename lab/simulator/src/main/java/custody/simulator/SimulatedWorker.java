@@ -39,9 +39,11 @@ final class SimulatedWorker {
   private int delayMs = 1;
   private boolean nextDialStalls;
   private boolean cutOff;
-  private boolean cutFromSink;
+  private long cutFromShards;
   private boolean leaving;
+  private boolean ignoresOrders;
   private String fatalJob = "";
+  private int fatalAfterMs;
   private int reportEveryMs;
   private long reportedMs;
 
@@ -108,7 +110,17 @@ final class SimulatedWorker {
 
   /** Its process ends when it computes this job. */
   void dieOf(String job) {
+    dieOf(job, 0);
+  }
+
+  void dieOf(String job, int afterMs) {
     fatalJob = job;
+    fatalAfterMs = afterMs;
+  }
+
+  /** As if it could not read them. */
+  void ignoreOrders(boolean ignores) {
+    ignoresOrders = ignores;
   }
 
   /** It drops the reports in between. */
@@ -118,7 +130,11 @@ final class SimulatedWorker {
 
   void cutFromSink() {
     world.trace.note("%s is cut off from the sink", id);
-    cutFromSink = true;
+    cutFromShards = -1;
+  }
+
+  void cutFromShard(int shard) {
+    cutFromShards |= 1L << shard;
   }
 
   /** As if it had once talked to another sink. */
@@ -154,7 +170,7 @@ final class SimulatedWorker {
   void resume() {
     world.trace.note("%s is well", id);
     cutOff = false;
-    cutFromSink = false;
+    cutFromShards = 0;
     reportEveryMs = 0;
     delayMs = 1;
     loop.resume();
@@ -214,7 +230,7 @@ final class SimulatedWorker {
 
   private void compute(Task task) {
     if (task.job().equals(fatalJob)) {
-      world.time.after(0, this::kill);
+      world.time.after(fatalAfterMs, this::kill);
     } else {
       core.onComputed(task.compute(job), clockMs());
     }
@@ -232,7 +248,7 @@ final class SimulatedWorker {
   }
 
   private void write(int shard, Request request) {
-    if (cutFromSink) {
+    if ((cutFromShards >> shard & 1) != 0) {
       return;
     }
     world
@@ -299,7 +315,7 @@ final class SimulatedWorker {
               order.getStart().getLastStep() > order.getStart().getStep(), Rarity.STEPS_REPLAYED);
         }
       }
-      if (carries()) {
+      if (carries() && !ignoresOrders) {
         down.after(
             delayMs,
             () ->

@@ -9,6 +9,7 @@ import static custody.server.health.Problem.Kind.JOBS_DISPUTED;
 import static custody.server.health.Problem.Kind.JOBS_FAILED;
 import static custody.server.health.Problem.Kind.JOBS_OUT_OF_PLACE;
 import static custody.server.health.Problem.Kind.LINK_SILENT;
+import static custody.server.health.Problem.Kind.MOVES_WAITING;
 import static custody.server.health.Problem.Kind.NO_WORKER;
 import static custody.server.health.Problem.Kind.RECORDS_UNCONFIRMED;
 import static custody.server.health.Problem.Kind.SINK_HALTED;
@@ -20,12 +21,14 @@ import static custody.server.health.Problem.Kind.ZONE_FULL;
 import static java.util.Comparator.comparing;
 
 import custody.api.Alarm;
+import custody.api.DrainInfo;
 import custody.api.LinkInfo;
 import custody.api.Losses;
 import custody.api.SinkInfo;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -80,6 +83,11 @@ public final class Health {
                 worker.getUsedBytes() > worker.getRoomBytes() && worker.getRoomBytes() > 0
                     ? "Its jobs have outgrown its room: add a worker, or raise its -Xmx"
                     : "Check its log, its load, and its link to the sink"));
+      } else if (worker.getUnobeyedMs() >= OVERDUE_MS) {
+        problems.add(
+            WORKER_NOT_PAYING.saying(
+                "worker %s has obeyed no order for %d s, so the jobs that it was given do not run. Check its log and its link to the zone",
+                worker.getId(), worker.getUnobeyedMs() / 1000));
       }
     }
     if (zone.getFailed() > 0) {
@@ -128,6 +136,14 @@ public final class Health {
               "it hears nothing from %s. Jobs that are bound there keep running here",
               String.join(", ", silent)));
     }
+    for (LinkInfo link : zone.getLinksList()) {
+      if (!link.getUnfit().isEmpty() && !link.getSilent() && isAwaited(zone, link)) {
+        problems.add(
+            MOVES_WAITING.saying(
+                "moves wait for %s, which %s. Their jobs keep running here",
+                link.getZone(), link.getUnfit()));
+      }
+    }
     for (String peer : peers(zone, LinkInfo::getUnknownToSink)) {
       problems.add(
           CHANGE_UNFINISHED.saying(
@@ -143,6 +159,20 @@ public final class Health {
   public static List<Alarm> openAlarms(ZoneInfo zone) {
     List<String> writtenOff = peers(zone, LinkInfo::getWrittenOff);
     return zone.getAlarmsList().stream().filter(it -> !writtenOff.contains(it.getZone())).toList();
+  }
+
+  /** Whether a move waits for that zone, or a drain has nowhere better to go. */
+  private static boolean isAwaited(ZoneInfo zone, LinkInfo link) {
+    List<String> open =
+        peers(zone, it -> it.getUnfit().isEmpty() && !it.getSilent() && !it.getClosed());
+    return link.getWaiting() > 0
+        || zone.getDrainsList().stream()
+            .filter(drain -> drain.getState() == DrainInfo.State.RUNNING)
+            .map(drain -> drain.getPlan().getToList())
+            .anyMatch(to ->
+                to.isEmpty()
+                    ? open.isEmpty()
+                    : to.contains(link.getZone()) && Collections.disjoint(to, open));
   }
 
   private static void checkSink(SinkInfo sink, List<Problem> problems) {

@@ -32,6 +32,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     SIGNER_LOST(Severity.WARNING),
     NO_SPARE(Severity.WARNING),
     LINK_SILENT(Severity.WARNING),
+    MOVES_WAITING(Severity.WARNING),
     ZONE_FULL(Severity.WARNING),
     DISK_LOW(Severity.WARNING),
     CERTIFICATE_EXPIRING(Severity.WARNING),

@@ -3,6 +3,7 @@ package custody.server.health;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.DrainInfo;
 import custody.api.ExpiringCertificate;
 import custody.api.LinkInfo;
 import custody.api.Member;
@@ -157,6 +158,20 @@ class HealthTest {
     assertThat(Kind.values())
         .allSatisfy(
             it -> assertThat(runbook).contains("`" + it.name().toLowerCase(Locale.ROOT) + "`"));
+  }
+
+  @Test
+  void aWorkerThatObeysNoOrderFails() {
+    zone.addWorkersBuilder().setUnobeyedMs(10_000);
+    assertKinds(Kind.WORKER_NOT_PAYING);
+  }
+
+  @Test
+  void aZoneWithNoWorkerIsNamedOnceADrainWaitsForIt() {
+    zone.clearLinks().addLinksBuilder().setZone("z09").setUnfit("has no worker");
+    assertKinds();
+    zone.addDrainsBuilder().setState(DrainInfo.State.RUNNING);
+    assertKinds(Kind.MOVES_WAITING);
   }
 
   private void assertKinds(Kind... kinds) {

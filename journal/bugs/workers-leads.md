@@ -1,0 +1,14 @@
+# Leads about workers
+
+Testers (models) noted these from reading. "Shown" means that the test failed before the fix.
+
+| Lead | Result | Test |
+| --- | --- | --- |
+| A drain sends jobs to a zone that cannot reach the sink | Shown. A pong now names the shards that none of the zone's workers reaches, and a drain waits while the job could pay where it is. A move by name still goes. | `StalledJobsTest.aDrainWaitsForAZoneWhoseWorkersCannotReachTheSink` |
+| One dead shard stops all evening out | Shown and fixed: workers that lack the same shards count as equals. | `WorkersAndShardsTest.loadsAreEvenedOutWhileAShardIsDown` |
+| Two workers that each lack another shard keep their jobs | Shown. Workers now say which shards they lack, and each job goes to one that reaches its own. | `WorkersAndShardsTest.workersThatEachLackAnotherShardSwapTheirJobs` |
+| The 1,001st job that kills workers is not held | Shown. The log's limit is part of a released format, so the leader holds the rest in memory. After an election each of those must be found again. | `StalledJobsTest.moreKillersThanTheLogListsAreAllHeld` |
+| A sound job with a slow replay is blamed in a killer's place | It followed from [the killer's being cleared](late-killer-never-found.md). A killer now stays a suspect, and does not run during another's lone trial. | |
+| A failed job past the end of a cut inventory is shown as running | Failed jobs are now listed first. | `ZoneReportsTest.anInventoryOfTheLongestNamesStillFitsInAMessage` |
+| A slow clock makes a monthly payment late | Shown. A sleep of over ten minutes ends a hundredth early and asks the sink, which costs two more computations of a monthly step. | `WorkerLimitsTest.aLongSleepIsCheckedWithTheSinkBeforeItEnds` |
+| A step that formats by the machine's locale replays differently elsewhere | Not changed, and not run. Such a replay fails the job and pays nothing. Fixing the workers' locale would fail every such job that has paid so far. The manual now says that a locale is not a step's argument. | |

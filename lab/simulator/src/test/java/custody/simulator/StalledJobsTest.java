@@ -1,0 +1,104 @@
+package custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.CloseRequest;
+import custody.api.DrainPlan;
+import custody.api.Footprint;
+import custody.api.JobInfo;
+import custody.api.RecordType;
+import custody.api.Request;
+import custody.api.RetryJobRequest;
+import custody.api.ZoneInfo;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Jobs that stop paying are got going again, or else the zone says that they have stopped. */
+final class StalledJobsTest extends Script {
+  @Test
+  void aClosedZoneGivesANewWorkerTheJobsThatOutgrewTheOld() {
+    worker(z1).leave();
+    z1.addWorker(5 * Footprint.of(1 << 20));
+    seconds(2);
+    List<String> jobs = IntStream.range(0, 8).mapToObj(i -> "grown-" + i).toList();
+    jobs.forEach(job -> z1.operator.create(job, "eu", 600_000, PayingJob.GROWING).await());
+    z1.operator.call(Request.newBuilder().setClose(CloseRequest.getDefaultInstance())).await();
+    seconds(2);
+    assertThat(jobs).anyMatch(job -> world.books.steps(job) == 0);
+    z1.addWorker();
+    until(() -> jobs.stream().allMatch(job -> world.books.steps(job) > 0));
+  }
+
+  @Test
+  void aJobThatTakesSecondsToKillItsWorkerIsFoundAtTheFourthDeath() {
+    List<String> others = createJobs(z1, "eu", 20, 2000);
+    int deaths = 0;
+    for (int second = 0; second < 90; second++) {
+      if (z1.workers().isEmpty()) {
+        deaths++;
+        z1.addWorker();
+      }
+      worker(z1).dieOf(JOB, 4000);
+      seconds(1);
+    }
+    assertThat(deaths).isEqualTo(4);
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getStatus())
+        .isEqualTo(JobInfo.Status.FAILED);
+    assertThat(others).allMatch(job -> worker(z1).epochOf(job) > 0);
+    z1.operator.retire(JOB).await();
+  }
+
+  @Test
+  void aDrainWaitsForAZoneWhoseWorkersCannotReachTheSink() {
+    worker(z2).cutFromSink();
+    seconds(8);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    seconds(5);
+    assertThat(count(RecordType.SEAL)).isZero();
+    assertThat(describe().getLinks(0).getUnfit()).contains("cannot reach the sink");
+    worker(z2).resume();
+    assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
+  }
+
+  @Test
+  void aWorkerThatReportsButObeysNothingShows() {
+    worker(z1).ignoreOrders(true);
+    z1.operator.create("late", "eu").await();
+    seconds(6);
+    worker(z1).redial();
+    seconds(6);
+    assertThat(describe().getWorkers(0).getUnobeyedMs()).isGreaterThan(11_000);
+    worker(z1).ignoreOrders(false);
+    worker(z1).redial();
+    seconds(2);
+    assertThat(describe().getWorkers(0).getUnobeyedMs()).isZero();
+  }
+
+  @Test
+  void moreKillersThanTheLogListsAreAllHeld() {
+    List<String> jobs = createJobs(z1, "eu", 1005, 5000);
+    worker(z1).setJob(WorkersTest.job((_, _) -> null));
+    worker(z1)
+        .setMistake(report -> {
+          var changed = report.toBuilder();
+          changed.getJobsBuilderList().forEach(job -> job.setFatal(true));
+          return changed.build();
+        });
+    seconds(7);
+    worker(z1).kill();
+    z1.addWorker();
+    seconds(7);
+    assertThat(worker(z1).jobCount()).isZero();
+    assertThat(describe().getFailed()).isEqualTo(1006);
+    Stream.concat(Stream.of(JOB), jobs.stream())
+        .map(job -> Request.newBuilder().setRetryJob(RetryJobRequest.newBuilder().setJob(job)))
+        .forEach(z1.operator::call);
+    until(() -> worker(z1).jobCount() == 1006);
+  }
+
+  private ZoneInfo describe() {
+    return z1.operator.getZone().await().getGetZone();
+  }
+}
