@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reports which callers are in touch with this replica, both ways: each other site's replicas, and
- * each site's workers and operators. A follower hears those that cannot hear its leader: they ask
- * it for the leader, or send heartbeats on their standbys.
+ * each site's workers. A follower hears those that cannot hear its leader: they ask it for the
+ * leader, or send heartbeats on their standbys.
  */
 public record Hearing(String ownSite, Consumer<String> onHeard) implements ServerInterceptor {
   @Override
@@ -60,8 +60,8 @@ public record Hearing(String ownSite, Consumer<String> onHeard) implements Serve
   private @Nullable String partyOf(Caller caller) {
     return switch (caller.role()) {
       case PEER -> caller.site().equals(ownSite) ? null : caller.site();
-      case WORKER, OPERATOR -> "the " + caller.role() + "s of " + caller.site();
-      case AUDITOR -> null;
+      case WORKER -> "the workers of " + caller.site();
+      case OPERATOR, AUDITOR -> null;
     };
   }
 

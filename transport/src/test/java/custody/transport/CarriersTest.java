@@ -3,14 +3,17 @@ package custody.transport;
 import static custody.transport.Fixture.next;
 import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import custody.api.CreateJobRequest;
 import custody.api.Replies;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.knownbug.KnownBug;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -127,6 +130,18 @@ class CarriersTest {
     while (!next(events).equals("1")) {
       stream.send(request(1, 10));
     }
+  }
+
+  @Test
+  @KnownBug("udp-policer-holds-a-link")
+  void aStreamLeavesUdpThatIsPolicedToATrickle() throws Exception {
+    var stream = overQuic(open(route, ofMillis(500)));
+    var policer = RateLimiter.create(16_000);
+    relay.tamper = packet -> policer.tryAcquire(packet.length) ? List.of(packet) : List.of();
+
+    stream.send(request(1, 1 << 20));
+
+    assertThat(events.poll(10, SECONDS)).as("the reply, or a new stream").isNotNull();
   }
 
   @Test

@@ -46,14 +46,20 @@ class HearingTest {
   @CsvSource({
     "z02/replica-1,z02",
     "z02/worker,the workers of z02",
-    "z01/worker,the workers of z01",
-    "z01/operator,the operators of z01"
+    "z01/worker,the workers of z01"
   })
   void eachKindOfCallerThatNeedsTheLeaderIsHeardApart(String holder, String party)
       throws Exception {
     connect(holder, Route.DIRECT);
 
     assertThat(next(heard)).isEqualTo(party);
+  }
+
+  @Test
+  void anOperatorHasNoBearingOnWhoLeads() throws Exception {
+    connect("z01/operator", Route.DIRECT);
+
+    assertThat(heard).isEmpty();
   }
 
   @Test

@@ -155,10 +155,14 @@ final class Fitness {
     return now - heardAt.getOrDefault(site, 0L);
   }
 
-  /** Callers other than a site's replicas, whose names have spaces, do not count. */
+  /** Whether it names a site's replicas, and not its workers. */
+  static boolean isSite(String party) {
+    return !party.contains(" ");
+  }
+
   boolean hearsAnySiteWithin(long ticks) {
     return heardAt.entrySet().stream()
-        .anyMatch(it -> !it.getKey().contains(" ") && now - it.getValue() < ticks);
+        .anyMatch(it -> isSite(it.getKey()) && now - it.getValue() < ticks);
   }
 
   /** For the leader. Each site that was heard is reported once. */

@@ -25,6 +25,9 @@ final class Heirs {
   /** A site that is heard at all is heard once a second. */
   private static final int GAP_TICKS = 30;
 
+  /** A worker may try the replicas in turn, and wait seconds for the leader between any two. */
+  private static final int WORKERS_GAP_TICKS = 400;
+
   /** What a follower hears sooner than this into a leader's silence may have crossed it. */
   private static final int QUIET_TICKS = 10;
 
@@ -142,7 +145,8 @@ final class Heirs {
   }
 
   private boolean hasEnded(String site, Spell spell) {
-    return now - spell.last > GAP_TICKS || own.silentTicks(site) <= now - spell.first;
+    int gapTicks = Fitness.isSite(site) ? GAP_TICKS : WORKERS_GAP_TICKS;
+    return now - spell.last > gapTicks || own.silentTicks(site) <= now - spell.first;
   }
 
   private Follower follower(Member member) {

@@ -178,6 +178,21 @@ class IllLeaderTest {
   }
 
   @Test
+  void aLeaderHandsOverForWorkersThatOnlyTryEachReplicaInTurn() {
+    Set<String> workers = Set.of("the workers of z01");
+    first.hears = workers;
+    world.pass(30 * SECOND);
+    first.hears = Set.of();
+    for (int turn = 0; turn < 4; turn++) {
+      world.pass(4 * SECOND);
+      world.run(first.number % 3 + 1).hears = turn % 2 == 0 ? workers : Set.of();
+      world.pass(2);
+      world.runs().forEach(run -> run.hears = Set.of());
+    }
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
   void onAStarvedMachineALeaderGetsLongerToHearASiteButNotForEver() {
     world.runs().forEach(run -> run.slowdown = 100);
     first.hears = SITES;
