@@ -75,6 +75,11 @@ final class Front implements Backend {
   }
 
   @Override
+  public boolean isHung() {
+    return seat.loop().isHung();
+  }
+
+  @Override
   public Site site() {
     return Objects.requireNonNull(dialer.directory().site(self.site()));
   }

@@ -30,9 +30,7 @@ public interface Backend {
   ReplicaInfo replicaInFull();
 
   /** Whether it has stopped working, so that what it says of itself is out of date. */
-  default boolean isHung() {
-    return false;
-  }
+  boolean isHung();
 
   /** Its site's newest description. */
   Site site();
