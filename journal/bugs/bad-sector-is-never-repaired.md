@@ -1,15 +1,13 @@
 # bad-sector-is-never-repaired
 
-**Found by** the tester of storage (a model).
+**Open. Found by** the tester of storage (a model).
 
-**How it showed.** One block of one table read as `EIO`, which is how btrfs and ZFS report any flipped bit. The replica exited at every start, and set nothing aside.
+**How it shows.** One block of one table reads as `EIO`, which is how btrfs and ZFS report any flipped bit. The replica exits at every start, and sets nothing aside. Starting it without its `data/` cures it.
 
-**Cause.** Only a wrong checksum or a missing file counted as damage.
+**Cause.** Only a wrong checksum or a missing file counts as damage.
 
-**Fix.** A read of a table or a log segment that fails is tried once more, through a new descriptor. If the file opens and the read fails again, that is damage, and the replica is rebuilt from its peers. RocksDB's Java binding gives the file and the offset only in its message, so they are taken from there.
+**Test.** `BadSectorTest`, marked as a known bug. It gets a real `EIO` from `/proc/self/mem`.
 
-**Test.** `BadSectorTest`, which gets a real `EIO` from `/proc/self/mem`. The log's path shares `Unreadable`, and has no test of its own.
-
-**Cost.** None.
-
-**Turned down.** Taking every failed read for damage. A moment's fault of shared storage would have all three replicas set their data aside.
+**What was tried, and undone.** A read that failed was tried once more through a new descriptor, and counted as damage if it failed again. That repaired the bad sector, and [caused a worse bug](read-fault-condemns-majority.md).
+Waiting for the next start before the verdict only asks for a longer fault. No test of the disk alone can tell one bad block from storage that all replicas share and that is failing for a while.
+A safe fix sets the data aside only once the others have a leader without this replica.

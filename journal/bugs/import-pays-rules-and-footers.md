@@ -10,10 +10,11 @@
 The rule right under a header is skipped. So is psql's `(N rows)`, if N is right: it then shows that the file is whole.
 
 **Test.** `RowFileTest`: three more forms in `readsAFileAsItWasSaved`, nine rows of `refusesWhatItCannotBeSureOf`, and `idsThatOnlyResembleNotesOrNumbersAreRead` for what must still pass. The first two failed before the fix.
-`idsComeBackAsTheyWereListed` had `loan 1` among plain ids, which is now refused, so it has `loan-1`.
 
 **Cost.** A CSV file that mixes `loan 1` with `loan-2` must become JSON Lines.
 
 **Turned down.** Judging by the majority of rows, as the tester suggested: two rows that are commented out would outvote one real one.
 
 **What no rule can see.** A note that looks just like the file's ids, such as `end` among one-word ids.
+
+**The tester of the fix** found [more forms](import-still-pays-totals.md), and that it [refused a drain's undo file](undo-file-is-refused.md).

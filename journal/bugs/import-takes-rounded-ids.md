@@ -16,3 +16,5 @@ In JSON a number is refused, as an id or a state, unless it is whole and has at 
 **What no rule can see.** A rounded id that CSV holds in plain digits, such as `123456789012345000`.
 
 **Nearby.** Two of the tester's leads were mended with it. An id with a direction mark, a joiner beside ASCII or a trailing no-break space looks like another, and is refused (`JobDefaultsTest`). The first draft also refused U+202E, which `JobsIT` has in an id; it reverses the text, so nobody can miss it. The heading `label:` crashed the command.
+
+**The tester of the fix** found that [a sign](import-still-pays-totals.md) hid a rounded id.

@@ -16,3 +16,5 @@ With no leader, `status` now names the suspension.
 **Cost.** One flag in a replica's standing, which 0.3.0 ignores.
 
 **Turned down.** Lifting the suspension at a single vouch. A vouch for an ordinary restart would then let a cut-off replica count while the third was only unreachable.
+
+**The tester of the fix** found that [the command never sent the second vouch](vouch-skips-the-survivor.md).

@@ -14,8 +14,9 @@ import java.util.regex.Pattern;
  * @param known the first is required, and marks the header; {@link RowFile#LABEL} allows one for
  *     each label
  * @param ignored those that the user says do not matter
+ * @param idsAreNew whether each row makes a job, so that a note taken for a row would pay
  */
-record Columns(List<String> known, Collection<String> ignored) {
+record Columns(List<String> known, Collection<String> ignored, boolean idsAreNew) {
   private static final Pattern LABEL = Pattern.compile("(?i)label\\h*[:.]\\h*(.+)");
 
   String key() {

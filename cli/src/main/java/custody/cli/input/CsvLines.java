@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -40,8 +41,8 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
     records = parser.iterator();
   }
 
-  /** Whether the cell had no quotes, and spaces around it, which may have been part of it. */
-  boolean lostSpaces(Line line, int column) {
+  /** The cell as it was written, with the spaces around it, or empty if it was quoted. */
+  String bare(Line line, int column) {
     int start = line.offset();
     for (int i = 0; ; i++) {
       String cell = line.cells().get(i);
@@ -50,10 +51,17 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
       int quotes = isQuoted ? 2 + CharMatcher.is('"').countIn(cell) : 0;
       int end = afterSpaces(first + cell.length() + quotes);
       if (i == column) {
-        return !isQuoted && end - start > cell.length();
+        return isQuoted ? "" : text.substring(start, end);
       }
       start = end + 1;
     }
+  }
+
+  /** Whether it may come from a database's text dump, in which a backslash is an escape. */
+  boolean mayHaveEscapes(Line line) {
+    return separator == '\t'
+        && IntStream.range(0, line.cells().size())
+            .anyMatch(i -> line.cells().get(i).contains("\\") && !bare(line, i).isEmpty());
   }
 
   /** Whether no line break ends this line, which must be the last. */

@@ -25,6 +25,7 @@ final class CsvRows {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int LINES_BEFORE_HEADER = 30;
   private static final Pattern PSQL_FOOTER = Pattern.compile("\\(([0-9]+) rows?\\)");
+  private static final Pattern WHOLE_WITH_POINT = Pattern.compile("-?[0-9]+[.,]0+");
   private static final String STATE = "state";
 
   private record Header(long linesBefore, int offset, CSVFormat format) {}
@@ -33,13 +34,16 @@ final class CsvRows {
   private final int width;
   private final Notes notes;
   private final RowSink sink;
+  private final boolean idsAreNew;
   private long count;
+  private boolean isCounted;
 
   private CsvRows(
-      List<@Nullable String> names, String key, Stream<List<String>> rows, RowSink sink) {
+      List<@Nullable String> names, Columns columns, Stream<List<String>> rows, RowSink sink) {
     this.names = names;
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
-    this.notes = new Notes(names.indexOf(key), width, rows);
+    this.notes = new Notes(names.indexOf(columns.key()), width, rows);
+    this.idsAreNew = columns.idsAreNew();
     this.sink = sink;
   }
 
@@ -57,7 +61,7 @@ final class CsvRows {
     }
     Stream<List<String>> all =
         Streams.stream(new CsvLines(table, header.format(), 0, _ -> {})).map(Line::cells);
-    var rows = new CsvRows(names, columns.key(), all.filter(not(headings::equals)), sink);
+    var rows = new CsvRows(names, columns, all.filter(not(headings::equals)), sink);
     rows.requireTitles(text, header);
     if (lines.hasNext() && Notes.isRule(lines.peek().cells())) {
       lines.next();
@@ -99,11 +103,13 @@ final class CsvRows {
             "it counts %s rows, and the file has %d. Export it again, or remove this line"
                 .formatted(footer.group(1), count));
       }
-      count = 0;
+      isCounted = true;
       return;
     }
     count++;
-    if (cells.size() == 1 && width > 1) {
+    if (isCounted) {
+      sink.problem(line, "it follows the count of rows, so it may be a note. Remove one of them");
+    } else if (cells.size() == 1 && width > 1) {
       sink.problem(
           line, "it has no separator, so it may be a note. Remove it, or add its other cells");
     } else if (cells.size() < width) {
@@ -111,10 +117,17 @@ final class CsvRows {
           line,
           "it has %d of %d cells, so it may be cut off. Add the rest, even if they are empty"
               .formatted(cells.size(), width));
-    } else if (notes.isDoubtful(cells, row.followsEmptyRow())) {
+    } else if (idsAreNew && WHOLE_WITH_POINT.matcher(notes.idOf(cells)).matches()) {
+      sink.problem(line, notes.idOf(cells) + RowFile.ROUNDED + ", or use JSON Lines");
+    } else if ((idsAreNew || Notes.isLone(cells))
+        && notes.isDoubtful(cells, row.followsEmptyRow())) {
       sink.problem(
           line, "it may be a total or a note. Remove it or, if it is a row, use JSON Lines");
-    } else if (names.contains(STATE) && lines.lostSpaces(row, names.indexOf(STATE))) {
+    } else if (lines.mayHaveEscapes(row)) {
+      sink.problem(
+          line,
+          "it has a backslash, which may be an escape. Export it as CSV or, if it is text, quote the cell");
+    } else if (names.contains(STATE) && lostSpaces(row, names.indexOf(STATE), lines)) {
       sink.problem(
           line,
           "its state has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines");
@@ -124,6 +137,10 @@ final class CsvRows {
     } else {
       readCells(line, cells);
     }
+  }
+
+  private static boolean lostSpaces(Line row, int column, CsvLines lines) {
+    return lines.bare(row, column).length() > row.cells().get(column).length();
   }
 
   private void readCells(long line, List<String> cells) {

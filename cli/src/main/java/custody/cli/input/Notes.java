@@ -9,12 +9,16 @@ import java.util.stream.Stream;
  * taken for a title would be lost, and a note taken for a row would pay.
  */
 final class Notes {
-  private static final Pattern RULE = Pattern.compile("[-=_*+:\\h]+");
+  private static final Pattern RULE =
+      Pattern.compile("[^\\p{L}\\p{N}\\p{So}]+|[\\h\\u2500-\\u257f]+");
+  private static final String TOTAL = "((grand|sub)[ -]?)?(totals?|sum)";
+  private static final String MARKUP = "[*`].*|__.*__|.*\\\\.*";
 
   /** Never an id, whatever the others are like. */
   private static final Pattern NOTE =
       Pattern.compile(
-          "(?is)((grand|sub)[ -]?)?(totals?|sum)([\\h:(].*)?|(#|//|--)\\h.*|\\(.*\\)|" + RULE);
+          "(?is)%1$s([\\h:(].*)?|.*\\h%1$s:?|(#|//|--)\\h.*|\\(.*\\)|%2$s|%3$s"
+              .formatted(TOTAL, MARKUP, RULE));
 
   /** An id only in a file where every id is like it. */
   private static final Pattern PROSE = Pattern.compile("(?s)(#|\\[|//|sep=|```).*|.*(\\h.*|:)");
@@ -50,7 +54,7 @@ final class Notes {
         || (isProse(id) && (hasPlainIds || (followsEmptyRow && isLone(cells))));
   }
 
-  private static boolean isLone(List<String> cells) {
+  static boolean isLone(List<String> cells) {
     return cells.stream().filter(cell -> !Columns.trim(cell).isEmpty()).count() == 1;
   }
 
@@ -58,7 +62,7 @@ final class Notes {
     return PROSE.matcher(text).matches() || NOTE.matcher(text).matches();
   }
 
-  private String idOf(List<String> cells) {
+  String idOf(List<String> cells) {
     return keyColumn < cells.size() ? Columns.trim(cells.get(keyColumn)) : "";
   }
 }

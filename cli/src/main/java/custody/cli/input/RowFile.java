@@ -23,12 +23,14 @@ public final class RowFile {
   /** Begins the name of a column that holds one label. */
   public static final String LABEL = "label:";
 
+  static final String ROUNDED = " is a number that a tool rounded. Format ids as text";
+
   private static final int MAX_BYTES = 512 << 20;
   private static final int PROBLEMS_SHOWN = 100;
 
   /** A whole number that has been through floating point. "12e45" may be hexadecimal. */
   private static final Pattern ROUNDED_NUMBER =
-      Pattern.compile("(?i)\\d([.,]\\d+e\\+?|e\\+)\\d+|\\d+[.,]0+");
+      Pattern.compile("(?i)-?\\d([.,]\\d+e\\+?|e\\+)\\d+");
 
   @Option(
       names = "--encoding",
@@ -50,6 +52,16 @@ public final class RowFile {
    */
   public <T> List<T> read(Path file, List<String> columns, Function<Row, T> parser)
       throws IOException {
+    return read(file, new Columns(columns, ignored, /* idsAreNew= */ true), parser);
+  }
+
+  /** As {@link #read}, for jobs that exist. A note makes none, so a full row may have any id. */
+  public <T> List<T> readExisting(Path file, List<String> columns, Function<Row, T> parser)
+      throws IOException {
+    return read(file, new Columns(columns, ignored, /* idsAreNew= */ false), parser);
+  }
+
+  private <T> List<T> read(Path file, Columns columns, Function<Row, T> parser) throws IOException {
     try {
       return readWhole(file, columns, parser);
     } catch (OutOfMemoryError e) {
@@ -59,9 +71,8 @@ public final class RowFile {
     }
   }
 
-  private <T> List<T> readWhole(Path file, List<String> columns, Function<Row, T> parser)
+  private <T> List<T> readWhole(Path file, Columns known, Function<Row, T> parser)
       throws IOException {
-    var known = new Columns(columns, ignored);
     var found = new Found<>(known.key(), parser);
     String text = decode(file);
     try {
@@ -119,7 +130,7 @@ public final class RowFile {
       if (id.isEmpty()) {
         problem(row.line(), "the " + key + " is missing");
       } else if (ROUNDED_NUMBER.matcher(id).matches()) {
-        problem(row.line(), id + " is a number that a tool rounded. Format ids as text");
+        problem(row.line(), id + ROUNDED);
       } else if (earlier != null) {
         problem(row.line(), id + " is also on line " + earlier + ". Remove one");
       } else {

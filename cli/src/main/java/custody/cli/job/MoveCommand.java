@@ -84,7 +84,7 @@ public final class MoveCommand implements Callable<Integer> {
           .map(job -> checked(new Move(0, job, to, reason), directory))
           .toList();
     }
-    return rows.read(
+    return rows.readExisting(
         file,
         COLUMNS,
         row ->

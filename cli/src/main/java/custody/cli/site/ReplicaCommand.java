@@ -138,18 +138,24 @@ public final class ReplicaCommand {
     try (CustodyClient client = connection.open()) {
       String address = member(Sites.site(client.directory(), site), number).getAddress();
       ReplicaInfo info = await(client.replica(site, address, client.timeout()));
-      if (info.getRole() != ReplicaInfo.Role.WAITING) {
+      if (!mayNeedVouch(info)) {
         output.say(
             info, "Replica %d of %s is not waiting, so nothing was done.".formatted(number, site));
       } else if (!accepted) {
         throw Failure.badInput(
-            "replica %d of %s waits for %s.%n%s", number, site, info.getWaitingFor(), RISK);
+            "replica %d of %s waits for %s.%n%s",
+            number, site, info.getWaitingFor().isEmpty() ? "a leader" : info.getWaitingFor(), RISK);
       } else {
         output.say(
             await(client.vouch(site, address)),
             "Replica %d of %s now trusts its disk.".formatted(number, site));
       }
     }
+  }
+
+  /** One that has never stopped needs a vouch too, before it counts a suspended replica. */
+  static boolean mayNeedVouch(ReplicaInfo replica) {
+    return replica.getRole() == ReplicaInfo.Role.WAITING || replica.getLeader().isEmpty();
   }
 
   private static Member member(Site site, int number) {

@@ -50,6 +50,7 @@ class RowFileTest {
         ",job,zone\n,a,z01\n,é,z02\n",
         "job,zone\na,z01\njob,zone\né,z02\n",
         " job | zone \n-----+------\n a   | z01\n é   | z02\n(2 rows)\n\n",
+        " job | zone \n─────┼──────\n a   | z01\n é   | z02\n",
         "job|zone\na|z01\né|z02\n(2 rows)\n",
         "| job | zone |\n| :-- | --: |\n| a | z01 |\n| é | z02 |\n",
         "{\"job\":\"a\",\"zone\":\"z01\"}\r\n\r\n{\"Zone\":\"z02\",\"job\":\"é\",\"state\":null}",
@@ -108,6 +109,15 @@ class RowFileTest {
         "'job,state,zone\na,12 ,z01' | line 2: its state has spaces around it",
         "'job,state\na,  ' | line 2: its state has spaces around it",
         "'job, state\na, 12' | line 2: its state has spaces around it",
+        "'job\na\n**Total**' | line 3: it may be a total or a note",
+        "'job\n`a`\n`b`' | line 2: it may be a total or a note",
+        "'job\nb\\_1' | line 2: it may be a total or a note",
+        "'job\na\n~~~' | line 3: it may be a total or a note",
+        "'job\nLoan 1\nEUR Total' | line 3: it may be a total or a note",
+        "'job\n---\na\n(1 row)\n\nRESET' | line 6: it follows the count of rows",
+        "'job\n-1.2345678901234568e+17' | a number that a tool rounded",
+        "'job\tstate\na\t\\N' | line 2: it has a backslash",
+        "'job\tstate\na\t{\"n\":\"M\\\\u00fcller\"}' | line 2: it has a backslash",
         "'job,label:\na,b' | names no label",
         "'Job,Label:Region\na,us' | starts its key with a capital",
         "'a,z01'                        | found no header",
@@ -149,7 +159,8 @@ class RowFileTest {
     assertThat(read("job\nLoan 1\nLoan 2\n")).hasSize(2);
     assertThat(read("job\n#1001\n#1002\n")).hasSize(2);
     assertThat(read("job\ntotal-eur\nsummit\n12e45\n1.5\n123456789012345678\n")).hasSize(5);
-    assertThat(read("{\"job\":1001}\n{\"job\":\"Total\"}")).hasSize(2);
+    assertThat(read("{\"job\":1001}\n{\"job\":\"Total\"}\n{\"job\":\"1.0\"}")).hasSize(3);
+    assertThat(read("job\tstate\na\t\"x\\ty\"\n")).hasSize(1);
   }
 
   @Test
@@ -165,8 +176,11 @@ class RowFileTest {
 
   @Test
   void idsComeBackAsTheyWereListed() throws IOException {
-    assertThat(read("job,zone\n'-1,a\n''=x,b\n'tis,c\nloan-1,d\n"))
-        .containsExactly("-1 in a", "'=x in b", "'tis in c", "loan-1 in d");
+    String listed = "job,zone\n'-1,a\n''=x,b\n'tis,c\nloan 1,d\nTotal,e\n1.0,f\n";
+    Path file = Files.writeString(directory.resolve("moves.csv"), listed);
+    assertThat(reader.readExisting(file, COLUMNS, RowFileTest::describe))
+        .containsExactly(
+            "-1 in a", "'=x in b", "'tis in c", "loan 1 in d", "Total in e", "1.0 in f");
   }
 
   @Test
@@ -212,6 +226,10 @@ class RowFileTest {
   }
 
   private List<String> read(Path file) throws IOException {
-    return reader.read(file, COLUMNS, row -> row.text("job", "") + " in " + row.text("zone", ""));
+    return reader.read(file, COLUMNS, RowFileTest::describe);
+  }
+
+  private static String describe(Row row) {
+    return row.text("job", "") + " in " + row.text("zone", "");
   }
 }

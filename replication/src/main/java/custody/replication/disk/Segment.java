@@ -213,24 +213,13 @@ final class Segment {
     byte[] bytes = new byte[length];
     for (int done = 0; done < length; ) {
       var next = ByteBuffer.wrap(bytes, done, Math.min(TRANSFER_BYTES, length - done));
-      int count = readSome(next, offset + done);
+      int count = channel.read(next, offset + done);
       if (count < 0) {
         throw new CorruptionException(file + " has been cut short");
       }
       done += count;
     }
     return bytes;
-  }
-
-  private int readSome(ByteBuffer into, long offset) throws IOException {
-    try {
-      return channel.read(into, offset);
-    } catch (IOException e) {
-      if (Unreadable.isAt(file, offset, into.remaining())) {
-        throw new CorruptionException(file + " cannot be read at byte " + offset, e);
-      }
-      throw e;
-    }
   }
 
   /** The usual bytes, of which the command's are not copied. */

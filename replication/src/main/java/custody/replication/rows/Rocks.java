@@ -2,7 +2,6 @@ package custody.replication.rows;
 
 import com.google.protobuf.ByteString;
 import custody.replication.disk.CorruptionException;
-import custody.replication.disk.Unreadable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -20,8 +19,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -65,10 +62,6 @@ final class Rocks implements AutoCloseable {
   private static final int TABLE_FORMAT = 7;
 
   private static final int SPARE_BATCH_BYTES = 4 << 10;
-
-  /** The binding gives a failed read's place only in its text. */
-  private static final Pattern FAILED_READ =
-      Pattern.compile("While pread offset ([0-9]+) len ([0-9]+): (.+): ");
 
   private interface Call<T extends @Nullable Object> {
     T call() throws RocksDBException;
@@ -428,15 +421,7 @@ final class Rocks implements AutoCloseable {
   static boolean showsDamage(Status status) {
     return status.getCode() == Status.Code.Corruption
         || (status.getCode() == Status.Code.IOError
-            && (status.getSubCode() == Status.SubCode.Undefined || isBadSector(status)));
-  }
-
-  /** Only a read that fails again counts, or a moment's fault could cost every replica its data. */
-  private static boolean isBadSector(Status status) {
-    Matcher read = FAILED_READ.matcher(String.valueOf(status.getState()));
-    return read.find()
-        && Unreadable.isAt(
-            Path.of(read.group(3)), Long.parseLong(read.group(1)), Long.parseLong(read.group(2)));
+            && status.getSubCode() == Status.SubCode.Undefined);
   }
 
   private <T extends AbstractNativeReference> T own(T reference) {

@@ -2,6 +2,7 @@ package custody.replication.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import org.rocksdb.Status;
 class BadSectorTest {
   /** No process has its first page mapped, so Linux answers a read of it with EIO. */
   @Test
+  @KnownBug("bad-sector-is-never-repaired")
   void aBlockThatStillCannotBeReadIsDamage() {
     assertThat(Rocks.showsDamage(failedRead(Path.of("/proc/self/mem")))).isTrue();
   }
