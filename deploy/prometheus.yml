@@ -7,8 +7,9 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: custody
     scheme: https
-    # A target has the label `site` too, so that a site that is wholly down still has a name.
-    honor_labels: true
+    # The label `site` is the target's, so that no site speaks for another and one that is down has a name.
+    metric_relabel_configs:
+      - {action: labeldrop, regex: exported_site}
     tls_config:
       ca_file: targets/authorities.pem
       cert_file: auditor/tls.crt

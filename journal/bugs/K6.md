@@ -10,8 +10,9 @@ With the receiver's Admit, that made "done". Nothing was paid on that branch.
 **Cause.** Any answer that showed the epoch ended counted as its fence.
 
 **Fix.** An epoch is fenced only once the sink has also taken the zone's own records of that epoch, and so this very Seal. The client hears `DISPUTED`.
+Looking for the same mistake showed a worse one: such a zone said that it had retired a job that went on paying elsewhere. Retirements, a job's status and a drain's list now go by the same rule.
 
-**Test.** `ContainmentTest.nobodyHearsDoneOfASecondBranch`, which heard `DONE` before the fix.
+**Test.** `ContainmentTest.nobodyHearsDoneOfASecondBranch`, which heard `DONE` before the fix, and `norThatAJobIsRetiredWhichPaysElsewhere`, which heard "retired".
 
 **Cost.** "Done" can no longer come from an answer about an older record, so it may wait for one more answer from the sink.
 

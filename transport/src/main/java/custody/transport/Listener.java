@@ -63,6 +63,9 @@ public final class Listener implements AutoCloseable {
   private static final int PING_TIMEOUT_SECONDS = 20;
   private static final int CALLS_PER_CONNECTION = 1024;
 
+  /** More than all the workers and replicas that may dial at once. */
+  private static final int MOST_STRANGERS = 8192;
+
   /**
    * How a replica listens.
    *
@@ -269,6 +272,7 @@ public final class Listener implements AutoCloseable {
       Origins origins,
       Function<Consumer<Channel>, ChannelHandler> newSorter) {
     var socket = Network.newServerSocket();
+    var strangers = new Strangers(MOST_STRANGERS);
     socket
         .pipeline()
         .addLast(
@@ -279,6 +283,7 @@ public final class Listener implements AutoCloseable {
                 caller.config().setAllocator(Network.BUFFERS);
                 caller.pipeline().addLast(newSorter.apply(context::fireChannelRead));
                 var _ = socket.eventLoop().register(caller);
+                strangers.add(caller);
               }
             });
     return socket;

@@ -1,18 +1,14 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.gson.JsonParser;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import io.grpc.Status;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -88,33 +84,18 @@ class MonitoringIT {
   @Tag("promtool")
   void prometheusScrapesEverySiteThroughARotationAndSeesWhatStatusSees() throws Exception {
     Path config = Files.createDirectory(CLUSTER.file("prometheus"));
-    Files.copy(Custody.ROOT.resolve("deploy/alerts.yml"), config.resolve("alerts.yml"));
-    Files.writeString(
-        config.resolve("prometheus.yml"),
-        Files.readString(Custody.ROOT.resolve("deploy/prometheus.yml")).replace("15s", "2s"));
     Files.createSymbolicLink(config.resolve("auditor"), CLUSTER.home().resolve("z01/auditor"));
     String address = processes.freeAddress();
     try (var targets =
         CLUSTER.custody().start("federation", "targets", "prometheus/targets", "--follow")) {
       eventually(() -> assertThat(targets.out()).contains("lists 3 sites"));
-      Process prometheus =
-          new ProcessBuilder(
-                  "prometheus",
-                  "--config.file=prometheus.yml",
-                  "--storage.tsdb.path=data",
-                  "--web.listen-address=" + address)
-              .directory(config.toFile())
-              .redirectError(Redirect.DISCARD)
-              .start();
-      try {
-        watch(address);
-      } finally {
-        prometheus.destroyForcibly().waitFor();
+      try (var prometheus = new Prometheus(config, address)) {
+        watch(prometheus);
       }
     }
   }
 
-  private void watch(String prometheus) throws IOException {
+  private void watch(Prometheus prometheus) throws IOException {
     awaitTrue(prometheus, "sum(up) == 9 and sum(custody_problem) == 0");
     for (String site : List.of("z01", "sink")) {
       CLUSTER.ok("keys", "rotate-tls", site);
@@ -143,13 +124,8 @@ class MonitoringIT {
     }
   }
 
-  private void awaitTrue(String prometheus, String expression) {
-    eventually(() -> {
-      var answer = get(prometheus + "/api/v1/query?query=" + URLEncoder.encode(expression, UTF_8));
-      assertThat(answer.statusCode()).isEqualTo(200);
-      var data = JsonParser.parseString(answer.body()).getAsJsonObject().getAsJsonObject("data");
-      assertThat(data.getAsJsonArray("result")).as(expression).isNotEmpty();
-    });
+  private static void awaitTrue(Prometheus prometheus, String expression) {
+    eventually(() -> assertThat(prometheus.query(expression)).as(expression).isNotEmpty());
   }
 
   private HttpResponse<String> get(String target) throws IOException, InterruptedException {

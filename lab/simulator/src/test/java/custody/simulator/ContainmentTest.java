@@ -84,9 +84,11 @@ class ContainmentTest extends Script {
     assertPaysIn(z2);
   }
 
-  /** The sink's answer about the Create says that epoch 1 has ended, by the Seal that z1 forgot. */
-  @Test
-  void nobodyHearsDoneOfASecondBranch() {
+  /**
+   * Restores z1 to before "twice" left it. Returns the advance of its Create, whose answer will say
+   * that epoch 1 has ended, by the Seal that z1 has forgotten.
+   */
+  private Network.Tap restoreWithACreateUnconfirmed() {
     Network.Tap creates = network.hold(Packet::isAdvance);
     Call create = z1.operator.create("twice", "eu");
     awaitPacket(creates);
@@ -99,6 +101,12 @@ class ContainmentTest extends Script {
     z1.restore(backup);
     awaitPacket(old);
     old.remove();
+    return old;
+  }
+
+  @Test
+  void nobodyHearsDoneOfASecondBranch() {
+    Network.Tap old = restoreWithACreateUnconfirmed();
     Network.Tap later = network.hold(Packet::isAdvance);
 
     Call second = z1.operator.move("twice", "z3");
@@ -108,6 +116,20 @@ class ContainmentTest extends Script {
     later.deliver();
 
     assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+  }
+
+  @Test
+  void norThatAJobIsRetiredWhichPaysElsewhere() {
+    Network.Tap old = restoreWithACreateUnconfirmed();
+    Network.Tap later = network.hold(Packet::isAdvance);
+
+    Call retire = z1.operator.retire("twice");
+    awaitPacket(later);
+    old.deliver();
+    seconds(1);
+    later.deliver();
+
+    assertThat(retire.await().getRetireJob().getRetired()).isFalse();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import custody.transport.Addresses;
 import custody.transport.Listener;
+import custody.transport.Strangers;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -48,6 +49,7 @@ public final class HttpListener implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
   private final Channel socket;
+  private final Strangers strangers = new Strangers(CONNECTIONS / 2);
   private int open;
 
   /**
@@ -91,6 +93,7 @@ public final class HttpListener implements AutoCloseable {
 
   private void accept(Channel accepted, @Nullable SslContext tls) {
     accepted.closeFuture().addListener(_ -> open--);
+    strangers.add(accepted);
     if (++open > CONNECTIONS) {
       accepted.close();
       return;

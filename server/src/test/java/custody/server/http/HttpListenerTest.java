@@ -54,6 +54,14 @@ class HttpListenerTest {
   }
 
   @Test
+  void strangersWhoSayNothingKeepNobodyOut() throws Exception {
+    for (int i = 0; i < 4 * CONNECTIONS_OF_A_CALLER; i++) {
+      send(GREEDY, "");
+    }
+    assertThat(statusOf(send(OTHER, get("/")))).isEqualTo(200);
+  }
+
+  @Test
   void bodiesAreBoundedForEachCallerAndInAll() throws Exception {
     String large = "x".repeat(HttpListener.BODY_BYTES);
     send(GREEDY, post("/wait", large));
