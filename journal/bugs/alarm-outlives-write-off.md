@@ -13,4 +13,4 @@ The same was true of a false branch that the restored zone had sent to a sound o
 
 **Cost.** A later fork of that same job is not reported.
 
-**Limit.** A false branch that a sound zone passed on or reassigned before the sink refused it still counts as disputed, since its last record no longer names the written-off zone.
+One case of that is [still open](dispute-outlives-write-off.md).

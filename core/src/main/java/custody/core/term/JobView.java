@@ -113,18 +113,13 @@ public final class JobView {
     }
   }
 
-  /** R6: whether the sink has ended the epoch of the job's last record here. */
-  public static boolean hasEnded(JobRow row) {
-    return hasEnded(row, row.getHead().getEpoch(), row.getHead().getPosition());
-  }
-
   /**
-   * Whether it has ended that epoch by this zone's record at that position. A zone that was
-   * restored from a backup may hear that it has ended, though by a record that the zone has
-   * forgotten.
+   * R6: whether the sink has ended the epoch of the job's last record here, by that record. A zone
+   * that was restored from a backup may hear that it has ended by one that the zone has forgotten.
    */
-  public static boolean hasEnded(JobRow row, long epoch, long position) {
-    return row.getEndedEpoch() >= epoch
-        && (row.getUnconfirmedCount() == 0 || row.getUnconfirmed(0).getPosition() > position);
+  public static boolean hasEnded(JobRow row) {
+    return row.getEndedEpoch() >= row.getHead().getEpoch()
+        && (row.getUnconfirmedCount() == 0
+            || row.getUnconfirmed(0).getPosition() > row.getHead().getPosition());
   }
 }

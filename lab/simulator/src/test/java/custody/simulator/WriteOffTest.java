@@ -18,6 +18,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.WriteOffRequest;
 import custody.api.ZoneInfo;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -263,5 +264,41 @@ class WriteOffTest extends Script {
     assertThat(move.outcome()).isEqualTo(DESTINATION_CLOSED);
     z1.workers().getFirst().resume();
     assertPaysIn(z1);
+  }
+
+  /** z1 is restored, and sends z3 a second branch, of which the sink does not hear yet. */
+  private Network.Tap forkIntoZ3() {
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    z1.workers().getFirst().pause();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.restore(backup);
+    z1.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    return advances;
+  }
+
+  private void assertWriteOffOfZ1EndsTheDisputeInZ3(Network.Tap advances) {
+    advances.deliver();
+    until(() -> z3.view().disputes(JOB));
+    assertThat(info(z3).getDisputed()).isOne();
+    assertThat(writeOff("z1", true).hasWriteOff()).isTrue();
+    seconds(3);
+    assertThat(info(z3).getDisputed()).isZero();
+  }
+
+  @Test
+  void itEndsTheDisputeOverAFalseBranchFromItsZone() {
+    assertWriteOffOfZ1EndsTheDisputeInZ3(forkIntoZ3());
+  }
+
+  @Test
+  @KnownBug("dispute-outlives-write-off")
+  void evenIfThatBranchWasSealedOnwardsBeforeTheSinkRefusedIt() {
+    Network.Tap advances = forkIntoZ3();
+    var _ = network.hold(Packet::isEnvelope);
+    z3.operator.move(JOB, 2, "z2", 10_000);
+    until(() -> !holds(z3));
+    assertWriteOffOfZ1EndsTheDisputeInZ3(advances);
   }
 }
