@@ -13,3 +13,5 @@
 **Cost.** On a short disk, one more comparison and one compaction.
 
 **Turned down.** Deleting the copy after a full disk. The replica has dropped its own data by then, and would fetch all of its history again.
+
+**The tester of the fix** replaced a ninth of 357 MiB of rows with 100 MiB free, and the replica caught up in 6 s.

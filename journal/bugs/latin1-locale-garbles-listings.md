@@ -11,3 +11,5 @@
 **Test.** `ExactOutputTest.outputForProgramsIsUtf8InAnyLocale`, which failed before the fix.
 
 **Cost.** A script that read those listings as Latin-1 must read them as UTF-8.
+
+**The tester of the fix** read it and found nothing, but had no time to run it.

@@ -15,3 +15,5 @@ A signing key or root key is now linked into place, which fails if the name is t
 **Cost.** A directory of keys must be on a file system with hard links.
 
 **Not done.** Renaming the old files would have made two keys collide, so they keep their names. A key that 0.3.0 overwrote is gone; `keys rotate-signing` puts the new one in force.
+
+**The tester of the fix** read it and found nothing, but had no time to run it.

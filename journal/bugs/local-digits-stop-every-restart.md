@@ -16,3 +16,5 @@ A worker keeps the machine's locale. Its jobs may have been formatting with it, 
 **What did not work.** The tests could not name such a file under Maven in the C locale, so Surefire now sets `LC_ALL` as the launcher does.
 
 The same cause overwrote [a signing key](local-digits-overwrite-signing-key.md).
+
+**The tester of the fix** read it and found nothing, but had no time to run it.

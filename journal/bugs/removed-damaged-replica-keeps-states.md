@@ -14,3 +14,5 @@
 
 **Turned down.** Erasing on the description alone, such as at a start with the new federation file. A description is stored before Raft follows it, so restarting three replicas that were about to be replaced would erase the site.
 A follower's word is not enough either, since its log may not have reached the replica's addition. What that leaves is [K23](K23.md).
+
+**The tester of the fix** read it and found nothing, but had no time to run it.

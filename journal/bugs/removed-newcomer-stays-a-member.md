@@ -12,3 +12,5 @@ The learner [finds out, and exits](removed-damaged-replica-keeps-states.md).
 **Tests.** `MembershipTest`, whose two tests failed before the fix, and `StandingTest.aNewerChangeTakesBackALearnerWhichThenFindsOut`.
 
 **Cost.** In a leader's first second, a description is acknowledged up to a second later.
+
+**The tester of the fix** read it, and saw that a change could fail between two looks at its future, and so be acknowledged. It is now looked at once.

@@ -15,3 +15,5 @@ The floor is not stored, since a disk that holds one could be an old copy too. A
 **Cost.** None. The format is unchanged.
 
 **Turned down.** Keeping the old floor as it was. A replica with an empty log would then vote for one that lacks entries which it had helped to commit.
+
+**The tester of the fix** killed the leader just after the drop, in a copy of 90 s. The other two elected a leader, and the copy ended with every job.

@@ -17,6 +17,7 @@ import custody.transport.Addresses;
 import custody.transport.FederationFile;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -100,8 +101,9 @@ final class Membership {
     if (++ticks % TICKS_BETWEEN_CHECKS != 0 || own == null) {
       return;
     }
+    Future.State state = change.state();
     // Raft is asked even if its voters are right, since an earlier leader may have left a learner.
-    if (!addresses(own).equals(target) || change.isCompletedExceptionally()) {
+    if (!addresses(own).equals(target) || state == Future.State.FAILED) {
       target = addresses(own);
       change =
           replica
@@ -111,7 +113,7 @@ final class Membership {
                   LOG.warn("The replicas cannot be changed yet: {}", failure.getMessage());
                 }
               });
-    } else if (change.isDone()) {
+    } else if (state == Future.State.SUCCESS) {
       waiting.acknowledgeAll();
     }
   }

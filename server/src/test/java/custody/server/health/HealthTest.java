@@ -70,6 +70,32 @@ class HealthTest {
   }
 
   @Test
+  void aFollowerThatIsCatchingUpIsNoSpare() {
+    replica(1).addStragglers(2);
+    assertKinds(Kind.REPLICA_WAITING, Kind.NO_SPARE);
+  }
+
+  @Test
+  void withNoLeaderASuspensionIsNamed() {
+    up.remove(1);
+    replica(2).addSuspended(3);
+    assertThat(judge(SiteReport.unanswered(site, replicas(), "no leader")))
+        .anyMatch(problem -> problem.text().contains("replica 3 runs, but is suspended"));
+  }
+
+  @Test
+  void anOldDescriptionOfTheSinkMayHideAReplica() {
+    site = site.toBuilder().setName("sink").build();
+    var sink = SinkInfo.getDefaultInstance();
+    assertThat(judge(new SiteReport(site, replicas(), null, sink, ""))).isEmpty();
+
+    replica(1).putSiteVersions("sink", site.getVersion() + 1);
+    assertThat(judge(new SiteReport(site, replicas(), null, sink, "")))
+        .extracting(Problem::kind)
+        .containsExactly(Kind.CHANGE_UNFINISHED);
+  }
+
+  @Test
   void aFollowerThatIsCutOffIsNoSpare() {
     replica(2).clearLeader();
     assertKinds(Kind.REPLICA_WAITING, Kind.NO_SPARE);
