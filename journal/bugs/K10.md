@@ -23,6 +23,8 @@ The sink had no format gate. Its first note is one: a leader logs it only once e
 
 **A backup from before the upgrade** has no key, so real marks look forged. It still does not halt, since then any caller could halt any sink. But a zone with such a mark is refused, so it never answers, and none of its workers is paid, whether or not they have a mark.
 
+At first a waiting shard refused every write, and the outside check failed it for not rejecting stale ones. It now refuses only a request that could pay. Holding such a request instead would make its worker take the shard for dead.
+
 ## What remains
 
 A step is paid again if no evidence of it survives with its zone, that zone's workers or the database, and no other zone with a newer mark answers in 10 s. In the first part the survivors are in the very state that they would be in had the step never been paid, so no rule can pay in one case and not in the other. The second is the price of paying at all while a zone is dead.

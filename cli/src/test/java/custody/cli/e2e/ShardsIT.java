@@ -131,6 +131,10 @@ class ShardsIT {
     try (LocalCluster processes = cluster.processes();
         CustodyClient client = cluster.client()) {
       processes.nodes(SECOND).forEach(processes::start);
+      // After a cold start, a shard pays for a zone only once it has heard from it.
+      processes.nodes("z02").stream().filter(Node::isReplica).forEach(processes::start);
+      awaitMorePayments(OF_SECOND);
+      kill("z02");
       // As if the command had been cut off between the two shards.
       await(
           client

@@ -139,7 +139,7 @@ final class Payers {
 
   private void decide(Screened screened) {
     Refused obstacle = witnesses.obstacle(screened.waiting().label().zone());
-    if (obstacle != null) {
+    if (obstacle != null && screened.screening().mayPay()) {
       answer(screened, obstacle.reply());
       return;
     }

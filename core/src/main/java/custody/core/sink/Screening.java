@@ -29,6 +29,7 @@ final class Screening {
     final Write write;
     long dueMs;
     boolean needsAnchor;
+    boolean isStale;
     Written.@Nullable Builder answer;
 
     Item(Write write) {
@@ -95,6 +96,11 @@ final class Screening {
     return calendar.reachedMs() > 0 && (round == 0 || calendar.isOver(round));
   }
 
+  /** Whether logging it could pay a step. An epoch that has ended never opens again. */
+  boolean mayPay() {
+    return items.stream().anyMatch(item -> item.answer == null && !item.isStale);
+  }
+
   /** Once it is ready: what to log, or null if every write has its answer. */
   Command.@Nullable Builder decide() {
     long anchorMs = round == 0 ? 0 : calendar.anchorMs(round);
@@ -139,6 +145,7 @@ final class Screening {
     Write write = item.write;
     Written.Builder verdict = steps.judge(job, zone, write);
     Result result = verdict.getResult();
+    item.isStale = result == Result.STALE;
     if (result == Result.REPEATED || result == Result.CONFLICT || result == Result.INVALID) {
       item.answer = verdict;
     } else if (result == Result.NOT_YET && request.getWrite().getArrivals()) {

@@ -1,6 +1,7 @@
 package custody.core.sink;
 
 import static custody.api.Written.Result.PAID;
+import static custody.api.Written.Result.STALE;
 import static custody.core.sink.PayingSink.ZONE;
 import static custody.core.sink.PayingSink.step;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
 import custody.api.Mark;
+import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
@@ -75,6 +77,14 @@ final class WitnessesTest {
     sink.leader.feed(() -> 0).onCompared();
     sink.settle();
     assertPays();
+  }
+
+  @Test
+  void aStaleWriteIsRejectedMeanwhile() {
+    sink.setHead("b", RecordType.SEAL, 1);
+    coldStart();
+    assertThat(sink.write(step("b", 1, 0)).getResult()).isEqualTo(STALE);
+    assertThat(sink.call(step("b", 1, 0), step("a", 1, 0)).hasRefusal()).isTrue();
   }
 
   private long coldStart() {
