@@ -2,13 +2,14 @@
 
 **Found by** a reader of the project's own records (a model), in [bounded-rules.md](../bounded-rules.md).
 
-**How it showed.** The rules judged all of a message's Seals, up to 2,048, in one turn of the loop. At the costliest rule's 13 ms a job, that is an election.
+**How it showed.** The rules judged all of a message's Seals, up to 2,048, in one turn of the loop. At the costliest rule's 13 ms a job, that is an election. A client's message of moves or creates was judged in the same way. This was shown by counting turns in the simulator, and not on real processes.
 
-**Cause.** The command for an envelope was made in one call.
+**Cause.** Each was decided in the call that read it.
 
-**Fix.** The rules get 5 ms of each turn, messages take turns, and the command is made once all their answers are in. They start again if the policy changes.
-A drain that gives up already took turns, but read the clock only every 16 jobs. It now does so whenever the labels change. Compiling a rule still takes one turn, of at most about 120 ms as measured there.
+**Fix.** `RuleTime` gives such judging 5 ms of each turn, and the rest waits. An envelope's command is made once all its answers are in, and they start again if the policy changes.
+A drain that gives up already took turns, but read the clock only every 16 jobs. It now does so whenever the labels change.
+Compiling a rule still takes one turn, of at most about 120 ms as measured there. By reading, so does judging one run of up to 512 jobs again, if a policy changes between their request and their Seal.
 
-**Test.** `FinalAnswersTest.theRulesJudgeABigMessageOverManyTurns`, which failed before the fix.
+**Test.** `FinalAnswersTest.theRulesJudgeABigMessageOverManyTurns` and `andAMessageOfMovesOrCreates`. Both failed before the fix.
 
 **Cost.** A zone that has rules parses each Seal once more.

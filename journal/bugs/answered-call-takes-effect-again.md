@@ -11,3 +11,5 @@
 **Test.** `PlainGrpcIT` sends the late copy on a session, with and without numbers, as a unary call and over HTTP. `ClientStreamsTest`, `AnsweredCallsTest` and `CustodyClientTest.eachMessageNamesItsClientAndStream` cover the parts.
 
 **Cost.** Two added fields. Callers without the Java client get an occasional `UNAVAILABLE` or 307 from the leader itself.
+
+**What its tester found.** The first landing fenced only numbered streams, and the tester of the fix (a model) showed the bug again over HTTP, unary gRPC and a plain session. The guard for other callers had been written by then, and ends all three.

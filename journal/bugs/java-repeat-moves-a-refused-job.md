@@ -14,3 +14,5 @@ Two smaller gaps went with it. A copy with a stale epoch heard `IN_ANOTHER_MOVE`
 **Cost.** One more read in each zone that has had the job, for a move with an id and no epoch. It waits for a zone that has not heard how its own move of the job ended. Zones of 0.3.0 do not answer the question, so they must be upgraded too.
 
 **Turned down.** Refusing an id without an epoch would break programs that follow the manual. Storing refusals under a key without the epoch would change what the log means.
+
+**What its tester found.** [A request that names an epoch too early](java-repeat-of-a-move-asked-early.md) could still be refused and then carried out.

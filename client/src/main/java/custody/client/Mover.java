@@ -88,6 +88,18 @@ final class Mover {
   /** The zone that holds the epoch, or that has ended it. */
   private Pin pinOf(String job, long epoch) {
     JobInfo now = locator.locate(job);
+    if (now.getEpoch() < epoch && now.getStatus() == JobInfo.Status.SEALED) {
+      now = locator.follow(job, now.getDestination());
+    }
+    boolean hasEnded =
+        now.getStatus() == JobInfo.Status.RETIRED || now.getStatus() == JobInfo.Status.STRANDED;
+    if (now.getEpoch() < epoch && !hasEnded) {
+      // An outcome from this zone would not bind the one where that epoch opens.
+      throw CustodyException.refused(
+          Status.Code.FAILED_PRECONDITION,
+          "the job \"%s\" is at epoch %d, and has not reached %d: ask again once it has"
+              .formatted(job, now.getEpoch(), epoch));
+    }
     return now.getEpoch() <= epoch
         ? new Pin(now.getZone(), epoch)
         : past.holderOf(job, epoch, now.getZone());

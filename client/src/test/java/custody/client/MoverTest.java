@@ -211,4 +211,13 @@ class MoverTest {
     assertThat(await(client.retire("j", "")).getAlready()).isTrue();
     assertThat(await(client.move("j", "z01", "")).getOutcome()).isEqualTo(Outcome.RETIRED);
   }
+
+  @Test
+  void aRequestForAnEpochThatHasNotBegunGetsNoOutcome() {
+    serveAll();
+
+    assertThat(failure(client.move(NIGHT.toBuilder().setEpoch(4).build())))
+        .hasMessageContaining("has not reached 4");
+    assertThat(moves).isEmpty();
+  }
 }

@@ -207,7 +207,14 @@ final class Drain implements Move.Listener {
 
   /** A job that the drain does not take is named if that is only because its rule failed. */
   private void passOver(Job job) {
-    if (job.standing() == JobRow.Standing.HELD && job.arrival() < horizon) {
+    if (job.isOwedTo(id)) {
+      // It has been sent back since, and the drain's own move of it is not over.
+      if (stage == Stage.MOVING) {
+        later.add(job);
+      } else {
+        blocked.put(job.id(), "it has come back, and the drain's move of it has not settled");
+      }
+    } else if (job.standing() == JobRow.Standing.HELD && job.arrival() < horizon) {
       Stream.ofNullable(failures.apply(job.head()))
           .forEach(left -> ruleFailed.put(left.getJob(), left));
     }

@@ -72,7 +72,10 @@ final class JobDesk {
   }
 
   private void decide(CreateJob command, Answer answer) {
-    if (refusal(command) == null) {
+    if (term.ruleTime().isUp()) {
+      term.ruleTime().later(() -> decide(command, answer));
+      return;
+    } else if (term.ruleTime().spend(() -> refusal(command)) == null) {
       reserve(command, answer);
       return;
     }

@@ -83,7 +83,6 @@ final class Reception {
 
   /** Tells peers of a new policy, roster or worker without waiting for them to ask. */
   void flush() {
-    arrivals.flush();
     if (advertised != term.state().advertVersion() || workerChanges != term.pool().changes()) {
       workerChanges = term.pool().changes();
       advertised = term.state().advertVersion();

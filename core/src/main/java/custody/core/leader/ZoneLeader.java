@@ -304,6 +304,7 @@ public final class ZoneLeader implements Leader {
   @Override
   public void flush() {
     if (open) {
+      term.ruleTime().flush();
       term.certifier().flush();
       moves.flush();
       advancers.forEach(Advancer::flush);

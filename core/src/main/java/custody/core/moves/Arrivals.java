@@ -7,7 +7,6 @@ import custody.api.PeerAnswer;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
-import custody.core.peers.Outbox;
 import custody.core.term.Logged;
 import custody.core.term.Rulings;
 import custody.core.term.Term;
@@ -18,7 +17,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Takes peers' runs into the log, and answers each with its verdicts or with a refusal. */
 public final class Arrivals {
@@ -61,9 +59,7 @@ public final class Arrivals {
   private final Queue<Held> held = new ArrayDeque<>();
   private long heldBytes;
   private boolean holding;
-  private final Queue<Runnable> unjudged = new ArrayDeque<>();
   private long putOffBytes;
-  private @Nullable Long turnEndsMs;
 
   public Arrivals(Term term) {
     this.term = term;
@@ -94,23 +90,6 @@ public final class Arrivals {
       putOffBytes -= call.bytes();
       take(call);
     });
-  }
-
-  /** Goes on with the calls that the rules have not finished with, each in turn. */
-  public void flush() {
-    turnEndsMs = null;
-    while (!unjudged.isEmpty() && hasTimeForRules()) {
-      unjudged.remove().run();
-    }
-    turnEndsMs = null;
-    if (!unjudged.isEmpty()) {
-      term.host().askForTurn();
-    }
-  }
-
-  private boolean hasTimeForRules() {
-    turnEndsMs = turnEndsMs == null ? term.nowMs() + Outbox.TURN_MS : turnEndsMs;
-    return term.nowMs() < turnEndsMs;
   }
 
   private void take(Call call) {
@@ -190,8 +169,8 @@ public final class Arrivals {
   }
 
   private void propose(Call call) {
-    if (!call.rulings().advance(this::hasTimeForRules)) {
-      putOff(call, unjudged::add);
+    if (!call.rulings().advance(term.ruleTime())) {
+      putOff(call, term.ruleTime()::later);
       return;
     }
     Proposals<Applied> proposals = term.proposals();

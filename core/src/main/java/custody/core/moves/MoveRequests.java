@@ -81,7 +81,7 @@ public final class MoveRequests {
     /** Whether it waits for the destination to say if its policy or its closure still stands. */
     boolean refreshing;
 
-    /** Whether it has lost its place unsealed, and is about to be decided again. */
+    /** Whether it has no place in a line, and is about to be decided. */
     boolean displaced;
 
     /** Whether its refusal is on its way through the log. */
@@ -121,8 +121,8 @@ public final class MoveRequests {
   private final OpenCalls openCalls;
   private final NavigableMap<Identity, Call> open = new TreeMap<>(Identity.ORDER);
 
-  /** How many calls are refreshing, by destination. */
-  private final Multiset<String> refreshing = HashMultiset.create();
+  /** By destination, the calls that wait outside its line, for its advert or for the rules. */
+  private final Multiset<String> aside = HashMultiset.create();
 
   public MoveRequests(Term term, Moves moves, OpenCalls openCalls) {
     this.openCalls = openCalls;
@@ -232,11 +232,17 @@ public final class MoveRequests {
         .setAgeMs(term.nowMs() - call.askedMs)
         .setReason(call.identity.reason())
         .setUnsealed(true)
-        .setWaitingFor(
-            call.move == null
-                ? call.identity.to() + " to say whether it still refuses the job"
-                : call.move.run().route.waiting().reason(call.move.job))
+        .setWaitingFor(waitingFor(call))
         .build();
+  }
+
+  private static String waitingFor(Call call) {
+    if (call.move != null) {
+      return call.move.run().route.waiting().reason(call.move.job);
+    }
+    return call.refreshing
+        ? call.identity.to() + " to say whether it still refuses the job"
+        : "its turn to be judged";
   }
 
   /** The epoch with which a repeat of the request would hear its first outcome here, or 0. */
@@ -293,7 +299,7 @@ public final class MoveRequests {
   }
 
   private boolean isOverloaded(String to) {
-    return moves.isFull(to, refreshing.count(to))
+    return moves.isFull(to, aside.count(to))
         || open.size() >= MAX_OPEN
         || term.proposals().isBacklogged();
   }
@@ -331,7 +337,17 @@ public final class MoveRequests {
 
   private void decideHeld(Call call, Job job, boolean hasFreshAdvert) {
     Identity move = call.identity;
-    Obstacle obstacle = destinations.obstacle(job.head(), move.to());
+    if (term.ruleTime().isUp()) {
+      call.displaced = true;
+      aside.add(move.to());
+      term.ruleTime()
+          .later(() -> {
+            aside.remove(move.to());
+            decide(call, hasFreshAdvert);
+          });
+      return;
+    }
+    Obstacle obstacle = term.ruleTime().spend(() -> destinations.obstacle(job.head(), move.to()));
     if (moves.isLeaving(job)) {
       refuse(call, here(job, Outcome.IN_ANOTHER_MOVE, "another move of the job is under way"));
     } else if (obstacle != null && obstacle.byAdvert() && !hasFreshAdvert) {
@@ -368,12 +384,12 @@ public final class MoveRequests {
     Neighbour neighbour = moves.route(call.identity.to()).neighbour();
     long askedMs = term.nowMs();
     call.refreshing = true;
-    refreshing.add(call.identity.to());
+    aside.add(call.identity.to());
     neighbour.afterRefresh(() ->
         term.barriers()
             .after(() -> {
               call.refreshing = false;
-              refreshing.remove(call.identity.to());
+              aside.remove(call.identity.to());
               boolean isFresh = neighbour.isFreshSince(askedMs);
               Job job = term.state().jobs().find(call.identity.job());
               if (isFresh || term.nowMs() < call.deadlineMs || !job.holds(call.identity.epoch())) {

@@ -289,7 +289,7 @@ public final class Moves {
     }
   }
 
-  /** A certified Admit is final, so its move is done without waiting for this zone's log. */
+  /** A certified Admit is final, so a drain goes on without waiting for this zone's log. */
   private void take(String zone, Verdicts verdicts) {
     if (!term.state().trust().certifies(verdicts.bundle.bundle().getCertificate())) {
       neighbours.get(zone).askForNews();
@@ -342,7 +342,7 @@ public final class Moves {
     return null;
   }
 
-  /** Only a job that comes back waits for its settlement. The rest ride on a later entry. */
+  /** Only a job that comes back waits for its settlement. A caller that waits hurries the rest. */
   private void settle(Verdicts verdicts, List<Move> decided) {
     Command.Builder command = term.decide().settle(verdicts.bundle, verdicts.others());
     Consumer<Applied> applied = _ -> settling.addAll(decided);

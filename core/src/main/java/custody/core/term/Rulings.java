@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the zone's rules say of one message's jobs. Under costly rules that takes many turns. */
@@ -32,7 +31,7 @@ public final class Rulings {
   /**
    * Judges more jobs while there is time. Returns whether the policy in force has judged them all.
    */
-  public boolean advance(BooleanSupplier hasTime) {
+  public boolean advance(RuleTime time) {
     if (policyVersion != zone.policy().getVersion()) {
       policyVersion = zone.policy().getVersion();
       objections.clear();
@@ -42,8 +41,9 @@ public final class Rulings {
       return true;
     }
     try {
-      for (; next < seals.size() && hasTime.getAsBoolean(); next++) {
-        var _ = objectionTo(Succession.headAfter(null, HashedRecord.parse(seals.get(next))));
+      for (; next < seals.size() && !time.isUp(); next++) {
+        Head job = Succession.headAfter(null, HashedRecord.parse(seals.get(next)));
+        var _ = time.spend(() -> objectionTo(job));
       }
     } catch (LineageException _) {
       // The message is refused when this Seal is read again.

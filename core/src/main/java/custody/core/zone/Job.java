@@ -295,4 +295,10 @@ public final class Job {
         || !unconfirmed.isEmpty()
         || !transfers.isEmpty();
   }
+
+  /** Whether the drain has sealed it, and that move is neither counted nor known to have failed. */
+  public boolean isOwedTo(String drain) {
+    return transfers().stream().anyMatch(transfer -> transfer.drain().equals(drain))
+        || uncounted.stream().anyMatch(move -> move.getDrain().equals(drain));
+  }
 }

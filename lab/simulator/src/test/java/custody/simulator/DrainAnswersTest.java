@@ -139,4 +139,23 @@ class DrainAnswersTest extends Script {
 
     assertThat(awaitEnd(z1, "night").getLeftJobsList()).isEmpty();
   }
+
+  @Test
+  void aNewLeaderWaitsForTheFenceOfAJobThatHasLeftAndComeBack() {
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").putLabels("region", "eu").addTo("z2"));
+    until(() -> holds(z2));
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    seconds(2);
+
+    z1.replaceLeader();
+    seconds(2);
+
+    assertThat(z1.view().drains())
+        .extracting(DrainInfo::getState)
+        .containsExactly(DrainInfo.State.RUNNING);
+    advances.remove();
+    assertThat(awaitEnd(z1, "night").getDrain().getMoved()).isEqualTo(1);
+  }
 }

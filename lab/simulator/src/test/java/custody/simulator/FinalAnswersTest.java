@@ -323,4 +323,25 @@ class FinalAnswersTest extends Script {
     envelopes.deliver();
     assertThat(moves).allMatch(move -> move.outcome() == DONE);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void andAMessageOfMovesOrCreates(boolean areMoves) {
+    var turns = new ArrayList<Integer>();
+    var replies = new ArrayList<List<Reply>>();
+    z1.deliver(term -> {
+      term.letWorkTakeTime();
+      turns.add(term.countTurnsAskedFor());
+    });
+
+    for (int i = 0; i < 2000; i++) {
+      var move = MoveRequest.newBuilder().setJob(JOB).setEpoch(1).setTo("z1").setRequestId("r" + i);
+      replies.add(once(areMoves ? Request.newBuilder().setMove(move) : create("r" + i)));
+    }
+    world.time.runFor(1);
+
+    z1.deliver(term -> turns.add(term.countTurnsAskedFor()));
+    assertThat(turns.getLast()).isGreaterThan(turns.getFirst());
+    assertThat(replies).noneMatch(reply -> await(reply).hasRefusal());
+  }
 }
