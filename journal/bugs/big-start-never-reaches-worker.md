@@ -18,3 +18,5 @@ A handler that fails over a message now gets a new stream too, since nothing els
 
 **Cost.** Up to five empty messages a second during an upload. After a cut that ends at the same leader, a caller waits up to 4 s longer before it dials, which wears off in 40 s. A standby still announces a new leader at once.
 Progress shows in steps of 16 KiB, so under about 130 kbit/s a stream is replaced until its patience has grown. A leader of 0.3.0 sends no such heartbeats, so a slow upload to it has only that patience, 5 s at most.
+
+**The tester of the fix** (a model) found nothing. At 1 Mbit/s with a queue of 2.4 s and no UDP, a move of 2 MiB took 18 s. In our own run at 340 ms and 3% loss with no UDP, one of 4 MB took 24 s.

@@ -6,6 +6,6 @@
 
 **Fix.** For workers the evidence lapses after 20 s. It still ends as soon as the leader hears them.
 
-**Test.** `IllLeaderTest.aLeaderHandsOverForWorkersThatOnlyTryEachReplicaInTurn` failed before the fix.
+**Test.** `IllLeaderTest.aLeaderHandsOverForWorkersThatOnlyTryEachReplicaInTurn` failed before the fix. In the script payments go on after 14 s.
 
 **Cost.** A link that flaps can cause a needless election, if twice in 20 s a follower is reached and the leader is not.

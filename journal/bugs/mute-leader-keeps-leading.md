@@ -9,3 +9,5 @@
 **Test.** `HearingTest.aCallerThatCannotHearUsIsNotHeardThoughItsMessagesArrive` failed before the fix. In the script the move is done during the cut.
 
 **Cost.** None that we measured. The handover begins about a second later than in a cut both ways, since the link must first fall silent.
+
+**The tester of the fix** (a model) found nothing here. A mute leader with no UDP handed over within 3 s, and a whole sink that was mute to one zone's workers had no election in 48 s.

@@ -6,6 +6,6 @@
 
 **Fix.** Operators have no bearing on who leads, as in 0.3.0. They may be anywhere, and their links say little about a site's.
 
-**Test.** `HearingTest.anOperatorHasNoBearingOnWhoLeads` failed before the fix.
+**Test.** `HearingTest.anOperatorHasNoBearingOnWhoLeads` failed before the fix. In the script the leader stays.
 
 **Not changed.** A replica that gave up leading counts what it missed against itself until it hears that party, or for ten minutes. So by our reading, the same two cuts with another zone's workers in the operator's place would do the same harm.

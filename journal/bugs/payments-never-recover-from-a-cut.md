@@ -12,3 +12,5 @@ Dropping timed copies altogether would have been simpler. But the worker's proto
 **Tests.** `SinkWritesTest.nothingIsCopiedUntilALaterRequestIsAnswered` and `aCarrierThatLosesNothingGetsNoCopyOfWhatSmallMessagesOvertake` fail with the two rules taken out. In the script no step is overdue 90 s after the heal.
 
 **Cost.** Where a last message really is lost, its copy goes a round trip later than before.
+
+**The tester of the fix** (a model) found nothing. Over gRPC at 2 Mbit/s, payments caught up within 15 s of a cut of 30 s.

@@ -12,3 +12,5 @@ We did not close the connection at that point, because a receiver with no room a
 **Test.** `CodedLinkTest.aPathThatDropsOnlyBigDatagramsFallsSilentUntilItIsMended` failed before the fix. In the script the moves end 12 s after the heal.
 
 **Cost.** A new field in `Datagram`, which older releases ignore. While a receiver has no room, its sender's small datagrams are padded for nothing.
+
+**The tester of the fix** (a model) found nothing. With big datagrams dropped from workers to the sink, payments were back in about 10 s, after one needless handover.
