@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +50,7 @@ public final class WorkerCommand implements Callable<Integer> {
       throw Failure.badInput(
           "give the worker your jobs with --jobs JAR, or try it with --stand-in");
     }
+    haltIfItsOwnThreadsRunOutOfMemory();
     Worker worker = Worker.start(config, jobs);
     options.serveProbes(new WorkerPages(worker));
     ProcessOptions.closeOnSignal(() -> {
@@ -62,6 +64,29 @@ public final class WorkerCommand implements Callable<Integer> {
       ProcessOptions.halt(e);
     }
     return Exit.OK;
+  }
+
+  /** In a heap that stays full, the worker cannot even say that it has broken down. */
+  private static void haltIfItsOwnThreadsRunOutOfMemory() {
+    // Looked up now, since that too takes memory.
+    Class<?> outOfMemory = OutOfMemoryError.class;
+    Runtime runtime = Runtime.getRuntime();
+    ClassLoader own = Thread.currentThread().getContextClassLoader();
+    Thread.UncaughtExceptionHandler usual = Thread.getDefaultUncaughtExceptionHandler();
+    Thread.setDefaultUncaughtExceptionHandler((thread, e) -> {
+      try {
+        if (usual == null) {
+          LoggerFactory.getLogger(WorkerCommand.class)
+              .error("Thread {} failed", thread.getName(), e);
+        } else {
+          usual.uncaughtException(thread, e);
+        }
+      } finally {
+        if (outOfMemory.isInstance(e) && own.equals(thread.getContextClassLoader())) {
+          runtime.halt(Exit.FAILED);
+        }
+      }
+    });
   }
 
   /**

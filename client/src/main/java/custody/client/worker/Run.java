@@ -69,6 +69,9 @@ final class Run {
 
   boolean hasPaid;
 
+  /** The most time that one of its steps has been seen to take here. */
+  long longestStepMs;
+
   /** A step to write again, and how long to wait next time, while the sink lacks its epoch. */
   Computed.@Nullable Stepped unsent;
 

@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StepRunner implements AutoCloseable {
   static final long CHECK_EVERY_MS = 50;
+  static final String THREAD_NAME = "step-";
 
   /** Java cannot end a thread that ignores interrupts, so those count for as long as they run. */
   static final int MAX_THREADS = 256;
@@ -57,7 +60,7 @@ final class StepRunner implements AutoCloseable {
     this.wake = wake;
     this.pool =
         Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("step-" + job.kind() + "-", 1).factory());
+            Thread.ofPlatform().daemon().name(THREAD_NAME + job.kind() + "-", 1).factory());
   }
 
   void add(Task task) {
@@ -72,6 +75,9 @@ final class StepRunner implements AutoCloseable {
   /** Starts threads for waiting tasks and gives up on hung ones. Returns when to call again. */
   long supervise(long nowMs) {
     threads.forEach(this::freePlaceIfDone);
+    threads.stream()
+        .filter(it -> it.hasEnded() && it.abandoned == null)
+        .forEach(StepRunner::noteTime);
     threads.removeIf(thread -> thread.hasEnded() && thread.waitedFor == null);
     if (threads.isEmpty()) {
       checkAtMs = nowMs + CHECK_EVERY_MS;
@@ -81,7 +87,8 @@ final class StepRunner implements AutoCloseable {
       checkAtMs = nowMs + CHECK_EVERY_MS;
       // Doubling gets past a crowd of hanging jobs in a few checks.
       vacancies = 0;
-      threads.forEach(this::check);
+      Supplier<StepClock.Crowd> crowd = Suppliers.memoize(this::crowd);
+      threads.forEach(thread -> check(thread, crowd));
       vacancies = Math.max(vacancies, countMoving() < CORES ? 1 : 0);
       slowLines.forEach(this::stallIfNoThreadIsLeft);
     }
@@ -114,23 +121,25 @@ final class StepRunner implements AutoCloseable {
 
   /** Counts checks rather than reading a clock, so a paused process does not blame its jobs. */
   @SuppressWarnings("ReferenceEquality") // Equal calls are still two calls.
-  private void check(StepThread thread) {
+  private void check(StepThread thread, Supplier<StepClock.Crowd> crowd) {
     StepThread.Call call = thread.call();
     if (thread.abandoned != null) {
       thread.stuckMs += CHECK_EVERY_MS;
       return;
     }
     thread.stuckMs = call != null && call == thread.lastSeen ? thread.stuckMs + CHECK_EVERY_MS : 0;
+    if (thread.stuckMs == 0) {
+      noteTime(thread);
+    }
     thread.lastSeen = call;
     if (call == null || thread.stuckMs == 0) {
-      thread.clock = null;
       return;
     }
     if (thread.clock == null) {
       thread.clock = new StepClock(call.thread());
     }
     StepClock clock = thread.clock;
-    clock.tick(CHECK_EVERY_MS, this::isInAStep);
+    clock.tick(CHECK_EVERY_MS, crowd.get());
     vacancies++;
     Task task = call.task();
     if (clock.hasOutlasted(timeout.toMillis())) {
@@ -147,10 +156,17 @@ final class StepRunner implements AutoCloseable {
       if (line.running < SLOW_THREADS) {
         line.running++;
         thread.waitedFor = task;
-      } else {
+      } else if (clock.takenMs() >= CHECK_EVERY_MS + 2 * task.run.longestStepMs) {
+        // Otherwise it is slow only for want of a core, or no slower than it has been before.
+        thread.wasPutOff = true;
         thread.putOff(task, clock.takenMs() > 2 * CHECK_EVERY_MS);
       }
     }
+  }
+
+  private StepClock.Crowd crowd() {
+    long steps = threads.stream().filter(it -> it.abandoned == null && it.call() != null).count();
+    return new StepClock.Crowd((int) steps, StepClock.hasBusyHelpers(job), this::isInAStep);
   }
 
   private boolean isInAStep(long threadId) {
@@ -159,6 +175,16 @@ final class StepRunner implements AutoCloseable {
             .filter(thread -> thread.abandoned == null)
             .map(StepThread::call)
             .anyMatch(call -> call != null && call.thread() == threadId);
+  }
+
+  /** Call it once the call that was last seen has ended. */
+  private static void noteTime(StepThread thread) {
+    if (thread.clock != null && thread.lastSeen != null && !thread.wasPutOff) {
+      Run run = thread.lastSeen.task().run;
+      run.longestStepMs = Math.max(run.longestStepMs, thread.clock.takenMs());
+    }
+    thread.clock = null;
+    thread.wasPutOff = false;
   }
 
   private void freePlaceIfDone(StepThread thread) {

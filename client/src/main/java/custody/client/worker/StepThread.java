@@ -31,6 +31,7 @@ final class StepThread implements Job {
   // Only the supervisor uses these.
   @Nullable Call lastSeen;
   long stuckMs;
+  boolean wasPutOff;
 
   /** Of the call that was last seen, once it has been seen twice. */
   @Nullable StepClock clock;

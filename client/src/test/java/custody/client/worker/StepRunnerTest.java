@@ -2,15 +2,25 @@ package custody.client.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.api.Start;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.zip.Deflater;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -157,6 +167,96 @@ class StepRunnerTest {
     assertThat(((Computed.Failed) results.getFirst()).problem()).contains("step 1 hung for 200");
   }
 
+  @Test
+  void norIsTimeInWhichItWaitsForACoreInNativeCode() throws Exception {
+    var text = new byte[1 << 16];
+    new Random(1).nextBytes(text);
+    assertACrowdOutlastsTheTimeoutOnTheWall(rounds -> {
+      try (var zip = new Deflater()) {
+        for (var out = new byte[1 << 17]; !release.isDone(); zip.reset()) {
+          zip.setInput(text);
+          zip.finish();
+          rounds.addAndGet(1 + zip.deflate(out));
+        }
+      }
+    });
+  }
+
+  @Test
+  void norTimeInWhichItSharesAPoolWithOthers() throws Exception {
+    assertACrowdOutlastsTheTimeoutOnTheWall(rounds -> {
+      var done = new CountDownLatch(1);
+      ForkJoinPool.commonPool()
+          .execute(() -> {
+            while (!release.isDone()) {
+              rounds.incrementAndGet();
+            }
+            done.countDown();
+          });
+      Uninterruptibles.awaitUninterruptibly(done);
+    });
+  }
+
+  @Test
+  void aStepThatHasHadLittleTimeIsNotPutOffThoughHungOnesHoldEveryPlace() throws Exception {
+    var interrupted = new AtomicBoolean();
+    var lock = new ReentrantLock();
+    ByteString holding = ByteString.copyFromUtf8("holding");
+    Job crowded =
+        new ScriptedJob(
+            Counter.KIND,
+            (state, _) -> {
+              if (state.equals(SLEEP)) {
+                hanging.release();
+                return release.get();
+              }
+              // Waiting behind a step that computes stands for waiting for a core.
+              try {
+                lock.lockInterruptibly();
+              } catch (InterruptedException e) {
+                interrupted.set(true);
+                throw e;
+              }
+              hanging.release();
+              while (state.equals(holding) && !release.isDone()) {
+                Thread.onSpinWait();
+              }
+              lock.unlock();
+              return release.get();
+            });
+    runner = new StepRunner(crowded, Duration.ofDays(1), wakes::release);
+    add("holding", holding, true);
+    superviseWhile(() -> !lock.isLocked());
+    IntStream.range(0, 63).forEach(i -> add("asleep-" + i, SLEEP, true));
+    superviseWhile(() -> hanging.availablePermits() < 64);
+    long settledMs = nowMs + 500;
+    superviseWhile(() -> nowMs < settledMs);
+    add("sound", HANG, true);
+    superviseWhile(() -> !lock.hasQueuedThreads() && !interrupted.get());
+    long endMs = nowMs + 1000;
+    superviseWhile(() -> nowMs < endMs);
+    assertThat(interrupted).isFalse();
+  }
+
+  private void assertACrowdOutlastsTheTimeoutOnTheWall(Consumer<AtomicLong> work) throws Exception {
+    var rounds = new AtomicLong();
+    Job busy =
+        new ScriptedJob(
+            Counter.KIND,
+            (_, _) -> {
+              hanging.release();
+              work.accept(rounds);
+              return release.get();
+            });
+    runner = new StepRunner(busy, Duration.ofSeconds(20), wakes::release);
+    IntStream.range(0, 4).forEach(i -> add("busy-" + i, HANG));
+    superviseWhile(() -> hanging.availablePermits() < 4 || rounds.get() == 0);
+    superviseWhile(() -> nowMs < 30_000);
+    release.complete(new Step.Finish(List.of()));
+    superviseUntil(4);
+    assertThat(results).hasOnlyElementsOfType(Computed.Stepped.class);
+  }
+
   private void add(String name, ByteString state) {
     add(name, state, false);
   }
@@ -173,7 +273,11 @@ class StepRunnerTest {
   }
 
   private void superviseUntil(int count) throws InterruptedException {
-    while (results.size() < count) {
+    superviseWhile(() -> results.size() < count);
+  }
+
+  private void superviseWhile(BooleanSupplier condition) throws InterruptedException {
+    while (condition.getAsBoolean()) {
       nowMs += StepRunner.CHECK_EVERY_MS;
       runner.supervise(nowMs);
       wakes.tryAcquire(5, TimeUnit.MILLISECONDS);
