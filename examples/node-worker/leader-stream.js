@@ -80,7 +80,8 @@ export class LeaderStream {
     let beats = 0;
     const heartbeats = setInterval(() => {
       const accepted = this.#call === call;
-      if (++beats > 2 * MOST_SILENT_BEATS && silentBeats === 0) this.#patienceBeats = SILENT_BEATS;
+      if (++beats > 4 * this.#patienceBeats && silentBeats === 0)
+        this.#patienceBeats = SILENT_BEATS;
       if (++silentBeats <= (accepted ? this.#patienceBeats : SILENT_BEATS)) return this.send({});
       // A big message may be on its way, and would begin again on every new stream.
       if (accepted) this.#patienceBeats = Math.min(2 * this.#patienceBeats, MOST_SILENT_BEATS);

@@ -13,3 +13,5 @@
 **Cost:** Steps that loop for ever are failed later when there are more of them than cores.
 
 **What failed:** Limiting threads to the cores was considered and not built: a sound job would then wait 10 s behind each endless loop.
+
+**The tester of the fix (a model):** found [a variant that it missed](native-steps-fail-as-hung.md) and [a bug that it caused](looping-jobs-stall-sound-ones.md).

@@ -11,3 +11,5 @@
 **Test:** `JobLoaderTest`, two of whose three tests failed before.
 
 **Cost:** A job that was paid with the worker's version of a library, and whose own differs, now fails its replay. The changelog has the upgrade step.
+
+**The tester of the fix (a model):** reran its case, and noted from reading that a job's own `protobuf-java-util` must now suit the worker's protobuf. Another tester found [the same fault between two jars](two-jars-share-a-resource.md).

@@ -9,3 +9,5 @@
 **Fix:** An empty name is none, and an error in a dial only leads to the next. The protocol says so. The worker also doubles its patience after a silence, so that a big Start can cross a slow link.
 
 **Test:** `NodeWorkerIT.paysOnAfterALeadersRestartAndUnderANewAuthority`.
+
+**The tester of the fix (a model):** noted that the doubled patience lasted two minutes. It now ends once a stream has lived four times as long.

@@ -12,3 +12,4 @@ Testers (models) noted these from reading. "Shown" means that the test failed be
 | A failed job past the end of a cut inventory is shown as running | Failed jobs are now listed first. | `ZoneReportsTest.anInventoryOfTheLongestNamesStillFitsInAMessage` |
 | A slow clock makes a monthly payment late | Shown. A sleep of over ten minutes ends a hundredth early and asks the sink, which costs two more computations of a monthly step. | `WorkerLimitsTest.aLongSleepIsCheckedWithTheSinkBeforeItEnds` |
 | A step that formats by the machine's locale replays differently elsewhere | Not changed, and not run. Such a replay fails the job and pays nothing. Fixing the workers' locale would fail every such job that has paid so far. The manual now says that a locale is not a step's argument. | |
+| Each complete inventory scans all jobs twice, so an election with many workers stalls the leader | Measured in the simulator with 300 workers and 20,000 jobs: the two seconds after an election took 780 to 1,440 ms, against 100 to 170 ms for two idle ones. A worker that has just what the log gave it now takes no scan, and they take 100 to 160 ms. | `StalledJobsTest.aNewLeaderStartsWhatALateWorkerNeverGot` covers the case that still scans |

@@ -27,11 +27,11 @@ public final class Footprints {
     return Math.max(Footprint.of(stateBytes), bounded(saidBytes));
   }
 
-  /** 0 says nothing. */
+  /** 0 says nothing. A figure that replaces another is kept, as the stored size may yet change. */
   void hear(Job job, long bytes) {
-    if (bytes == 0 || bytes == Footprint.of(job.stateBytes())) {
+    if (bytes == 0) {
       forget(job);
-    } else {
+    } else if (bytes != Footprint.of(job.stateBytes()) || heard.containsKey(job.id())) {
       heard.put(job.id(), bounded(bytes));
     }
   }

@@ -43,6 +43,7 @@ final class Placements {
     var placement = new Placement(worker, job.epoch(), bytes);
     uncount(byJob.get(job));
     byJob.set(job, placement);
+    worker.placed++;
     worker.load.onPlaced(placement.bytes);
     return placement;
   }
@@ -73,6 +74,7 @@ final class Placements {
 
   private static void uncount(@Nullable Placement placement) {
     if (placement != null) {
+      placement.worker.placed--;
       placement.worker.jobs -= placement.started ? 1 : 0;
       placement.worker.failed -= placement.hasFailed() ? 1 : 0;
       placement.worker.load.onRemoved(placement.bytes, placement.started);

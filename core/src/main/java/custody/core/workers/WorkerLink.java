@@ -37,6 +37,10 @@ final class WorkerLink {
   int jobs;
 
   int failed;
+
+  /** How many jobs take its room, started or not. */
+  int placed;
+
   long silentMs;
 
   /** When its first inventory came, unless the log had it before this term, and its last. */
@@ -92,6 +96,10 @@ final class WorkerLink {
   /** Whether it has ever been ready in this term. */
   boolean isHeard() {
     return heard;
+  }
+
+  boolean isKnownOnlyFromTheLog() {
+    return !heard && metMs == Long.MIN_VALUE;
   }
 
   void onListed() {

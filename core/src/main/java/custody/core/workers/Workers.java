@@ -44,6 +44,7 @@ public final class Workers {
   private final Handovers handovers;
   private final Finishes finishes;
   private long sequence;
+  private boolean hasReviewedAll;
   private long checkpointBytes;
 
   public Workers(
@@ -193,20 +194,32 @@ public final class Workers {
       return;
     }
     if (inventory.getComplete()) {
-      worker.attach(stream);
-      worker.onListed();
-      placements.jobsOf(worker).forEach(placements::remove);
-      inventory.getJobsList().forEach(held -> adopt(worker, held));
-      worker.load.setUsed(inventory);
-      state.jobs().activeJobs().stream()
-          .filter(job -> placements.get(job) == null)
-          .forEach(this::review);
+      onListed(worker, stream, inventory);
     } else {
       worker.onCount(stream, inventory, term);
     }
     scheduler.trials.onInventory(worker, inventory);
     worker.deferred.forEach(scheduler::review);
     worker.deferred.clear();
+  }
+
+  /** After an election most workers have just what the log gave them, which takes no scan. */
+  private void onListed(WorkerLink worker, Consumer<WorkerOrders> stream, Inventory inventory) {
+    boolean isAsLogged = hasReviewedAll && worker.isKnownOnlyFromTheLog();
+    worker.attach(stream);
+    worker.onListed();
+    if (isAsLogged) {
+      inventory.getJobsList().forEach(held -> adopt(worker, held));
+    }
+    if (!isAsLogged || worker.placed != worker.jobs) {
+      placements.jobsOf(worker).forEach(placements::remove);
+      inventory.getJobsList().forEach(held -> adopt(worker, held));
+      state.jobs().activeJobs().stream()
+          .filter(job -> placements.get(job) == null)
+          .forEach(this::review);
+      hasReviewedAll = true;
+    }
+    worker.load.setUsed(inventory);
   }
 
   private void adopt(WorkerLink worker, HeldJob held) {

@@ -98,6 +98,23 @@ final class StalledJobsTest extends Script {
     until(() -> worker(z1).jobCount() == 1006);
   }
 
+  @Test
+  void aNewLeaderStartsWhatALateWorkerNeverGot() {
+    z1.addWorker();
+    seconds(2);
+    SimulatedWorker late = worker(z1);
+    late.ignoreOrders(true);
+    List<String> jobs = IntStream.range(0, 10).mapToObj(i -> "new-" + i).toList();
+    jobs.forEach(job -> z1.operator.create(job, "eu").await());
+    late.pause();
+    z1.replaceLeader();
+    seconds(1);
+    assertThat(jobs).anyMatch(job -> world.books.steps(job) == 0);
+    late.ignoreOrders(false);
+    late.resume();
+    within(2000, () -> jobs.stream().allMatch(job -> world.books.steps(job) > 0));
+  }
+
   private ZoneInfo describe() {
     return z1.operator.getZone().await().getGetZone();
   }
