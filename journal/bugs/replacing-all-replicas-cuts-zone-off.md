@@ -16,3 +16,5 @@ Replicas that do not serve go first and at once, since waiting for a stalled new
 **Turned down.** Two steps, as the tester suggested. A roster of six needs four signers, so removing three at once would have stopped the zone again.
 
 The same cause [stopped signing](slow-replace-of-two-stops-signing.md) and [lost the sink](slow-replace-of-sink-loses-the-sink.md).
+
+**The tester of the fix** found that [a dead replica](slow-replace-of-a-live-and-a-dead-replica.md) defeated it.

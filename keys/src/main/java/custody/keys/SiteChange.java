@@ -1,11 +1,14 @@
 package custody.keys;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import com.google.common.collect.Sets;
 import custody.api.Member;
 import custody.api.Shards;
 import custody.api.Site;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -56,12 +59,16 @@ public record SiteChange(Path directory, RunningSites sites) {
           "too few of the other replicas are up to run %s. See `custody status %s`",
           site.getName(), site.getName());
     }
-    List<Integer> serving =
-        sites.askReplicas(only(site, member -> numbers.contains(member.getNumber()))).stream()
+    Site present = sites.description(site.getName());
+    Map<Boolean, List<Integer>> byLeaving =
+        sites.askReplicas(present).stream()
             .filter(replica -> replica.obstacle().isEmpty())
             .map(RunningSites.Replica::number)
-            .toList();
-    if (serving.size() < 2) {
+            .collect(partitioningBy(numbers::contains));
+    List<Integer> serving = byLeaving.getOrDefault(true, List.of());
+    boolean majorityStays =
+        2 * byLeaving.getOrDefault(false, List.of()).size() > present.getReplicasCount();
+    if (serving.isEmpty() || (serving.size() == 1 && majorityStays)) {
       return removeAtOnce(numbers);
     }
     // A site follows its description by itself, but its roster and the other sites wait for this

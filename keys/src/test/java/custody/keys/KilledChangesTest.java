@@ -107,6 +107,28 @@ class KilledChangesTest {
   }
 
   @Test
+  void norDoesReplacingALiveReplicaBesideADeadOne() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    SiteKeys.addReplicas(sites.zone, List.of("d:1", "e:1"));
+    sites.dead = Set.of(2);
+    sites.afterWrite =
+        () ->
+            assertThat(sites.description("z01").getReplicasList())
+                .map(Member::getNumber)
+                .filteredOn(number -> number != 2)
+                .filteredOn(number ->
+                    sites.roster.keys().stream()
+                        .anyMatch(key -> key.startsWith(SigningKeys.name("z01", number))))
+                .hasSizeGreaterThanOrEqualTo(sites.roster.quorum());
+
+    sites.run(change -> change.remove(Set.of(1, 2)));
+
+    assertThat(sites.description("z02").getReplicasList())
+        .map(Member::getNumber)
+        .containsExactly(3, 4, 5);
+  }
+
+  @Test
   void aRevokedKeyDoesNotReturnWhenItsSuccessorIsLost() throws IOException {
     var sites = new FakeSites(home.resolve("z01"), 0);
     String old = sites.roster.keys().getFirst();
@@ -170,6 +192,7 @@ class KilledChangesTest {
     Roster roster;
     ReplicaInfo said = ReplicaInfo.newBuilder().setRole(ReplicaInfo.Role.LEADER).build();
     Runnable afterWrite = () -> {};
+    Set<Integer> dead = Set.of();
     boolean killed;
     private int pointsLeft;
 
@@ -257,6 +280,9 @@ class KilledChangesTest {
     }
 
     private Replica answer(int number) {
+      if (dead.contains(number)) {
+        return new Replica(number, null, "is down");
+      }
       List<String> keys = SigningKeys.list(new SiteDirectory(zone).replica(number));
       return new Replica(number, said.toBuilder().addAllSigningKeys(keys).build(), "");
     }

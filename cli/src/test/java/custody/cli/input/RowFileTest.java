@@ -201,9 +201,12 @@ class RowFileTest {
   @Property
   void anyTextIsReadOrRefusedCleanly(
       @ForAll("headers") String header,
-      @ForAll @Chars({'a', ',', ';', '"', '\n', '\r', '{', '}', ':', ' ', '\\'}) String body)
+      @ForAll @Chars({'a', ',', ';', '"', '\n', '\r', '{', '}', ':', ' ', '\\'}) String body,
+      @ForAll boolean endsItsLine)
       throws IOException {
-    Path file = Files.writeString(Files.createTempFile("rows", ".txt"), header + body);
+    Path file =
+        Files.writeString(
+            Files.createTempFile("rows", ".txt"), header + body + (endsItsLine ? "\n" : ""));
     try {
       assertThat(reader.read(file, COLUMNS, row -> row.text("job", "")))
           .doesNotHaveDuplicates()
