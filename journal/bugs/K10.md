@@ -33,3 +33,5 @@ A snapshot of running machines brings back the processes too, and so is taken fo
 **Tests.** `RestoredSinkTest.aNewWorkerWaitsForItsZoneWhichHasTheMarkOfTheDeadOne`, `aPausedWorkerCannotPayInAnEpochThatEndedThroughARelay` and `afterAColdStartADeadZone…`, and `WitnessesTest`. The simulator's random runs now make every other killed leader of the sink a cold start.
 
 **Cost.** After a cold start, payments resume about a second later, or 10 s later if a zone is silent. That zone's jobs do not pay until its replicas reach the sink, though its workers can. Nothing pays until the database answers.
+
+`ShardsIT` had a dead zone's worker pay after a cold start, which this rule forbids. It now lets the shard hear that zone once before it is lost.

@@ -11,3 +11,5 @@ Writing a shorter file in place of the planned one was turned down, since the fi
 **Tests.** `ArchiveTest.whatAnInterruptedCallBeganIsFreedOnlyIfItIsOldEnoughAndDeliveredNow`, which interrupts at every step, and `nothingIsFreedThatTheDatabaseLostWhileItsFileWasWritten`. `aCrashLeavesNoSpareFileThoughTheNextCallAsksForMoreOrLess` had required the bug, and now forbids it.
 
 **Cost.** Payments are read once more as they are freed. Up to one file's worth waits until the youngest in a failed run's file is old enough.
+
+**The tester of the fix** (a model) read it and found nothing, but that the changed test had stopped checking `next`. It checks it again.

@@ -13,3 +13,5 @@
 **Tests.** `PostgresFaultTest.nothingIsAppendedWhileARestoreLoadsOlderRows` and `aTableThatARestoreLeftEmptyIsFedFromItsFirstRow`.
 
 **Cost.** Three small statements more in each transaction. Each new leader feeds the last payment with effects again, and any after it. Rows that someone deletes from the middle of a table are still not noticed.
+
+**The tester of the fix** (a model) ran seven kinds of restore under a reader, parallel and data-only ones among them. In six it read each row once. `pg_restore --clean -t payments` leaves no key, so the feed stops and `status` says why. After the database or the schema is dropped, the sink makes the tables first, so `pg_restore` exits with 1, though the data ends right.

@@ -9,3 +9,5 @@
 **Test.** `PostgresFaultTest.eachHostsPasswordIsLookedUpByItself`.
 
 **Cost.** None.
+
+**The tester of the fix** (a model) used a URL with two hosts, and found nothing.

@@ -11,3 +11,5 @@ If the clocks are in dispute or have not yet been read in this term, the schedul
 **Test.** `ScheduleTest`. The simulator, the drill and the outside check had all counted from the first payment, and now count from the creation.
 
 **Cost.** Jobs that are imported long before their worker starts pay what fell due meanwhile, at once.
+
+**The tester of the fix** (a model) checked 55,280 payments through 56 faults, and found none early or doubled. Its checker had no lower bound on where a schedule begins.

@@ -9,3 +9,5 @@
 **Test.** `ReplayTest.anEffectThatTheLedgerHasIsReplayedThoughItWouldBeRefusedToday`.
 
 **Cost.** None.
+
+**The tester of the fix** (a model) only read it, and left a lead that nobody has run. A job that starts before its fence may be given an old `last_step`. If its first replayed step is such a refund, it fails until `custody job retry`.

@@ -330,6 +330,9 @@ final class RaftReplica<E> implements Replica {
       heard.remove(site);
       raft.onHeardFrom(site);
     }
+    if (machine.isCondemned()) {
+      raft.condemn();
+    }
     raft.tick();
     stragglers = raft.stragglers();
     compactor.tick();

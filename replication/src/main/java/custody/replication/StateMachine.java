@@ -33,6 +33,14 @@ public interface StateMachine<E> {
   /** Every 50 ms while it leads, when the thread is awake for Raft anyway. */
   default void onTick() {}
 
+  /**
+   * Whether the entries applied so far show that this history is false. A replica remembers that,
+   * so that its log never replaces another's that may be true. Called on any thread.
+   */
+  default boolean isCondemned() {
+    return false;
+  }
+
   /** This replica no longer leads. Called before any entry of a later term is applied. */
   void onDeposed();
 

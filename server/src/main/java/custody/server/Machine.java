@@ -30,6 +30,11 @@ public interface Machine {
    */
   Leader lead(long term, Host host, Executor loop);
 
+  /** See {@link custody.replication.StateMachine#isCondemned}. Called on any thread. */
+  default boolean isCondemned() {
+    return false;
+  }
+
   default void onDeposed() {}
 
   /** Called after each entry, whoever leads. */

@@ -227,6 +227,11 @@ final class Seat implements StateMachine<Committed>, Siblings {
   }
 
   @Override
+  public boolean isCondemned() {
+    return machine.isCondemned();
+  }
+
+  @Override
   public void onDeposed() {
     if (reign != null) {
       LOG.info("No longer leading {}", site);

@@ -36,6 +36,7 @@ public final class SinkMachine implements Machine {
   private final @Nullable Connector database;
   private final boolean forgetsDatabase;
   private @Nullable SinkState state;
+  private volatile boolean halted;
 
   public SinkMachine(
       Shard shard,
@@ -72,7 +73,9 @@ public final class SinkMachine implements Machine {
 
   @Override
   public void onApplied() {
-    requireNonNull(state).ledger().warmUp();
+    Ledger ledger = requireNonNull(state).ledger();
+    ledger.warmUp();
+    halted = !ledger.history().halted().isEmpty();
   }
 
   @Override
@@ -102,6 +105,11 @@ public final class SinkMachine implements Machine {
       leader.forgetDatabase();
     }
     return database == null ? leader : new FeedingLeader(leader, database, loop);
+  }
+
+  @Override
+  public boolean isCondemned() {
+    return halted;
   }
 
   @Override

@@ -60,11 +60,14 @@ class RestoredSinkIT {
       cluster.run("lineage", "where", "job", "--at=now").exits(3).says("has halted");
       cluster.run("verify", "job.jsonl", "--ask-sink").exits(3).says("has halted");
 
-      sink.forEach(processes::wipe);
+      sink.subList(0, 2).forEach(processes::wipe);
       for (Node replica : sink.subList(0, 2)) {
         Files.move(trueData(cluster, replica), processes.layout().data(replica), REPLACE_EXISTING);
       }
-      sink.forEach(processes::start);
+      sink.subList(0, 2).forEach(processes::start);
+      eventually(() -> cluster.run("status", "sink").says("replica 3 to start with an empty"));
+      processes.wipe(sink.getLast());
+      processes.start(sink.getLast());
 
       awaitPayments(client);
       cluster.ok("move", "job", "--to=z02");

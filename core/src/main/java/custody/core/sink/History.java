@@ -47,7 +47,7 @@ public final class History {
   }
 
   /** Why the shard has halted, or empty. */
-  String halted() {
+  public String halted() {
     return end.getHalted();
   }
 

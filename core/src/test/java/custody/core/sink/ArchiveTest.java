@@ -97,7 +97,9 @@ final class ArchiveTest {
       }
       sink = sink.restarted();
 
-      assertThat(archive(beforeMs).getArchived()).isLessThanOrEqualTo((beforeMs - START_MS) * JOBS);
+      ArchivePaymentsReply resumed = archive(beforeMs);
+      assertThat(resumed.getArchived()).isLessThanOrEqualTo((beforeMs - START_MS) * JOBS);
+      assertThat(resumed.getNext()).isEqualTo(beforeMs > START_MS + 30 ? Next.MORE : Next.NOTHING);
       archive(START_MS + 30);
       long archived = archive(beforeMs).getArchived();
 

@@ -9,6 +9,7 @@ import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.proto.Standing;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class Gate {
 
   /** What the last survey had heard when it stalled. */
   private Floor stalled = Floor.getDefaultInstance();
+
+  /** Those whose history is known to be false. Their terms are higher, so their logs would win. */
+  private final Set<Member> condemned = new LinkedHashSet<>();
 
   private long round;
   private int surveyTicks;
@@ -118,6 +122,11 @@ final class Gate {
   }
 
   void onStanding(Member from, long startId, Standing standing) {
+    if (floor == null && standing.getCondemned() && !node.isCondemned() && !node.isBlank()) {
+      condemned.add(from);
+      return;
+    }
+    condemned.remove(from);
     if (survey != null && !open) {
       survey.onAnswer(from, startId, standing);
       if (survey.round() != round || survey.missing().isEmpty()) {
@@ -128,14 +137,14 @@ final class Gate {
 
   /** Way 2. With no floor this replica acknowledges nothing, so the majority did not count it. */
   void onFreshEntry(Floor committed) {
-    if (floor == null) {
+    if (floor == null && condemned.isEmpty()) {
       take(committed);
     }
   }
 
   /** Way 3. The operator's word stands in for the silent replicas, not for those that answered. */
   void vouch() {
-    if (!open) {
+    if (!open && condemned.isEmpty()) {
       vouched = true;
       take(
           floor == null && survey != null
@@ -151,6 +160,15 @@ final class Gate {
           ? "a leader to send it the log"
           : "its log to catch up with entry %d of term %d, which another replica had at its start"
               .formatted(floor.getIndex(), floor.getTerm());
+    }
+    if (!condemned.isEmpty()) {
+      return condemned.stream()
+          .map(member -> "replica " + member.getNumber())
+          .collect(
+              joining(
+                  " and ",
+                  "",
+                  " to start with an empty data directory, since a halt there would replace its own data"));
     }
     if (survey == null) {
       return "its start";
@@ -177,6 +195,7 @@ final class Gate {
       node.vote(next.getTerm(), node.self);
     }
     floor = next.getPosition();
+    condemned.clear();
     survey = null;
     stuckTicks = 0;
     openIfCaughtUp();

@@ -49,6 +49,16 @@ final class Node {
     store.save((candidate == null ? state : state.setVotedFor(candidate)).build());
   }
 
+  boolean isCondemned() {
+    return store.state().getCondemned();
+  }
+
+  void condemn() {
+    if (!isCondemned()) {
+      store.save(store.state().toBuilder().setCondemned(true).build());
+    }
+  }
+
   Membership founders() {
     return store.state().hasFounders() ? store.state().getFounders() : configured;
   }
@@ -172,6 +182,7 @@ final class Node {
         .setTerm(term())
         .setLast(log.last())
         .setBlank(isBlank())
+        .setCondemned(isCondemned())
         .setVouched(recall.isVouchedFor())
         .setSettledIndex(settled().getIndex())
         .addAllVoters(collect(Membership::getVotersList))

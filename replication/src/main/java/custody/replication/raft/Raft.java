@@ -192,6 +192,11 @@ public final class Raft {
     ifLeading(term(), leadership -> leadership.changeMembers(target, done));
   }
 
+  /** From now on its log is no floor for a replica that has other data, and so replaces none. */
+  public void condemn() {
+    node.condemn();
+  }
+
   /** R11, way 3. */
   public void vouch() {
     node.recall.vouch();

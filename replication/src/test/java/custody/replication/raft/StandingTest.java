@@ -36,6 +36,31 @@ class StandingTest {
     world.write();
   }
 
+  @Test
+  void aCondemnedLogDoesNotReplaceOneThatWasPutBack() {
+    MemoryStore ofA = a.disk.durablePart();
+    MemoryStore ofB = b.disk.durablePart();
+    Position last = ofA.last();
+    world.write();
+    world.pass(ELECTION_TICKS);
+    world.runs().forEach(run -> run.raft.condemn());
+    world.runs().forEach(run -> world.crash(run.number));
+    List.of(a, b, c).forEach(run -> world.start(run.number));
+    world.write();
+
+    world.replaceDisk(a.number, ofA);
+    world.replaceDisk(b.number, ofB);
+    world.start(a.number);
+    world.start(b.number);
+    world.pass(LONG);
+    world.run(a.number).raft.vouch();
+    world.pass(LONG);
+
+    assertThat(world.disk(a.number).last()).isEqualTo(last);
+    assertThat(world.run(a.number).raft.waitingFor())
+        .startsWith("replica " + c.number + " to start with an empty data directory");
+  }
+
   /** D and E missed an entry that A, B and C stored, and would be a majority with C. */
   @Test
   void itStillRefusesACandidateThatLacksWhatItHadStored() {

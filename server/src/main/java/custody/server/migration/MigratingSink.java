@@ -55,6 +55,11 @@ public final class MigratingSink implements Machine {
   }
 
   @Override
+  public boolean isCondemned() {
+    return sink.isCondemned();
+  }
+
+  @Override
   public void onDeposed() {
     sink.onDeposed();
   }
