@@ -11,3 +11,5 @@
 **Test.** `FederationsTest.editsSideBySideAreAllKept` has threads, and `FederationFileIT` has processes.
 
 **Cost.** The directory must allow file locks.
+
+**What the tester of the fix found** (a model). After one edit by root, no other user could open the lock. It is now made writable by all (`FederationsTest.whoeverMayReplaceTheFileCanTakeItsLock`).

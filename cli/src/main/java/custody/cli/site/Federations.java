@@ -1,6 +1,6 @@
 package custody.cli.site;
 
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import custody.api.Federation;
@@ -13,8 +13,11 @@ import custody.transport.FederationFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -93,7 +96,7 @@ public final class Federations {
   /** The file is replaced and not rewritten, so the lock is on another. */
   private static synchronized Federation edit(Path file, Consumer<Directory> change) {
     Path lock = file.resolveSibling("." + file.getFileName() + ".lock");
-    try (var channel = FileChannel.open(lock, CREATE, WRITE);
+    try (var channel = openLock(lock);
         var _ = channel.lock()) {
       Directory directory = read(file);
       change.accept(directory);
@@ -102,6 +105,18 @@ public final class Federations {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot lock " + lock + ": " + e, e);
     }
+  }
+
+  /** It stays empty, and is open to all, since the next to edit the file may be another user. */
+  private static FileChannel openLock(Path lock) throws IOException {
+    try {
+      Files.getFileAttributeView(
+              Files.createFile(lock), PosixFileAttributeView.class, NOFOLLOW_LINKS)
+          .setPermissions(PosixFilePermissions.fromString("rw-rw-rw-"));
+    } catch (FileAlreadyExistsException _) {
+      // An earlier edit made it.
+    }
+    return FileChannel.open(lock, WRITE);
   }
 
   private static Directory read(Path file) {

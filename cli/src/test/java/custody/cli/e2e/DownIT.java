@@ -28,6 +28,9 @@ class DownIT {
   void stopsAndErasesAHomeThatWasRenamedAndIsNamedThroughALink() throws IOException {
     Path moved = Files.move(cluster.home(), cluster.file("moved"));
     Path link = Files.createSymbolicLink(cluster.file("link"), moved);
+    // Another cluster has taken its place.
+    Files.createFile(
+        Files.createDirectories(cluster.home().resolve("z01")).resolve("worker-1.pid"));
     cluster.ok("down", "--delete", "--home", link).says("Stopped 7 processes");
     assertThat(moved).isEmptyDirectory();
   }

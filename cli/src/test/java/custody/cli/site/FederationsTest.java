@@ -9,7 +9,10 @@ import custody.keys.SiteKeys;
 import custody.lineage.Descriptions;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -106,5 +109,11 @@ class FederationsTest {
       zones.forEach(site -> threads.execute(() -> Federations.add(file, List.of(site))));
     }
     assertThat(FederationFile.read(file).getZonesList()).containsAll(zones);
+  }
+
+  @Test
+  void whoeverMayReplaceTheFileCanTakeItsLock() throws IOException {
+    assertThat(Files.getPosixFilePermissions(home.resolve(".federation.json.lock")))
+        .contains(PosixFilePermission.GROUP_WRITE, PosixFilePermission.OTHERS_WRITE);
   }
 }

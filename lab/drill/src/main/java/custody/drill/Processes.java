@@ -6,20 +6,16 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Starts a cluster's processes and finds them again, also those that an earlier run started. */
 final class Processes implements AutoCloseable {
-  private static final String MARKER = "-Dcustody.process=";
-
   private final ClusterLayout layout;
   private final ClusterPlan plan;
   private final Launcher launcher;
@@ -44,7 +40,7 @@ final class Processes implements AutoCloseable {
     }
   }
 
-  private List<String> command(Node node, Route route) {
+  private List<String> command(Node node, Route route) throws IOException {
     var command = new ArrayList<String>();
     if (route.proxy() != null
         && !node.isOfSink()
@@ -52,7 +48,8 @@ final class Processes implements AutoCloseable {
       // So many busy processes would starve the proxies and the sink, which all of them wait for.
       command.addAll(List.of("nice", "-n", "19"));
     }
-    command.addAll(List.of(launcher.java().toString(), marker(node)));
+    command.add(launcher.java().toString());
+    command.addAll(markers(node));
     command.addAll(launcher.jvmFlags());
     command.addAll(JvmFlags.of(node, plan));
     command.add(launcher.mainClass());
@@ -81,26 +78,14 @@ final class Processes implements AutoCloseable {
   }
 
   /**
-   * Tells the node's process from a stranger that has its old id. It must be the first argument.
+   * Each tells the node's process from a stranger that has its old id. The second outlasts links
+   * and renames of the directory. They must be the first arguments.
    */
-  private String marker(Node node) {
-    return MARKER + layout.pidFile(node);
-  }
-
-  /** The directory may have been named through a link when it started, or been renamed since. */
-  private boolean isMarked(ProcessHandle process, Node node) {
-    Path pidFile = layout.pidFile(node);
-    String ending = Pattern.quote("/" + layout.directory().relativize(pidFile));
-    Matcher marker =
-        Pattern.compile(Pattern.quote(MARKER) + "(.*?" + ending + ")")
-            .matcher(process.info().commandLine().orElse(""));
-    try {
-      return marker.find() && Files.isSameFile(Path.of(marker.group(1)), pidFile);
-    } catch (NoSuchFileException renamed) {
-      return true;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private List<String> markers(Node node) throws IOException {
+    Object directory =
+        Files.readAttributes(layout.site(node.site()), BasicFileAttributes.class).fileKey();
+    return List.of(
+        "-Dcustody.process=" + layout.pidFile(node), "-Dcustody.node=" + node.name() + directory);
   }
 
   /** The node's process, if it is alive. */
@@ -110,8 +95,10 @@ final class Processes implements AutoCloseable {
       return Optional.of(child.toHandle());
     }
     try {
+      List<String> markers = markers(node);
       return ProcessHandle.of(Long.parseLong(Files.readString(layout.pidFile(node))))
-          .filter(process -> isMarked(process, node));
+          .filter(process ->
+              markers.stream().anyMatch(process.info().commandLine().orElse("")::contains));
     } catch (NoSuchFileException | NumberFormatException neverStarted) {
       return Optional.empty();
     } catch (IOException e) {
