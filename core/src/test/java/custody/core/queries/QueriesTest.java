@@ -101,7 +101,7 @@ class QueriesTest {
         .containsExactly("job-4321", "late");
     assertThat(list(Map.of("account", "none"))).isEmpty();
 
-    assertThat(turns).isLessThan(12);
+    assertThat(turns).isLessThan(6);
   }
 
   /** "Aa" and "BB" have one hash, and the two odd letters sort differently in UTF-16 and UTF-8. */

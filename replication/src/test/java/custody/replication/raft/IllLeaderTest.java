@@ -2,6 +2,7 @@ package custody.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.replication.raft.World.Run;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -42,12 +43,22 @@ class IllLeaderTest {
 
   @Test
   void aLeaderThatAloneIsStalledOnABusyMachineIsReplacedWithinTwoSeconds() {
+    assertReplacedOnABusyMachine(2 * SECOND);
+  }
+
+  @Test
+  @KnownBug("K28")
+  void aLeaderThatAloneIsStalledOnABusyMachineIsReplacedAsQuicklyAsOnAnIdleOne() {
+    assertReplacedOnABusyMachine(3 * SECOND / 2);
+  }
+
+  private void assertReplacedOnABusyMachine(int withinTicks) {
     world.runs().forEach(run -> run.slowdown = 6);
     world.pass(5 * SECOND);
 
     first.stallsPerTick = () -> 4;
     // Each of its ticks now lasts five.
-    world.pass(2 * SECOND / 5);
+    world.pass(withinTicks / 5);
 
     assertThat(elections()).isEqualTo(1);
   }

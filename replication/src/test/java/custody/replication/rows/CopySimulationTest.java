@@ -36,11 +36,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CopySimulationTest {
   private static final long CACHE_BYTES = 1 << 20;
   private static final int KEYS = 150;
+  private static final int USUAL_SEEDS = 4;
 
   @TempDir Path root;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("copy.seeds", 4));
+    return IntStream.range(0, Integer.getInteger("copy.seeds", USUAL_SEEDS));
   }
 
   @ParameterizedTest
@@ -53,7 +54,8 @@ class CopySimulationTest {
       }
       Durable.delete(root.resolve("play"));
     }
-    assertThat(step).as("plays, of which the shortest copy has six that crash").isGreaterThan(6);
+    // The shortest possible copy has six plays that crash, and the usual seeds have more.
+    assertThat(step).as("plays").isGreaterThan(seed < USUAL_SEEDS ? 8 : 6);
   }
 
   /** The states in which a crash can leave {@link RowStore#adopt}. */

@@ -47,11 +47,20 @@ class CodedLinkTest {
   @ParameterizedTest
   @CsvSource({"0.01,1", "0.03,1", "0.01,6", "0.03,6"})
   void norOnAQuietLink(double loss, int burst) {
+    assertThat(tailOnAQuietLinkMs(loss, burst)).isLessThan(170 + (burst == 1 ? 25 : 35));
+  }
+
+  @Test
+  @KnownBug("K28")
+  void burstsCostAQuietLinkNoMoreThanSingleLosses() {
+    assertThat(tailOnAQuietLinkMs(0.01, 6)).isLessThan(170 + 25);
+  }
+
+  private long tailOnAQuietLinkMs(double loss, int burst) {
     lose(loss, burst);
     Flow small = near.sendFor(5000 * SECOND, 1, () -> 900);
     wan.run(5010 * SECOND);
-
-    assertThat(small.percentileMs(99.75)).isLessThan(170 + (burst == 1 ? 25 : 35));
+    return small.percentileMs(99.75);
   }
 
   @ParameterizedTest
@@ -156,6 +165,23 @@ class CodedLinkTest {
     wan.run(2010 * SECOND);
 
     assertThat(big.percentileMs(90)).isLessThan(170 + overMs);
+  }
+
+  @Test
+  void aReceiverThatStallsBrieflyEachSecondHoldsNoMessageLong() {
+    out.mbit = 1000;
+    out.queueUs = 2 * MS;
+    Flow mix = near.sendFor(20 * SECOND, 250, wan::mix);
+    for (int second = 0; second < 10; second++) {
+      out.stalledUntil = wan.now + 100 * MS;
+      wan.run(SECOND);
+    }
+    wan.run(4 * SECOND);
+    Flow after = near.sendFor(5 * SECOND, 50, wan::mix);
+    wan.run(10 * SECOND);
+
+    assertThat(mix.percentileMs(100)).isLessThan(1500);
+    assertThat(after.percentileMs(99)).isLessThan(170 + 50);
   }
 
   @ParameterizedTest

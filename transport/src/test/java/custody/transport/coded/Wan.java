@@ -68,12 +68,12 @@ final class Wan {
     long jitterUs;
     long detourUs;
     long cutUntil;
+    long stalledUntil;
     long bytes;
     long packets;
     int bufferPackets = 180;
     private double freeAt;
     private boolean isLosing;
-    private long stalledUntil;
     private int buffered;
 
     void carry(int size, long delayUs, Runnable arrive) {
