@@ -1,0 +1,46 @@
+# K28
+
+**Found by** two readers of the project's own records (models): before 0.3.0, tests were loosened or removed, some after they had failed. **Partly open.**
+A reviewer (a model) who wrote none of them judged each, and tried the old strictness where the test is deterministic. No product code changed.
+
+## Restored
+
+| Test | What had changed | Today |
+| --- | --- | --- |
+| `QueriesTest.onlyTheFirstLookupOfALabelReadsEveryJob` | 0fdc29f5 raised the bound from 6 turns to 12 | It takes 4, so the bound is 6 again |
+| `CopySimulationTest.aCrashAtAnyStepCostsOnlyTime` | ea57e529 lowered the least number of plays from 9 to 7, under another subject | Each of 24 seeds has 9 to 13. The usual four must have 9 again. Others may have 7, which by reading is the shortest possible copy |
+| `CodedLinkTest.aReceiverThatStallsBrieflyEachSecondHoldsNoMessageLong` | 1fa56d22 replaced it with a harsher scenario, and raised the bound from 1.5 s to 3 | The slowest message takes 638 ms, so it is back beside the harsher one, where that takes 1.6 to 1.9 s |
+
+## Open
+
+Both old bounds fail, and each has a test marked `@KnownBug`. They are in simulated time. Each was traded for something else, and costs only time.
+
+| Test | Old bound | Today | Traded for |
+| --- | --- | --- | --- |
+| `IllLeaderTest.aLeaderThatAloneIsStalledOnABusyMachineIsReplacedAsQuicklyAsOnAnIdleOne` | 1.5 s | 1.75 s | 197a1231 [stopped needless handovers](../failover.md) on starved machines |
+| `CodedLinkTest.burstsCostAQuietLinkNoMoreThanSingleLosses` | p99.75 under 25 ms over the trip | 30 ms | 87c574d2 spread parity over 30 ms, to outlast a burst |
+
+## Left as they are
+
+| Change | Verdict |
+| --- | --- |
+| c9bc5f39: the simulator forgets a restored zone's refusals | Weaker, after two seeds failed, but narrow: only that site's refusals, and only at its restore. Nothing else stores them, so the zone cannot remember. It may still make a move that it had refused. `ContainmentTest` shows that it does so only once |
+| 17b45ec0: a small `bad-day` has fewer harms | Weaker than its reason needs. Two lost disks are outside the promises, but kills and pauses were thinned too. The full-size scenario kept its hundred |
+| 5e87d197: `ReshapeIT` readdresses a zone with no traffic | Weaker. No test shows that a running client or a move in flight survives `replica readdress` |
+| ba9fe668 removed `aReplicaKeepsItsDataIfTheCopyWouldNotFitAnyway` | Weaker, and the behaviour went with it: see [K22](K22.md). The old test forged a list of files, which a copy no longer has, so it cannot be put back |
+| 64ea4405 halved `CopyTest`'s tables | Moot. The copy was rewritten, and its tests now compact the source |
+| 6c111d67: a planted bug may show as a site that stops | Weaker. With the old expectation `lab/planted/check` misses it today: `RaftSimulationTest` fails, but never by a lost commit. Only the model shows that harm (`WITHOUT=CutAtOnce`) |
+| 3b2f9de7: a drill ignores packets that its proxies lose in set-up | Sound. It is a check of the drill itself, and set-up is not timed |
+| 860d0295: a blackout ends at a line in the worker's log | Needed, since a move no longer makes a job pay, and a job that is due must still pay. The figure now rests on the product's word. A Seal's hash is compared with the ledger's, since its salt is secret |
+
+## Left to do
+
+None of these was tried.
+
+- Put `Traffic` back around the readdress, with a client that learns the new addresses while its calls wait.
+- In a small `bad-day`, space out only wipes and rollbacks.
+- Write a script in which the planted bug loses a commit, and expect that alone.
+- Generate scenarios with `slow` and `maroon`. In the drill, only scenarios written by hand have them.
+- Let a simulated log grow during a sync, to catch a leader that counts all of it when the sync ends.
+- Check the evidence of 40-zone runs, and each moved job's next payment in drills of the carrier. Many runs skipped these.
+- Extend the outside check to [what it does not cover](../outside-check.md#not-covered).
