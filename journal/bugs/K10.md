@@ -35,3 +35,5 @@ A snapshot of running machines brings back the processes too, and so is taken fo
 **Cost.** After a cold start, payments resume about a second later, or 10 s later if a zone is silent. That zone's jobs do not pay until its replicas reach the sink, though its workers can. Nothing pays until the database answers.
 
 `ShardsIT` had a dead zone's worker pay after a cold start, which this rule forbids. It now lets the shard hear that zone once before it is lost.
+
+**The tester of the fix** (a model) found [a hole](restored-sinks-mark-hides-a-workers.md) and [a needless wait](last-rolling-upgrade-is-a-cold-start.md).

@@ -20,3 +20,7 @@ When all processes are new and the calendar is before the last time that the sha
 **Tests.** `LeapsTest`.
 
 **Cost.** Up to ten bytes in the row of a job that began after a leap, and one entry a minute. If every replica is suspended, or all start with clocks behind and are then mended, schedules move later by the time that was lost, where they used to catch up.
+
+A job takes 8 bytes more of the sink's cache, so `JobTableTest` keeps 46 where it asked for 50.
+
+**The tester of the fix** (a model) found two ways to oversleep: [clocks briefly behind](clocks-briefly-behind-stop-jobs.md), and [clocks set back](set-back-clocks-oversleep-a-replay.md).

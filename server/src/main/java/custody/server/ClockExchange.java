@@ -31,6 +31,7 @@ final class ClockExchange implements Clocks {
 
   private @Nullable SinkLeader leader;
   private long term;
+  private boolean besideOldBuild;
 
   ClockExchange(Siblings siblings) {
     this.siblings = siblings;
@@ -57,19 +58,28 @@ final class ClockExchange implements Clocks {
   }
 
   @Override
+  public boolean hasRunBesideOldBuild() {
+    return besideOldBuild;
+  }
+
+  @Override
   public void ask(long round) {
-    var question = ClockReading.newBuilder().setTerm(term).setRound(round).build();
+    var question =
+        ClockReading.newBuilder().setTerm(term).setRound(round).setAskedByNewBuild(true).build();
     replicas().forEach(replica -> tell(replica, question));
   }
 
   void onMessage(int from, ClockReading reading) {
     long nowMs = System.currentTimeMillis();
+    besideOldBuild |=
+        reading.hasTimeMs() ? reading.getProcess() == 0 : !reading.getAskedByNewBuild();
     if (!reading.hasTimeMs()) {
       tell(
           from,
           reading.toBuilder()
               .setTimeMs(nowMs)
               .setProcess(PROCESS)
+              .setBesideOldBuild(besideOldBuild)
               .setMonotonicMs(Math.floorDiv(System.nanoTime(), 1_000_000))
               .build());
     } else if (leader != null && reading.getTerm() == term) {

@@ -32,7 +32,13 @@ final class Calendar {
 
   /** It was taken between the last two times, which are by the leader's monotonic clock. */
   record Reading(
-      long round, long timeMs, long process, long monotonicMs, long askedMs, long heardMs) {
+      long round,
+      long timeMs,
+      long process,
+      boolean besideOldBuild,
+      long monotonicMs,
+      long askedMs,
+      long heardMs) {
     boolean isOfOldBuild() {
       return process == 0;
     }
@@ -170,6 +176,7 @@ final class Calendar {
               ofRound,
               answer.getTimeMs(),
               answer.getProcess(),
+              answer.getBesideOldBuild(),
               answer.getMonotonicMs(),
               roundsAskedMs[(int) (ofRound % REMEMBERED_ROUNDS)],
               host.monotonicMs()));
@@ -192,6 +199,7 @@ final class Calendar {
               .setRound(round)
               .setTimeMs(host.wallMs())
               .setProcess(clocks.process())
+              .setBesideOldBuild(clocks.hasRunBesideOldBuild())
               .setMonotonicMs(host.monotonicMs())
               .build());
     }

@@ -13,6 +13,11 @@ public interface Clocks {
   /** A number, not 0, that the leader's process drew when it started. */
   long process();
 
+  /** Whether the leader's process has heard from a replica of 0.3.0. */
+  default boolean hasRunBesideOldBuild() {
+    return false;
+  }
+
   /** Asks each to read its clock. Answers, which may be lost, go to {@link SinkLeader#onClock}. */
   void ask(long round);
 }

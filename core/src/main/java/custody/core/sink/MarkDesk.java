@@ -13,6 +13,7 @@ import custody.core.log.Command;
 import custody.core.log.JudgeMark;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Checks the mark on each request of a zone or a worker, and puts one on each reply (R14). */
 final class MarkDesk {
@@ -22,11 +23,18 @@ final class MarkDesk {
   private final History history;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
+  private final Predicate<String> mayHaveMarks;
   private final Map<String, Long> strangersSeenMs = new TreeMap<>();
   private boolean judging;
 
   /** The secret becomes the key of the shard's marks, if it has none. */
-  MarkDesk(History history, Proposals<Reply.Builder> proposals, Host host, ByteString secret) {
+  MarkDesk(
+      History history,
+      Proposals<Reply.Builder> proposals,
+      Host host,
+      ByteString secret,
+      Predicate<String> mayHaveMarks) {
+    this.mayHaveMarks = mayHaveMarks;
     this.history = history;
     this.proposals = proposals;
     this.host = host;
@@ -93,7 +101,7 @@ final class MarkDesk {
     }
     // A restored shard's mark must not displace the one that exposes it.
     boolean served = !reply.hasRefusal() && history.halted().isEmpty();
-    return holdsMarks(caller) && served && history.hasBegun()
+    return holdsMarks(caller) && served && history.hasBegun() && mayHaveMarks.test(caller.site())
         ? reply.toBuilder().setMark(history.newest()).build()
         : reply;
   }

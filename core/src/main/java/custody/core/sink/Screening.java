@@ -25,6 +25,8 @@ final class Screening {
   /** How soon an early write is sent again while the clocks disagree. */
   private static final long RETRY_IN_DOUBT_MS = 1000;
 
+  private static final long RETRY_WHILE_SET_BACK_MS = 5000;
+
   private static final class Item {
     final Write write;
     long dueMs;
@@ -177,13 +179,28 @@ final class Screening {
         : Effects.objection(write.getEffectsList());
   }
 
+  /** A worker never asks again sooner, so this must hold however the clocks have been set. */
+  private long waitMs(Write write, Written.Builder written) {
+    if (leaps.leaptMs() == 0 && written.getResult() == Result.PAID) {
+      return calendar.waitMs(written.getDueMs());
+    }
+    Job job = steps.job(write.getJob());
+    boolean repeatsLast =
+        written.getResult() == Result.REPEATED && write.getStep() == job.lastStep();
+    long dueMs = repeatsLast && job.hasSchedule() ? job.dueMs(leaps.leaptMs()) : written.getDueMs();
+    long waitMs = calendar.waitMs(dueMs);
+    // Clocks that have been set back since its schedule began may be set right at any moment.
+    long setBackMs = Math.max(0, job.leaptMs() - leaps.leaptMs());
+    return Math.min(waitMs, Math.max(waitMs - setBackMs, RETRY_WHILE_SET_BACK_MS));
+  }
+
   /** Adds what only the caller needs, and followers therefore leave out. */
   private void complete(Write write, Written.Builder written) {
     if (written.getResult() == Result.EARLY) {
-      long waitMs = Math.max(1, calendar.waitMs(written.getDueMs()));
+      long waitMs = Math.max(1, waitMs(write, written));
       written.setWaitMs(calendar.isAgreed() ? waitMs : RETRY_IN_DOUBT_MS);
     } else if (written.getDueMs() > 0) {
-      long waitMs = calendar.waitMs(written.getDueMs());
+      long waitMs = waitMs(write, written);
       written.setWaitMs(calendar.isAgreed() ? waitMs : Math.min(waitMs, Steps.delayMs(write)));
       if (written.getResult() == Result.PAID) {
         written.setReceipt(Steps.receipt(write, written.getDueMs()));

@@ -59,9 +59,10 @@ public final class SinkLeader implements Leader {
     this.proposals = new Proposals<>(host);
     this.barriers = new Barriers(host);
     this.turns = new Turns(host, barriers, state.ledger().store());
-    this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret);
     this.notebook = new Notebook(state.ledger().note(), proposals);
     this.witnesses = new Witnesses(notebook, state, federation, host, secret);
+    this.marks =
+        new MarkDesk(state.ledger().history(), proposals, host, secret, witnesses::hasHeard);
     this.leaps = new Leaps(notebook);
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
     this.writeOffs = new WriteOffDesk(state, proposals, host);

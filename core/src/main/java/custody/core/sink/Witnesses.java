@@ -64,7 +64,9 @@ final class Witnesses {
       sinceMs = host.monotonicMs();
     }
     long known = readings.stream().filter(it -> notebook.process(it.process()) != null).count();
-    boolean upgrading = !notebook.isOpen() && readings.stream().anyMatch(Reading::isOfOldBuild);
+    boolean upgrading =
+        !notebook.isOpen()
+            && readings.stream().anyMatch(it -> it.isOfOldBuild() || it.besideOldBuild());
     if (known > replicas / 2 || upgrading || ledger.totals().getJobs() == 0) {
       named = true;
     } else if (readings.size() == replicas || host.monotonicMs() - sinceMs >= STRAGGLER_MS) {
@@ -115,11 +117,17 @@ final class Witnesses {
     return 0;
   }
 
+  /**
+   * Whether the zone and its workers may be given marks. One that a restored shard gave could have
+   * a higher position than the one that would expose it, and so replace it.
+   */
+  boolean hasHeard(String zone) {
+    return named && !holdsUpAll() && !awaited().getZonesList().contains(zone);
+  }
+
   /** Why the zone's workers cannot be paid yet, or null if they can. */
   @Nullable Refused obstacle(String zone) {
-    return holdsUpAll() || awaited().getZonesList().contains(zone)
-        ? Refused.unavailable("the sink " + describe())
-        : null;
+    return hasHeard(zone) ? null : Refused.unavailable("the sink " + describe());
   }
 
   /** For the operator, worded to follow "the sink", or empty. */

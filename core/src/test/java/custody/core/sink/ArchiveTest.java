@@ -98,7 +98,7 @@ final class ArchiveTest {
       sink = sink.restarted();
 
       ArchivePaymentsReply resumed = archive(beforeMs);
-      assertThat(resumed.getArchived()).isLessThanOrEqualTo((beforeMs - START_MS) * JOBS);
+      assertThat(resumed.getArchived()).isEqualTo(beforeMs > START_MS + 30 ? 30 * JOBS : 0);
       assertThat(resumed.getNext()).isEqualTo(beforeMs > START_MS + 30 ? Next.MORE : Next.NOTHING);
       archive(START_MS + 30);
       long archived = archive(beforeMs).getArchived();

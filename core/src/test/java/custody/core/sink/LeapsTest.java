@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.core.MemoryStore;
 import java.util.Arrays;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** R12, when a majority of the clocks is set. Each job pays once a minute. */
@@ -20,7 +21,15 @@ final class LeapsTest {
   void clocksThatWereBehindFromTheStartAndAreSetRightMakeNoStepEarly() {
     sink =
         new PayingSink(
-            new MemoryStore(), sink.archived, 0, new long[] {-DAY_MS, -DAY_MS, 0}, 1, 2, 3);
+            new MemoryStore(),
+            sink.archived,
+            0,
+            new long[] {-DAY_MS, -DAY_MS, 0},
+            Set.of(),
+            false,
+            1,
+            2,
+            3);
     begin("a");
 
     setClocks(0);
@@ -65,6 +74,24 @@ final class LeapsTest {
   }
 
   @Test
+  void aReplayAfterClocksAreSetBackWaitsOnlyForItsStep() {
+    begin("a");
+    setClocks(DAY_MS);
+    assertPaysEachMinute("a", 2);
+    sink.pass(20_000);
+    setClocks(0);
+    assertThat(sink.write(step("a", 3, MINUTE_MS)).getWaitMs()).isEqualTo(40_000);
+  }
+
+  @Test
+  void whileClocksAreBehindAJobAsksAgainSoon() {
+    begin("a");
+    setClocks(-DAY_MS);
+    sink.pass(MINUTE_MS);
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(5000);
+  }
+
+  @Test
   void clocksThatStartDecadesBehindPutNoJobToSleep() {
     begin("a");
     Arrays.fill(sink.skewMs, -20_000 * DAY_MS);
@@ -88,7 +115,8 @@ final class LeapsTest {
 
   @Test
   void nothingNewIsLoggedWhileAReplicaRunsTheOldBuild() {
-    sink = new PayingSink(new MemoryStore(), sink.archived, 0, new long[3], 1, 2, 0);
+    sink =
+        new PayingSink(new MemoryStore(), sink.archived, 0, new long[3], Set.of(), false, 1, 2, 0);
     begin("a");
     setClocks(DAY_MS);
     assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);

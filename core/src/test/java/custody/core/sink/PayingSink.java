@@ -23,6 +23,7 @@ import custody.core.log.Entry;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +57,7 @@ final class PayingSink implements Host, Clocks {
   /** Whether time passes whenever the leader looks at it, so that its slices end. */
   boolean readsTakeTime;
 
+  private final boolean besideOld;
   private long elapsedMs;
   private long lastId;
 
@@ -64,7 +66,7 @@ final class PayingSink implements Host, Clocks {
   }
 
   PayingSink(MemoryStore rows, Map<ArchiveFile, List<ByteString>> archived, long elapsedMs) {
-    this(rows, archived, elapsedMs, new long[3], 1, 2, 3);
+    this(rows, archived, elapsedMs, new long[3], Set.of(), false, 1, 2, 3);
   }
 
   PayingSink(
@@ -72,7 +74,11 @@ final class PayingSink implements Host, Clocks {
       Map<ArchiveFile, List<ByteString>> archived,
       long elapsedMs,
       long[] skewMs,
+      Set<Integer> down,
+      boolean besideOld,
       long... processes) {
+    this.down.addAll(down);
+    this.besideOld = besideOld || Arrays.stream(processes).anyMatch(process -> process == 0);
     this.skewMs = skewMs;
     this.processes = processes;
     this.rows = rows;
@@ -101,7 +107,8 @@ final class PayingSink implements Host, Clocks {
   PayingSink restartedAs(long... newProcesses) {
     var copy = new MemoryStore();
     copy.rows().putAll(rows.rows());
-    return new PayingSink(copy, archived, elapsedMs, skewMs.clone(), newProcesses.clone());
+    return new PayingSink(
+        copy, archived, elapsedMs, skewMs.clone(), down, besideOld, newProcesses.clone());
   }
 
   static Effect.Builder effect(long amount) {
@@ -210,6 +217,11 @@ final class PayingSink implements Host, Clocks {
   @Override
   public Set<Integer> replicas() {
     return Set.of(1, 2);
+  }
+
+  @Override
+  public boolean hasRunBesideOldBuild() {
+    return besideOld;
   }
 
   @Override

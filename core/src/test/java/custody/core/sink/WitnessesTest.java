@@ -14,6 +14,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
 import custody.api.Site;
+import custody.core.Key;
 import custody.core.rows.TrustRow;
 import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;
@@ -85,6 +86,22 @@ final class WitnessesTest {
     coldStart();
     assertThat(sink.write(step("b", 1, 0)).getResult()).isEqualTo(STALE);
     assertThat(sink.call(step("b", 1, 0), step("a", 1, 0)).hasRefusal()).isTrue();
+  }
+
+  @Test
+  void anAwaitedZoneGetsNoMarkThatCouldHideItsWorkers() {
+    long inquiry = coldStart();
+    assertThat(probe(ZONE, 0, Mark.getDefaultInstance()).hasMark()).isFalse();
+    assertThat(probe(ZONE, inquiry, Mark.getDefaultInstance()).hasMark()).isTrue();
+  }
+
+  @Test
+  void theElectionAfterTheLastOldReplicaStopsIsNotCold() {
+    sink.rows.rows().remove(Key.of('w'));
+    sink = sink.restartedAs(4, 5, 0);
+    sink.down.add(2);
+    sink = sink.restarted();
+    assertPays();
   }
 
   private long coldStart() {

@@ -356,6 +356,9 @@ abstract class LedgerConformance {
         z1,
         LongStream.rangeClosed(1, 100).mapToObj(n -> step(job, n, large)).toArray(Write[]::new));
     assertThat(calls.pages("", 0)).extracting(List::size).containsExactly(70, 30);
+    assertThat(calls.pages("a", 0)).allMatch(page -> page.size() <= 70);
+    assertThat(calls.pages("a", 0).stream().flatMap(List::stream))
+        .containsExactlyElementsOf(calls.payments());
   }
 
   private Advanced.Result advance(Notary zone, HashedRecord... records) {
