@@ -14,11 +14,12 @@ The rule now: **a copy of a call joins the first or is fenced, and "nothing chan
 | A table of replies by client and call | One move that waits two minutes would keep every later reply |
 | Guards such as an epoch on `Abort` | Callers would have to ask for them, so the default would stay wrong |
 | **Each message names its client and stream** | Chosen for the Java client (`ClientStreams`). Only a stream that the client has spoken on ends the older ones. Streams end with their term, so nothing is logged |
-| **Doubt a call that is old enough to be a copy** | Chosen for all others, with no change on their side (`AnsweredCalls`) |
+| **Doubt a call that is old enough to be a copy** | Chosen for all others, with no change on their side, and for a repeat that comes from another client (`AnsweredCalls`) |
 
 The leader cannot tell a late copy from a new call with the same content. It can tell how old a call may be: no older than its gRPC connection, or than the last answer on its HTTP connection.
 If the same call has been answered on another connection since then, or an earlier leader may have answered it, the leader has the caller send it again, as it does when another replica leads.
 A caller that has gone does not. A gRPC connection is also told to dial again, since several copies may be queued on it.
+A numbered client is asked to repeat only that call, with the same id, so its stream and its other calls go on.
 Both tables are bounded. Whatever they forget is doubted, and never trusted.
 
 **Open at the leader.** `OpenCalls` joins a copy to an unanswered call with the same content. Calls that go straight to the log are not joined, so that close, reopen, close on one stream still ends closed.
@@ -42,6 +43,7 @@ The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCal
 | `SetPolicy`, `StartDrain` | Fenced | Joins | Hears the policy or the drain. A refusal is unknown | `RepeatsTest`; no test of their own for the fence |
 | `UpdateDrain`, `Close`, `Reopen` | Fenced | Follows it in the log | Sets the same again. A refusal is unknown | `PlainGrpcIT`, `CustodyClientTest.aNoToTheRepeat…` |
 | `SetSite`, `SetRoster` | Fenced, and a version never goes back | Follows it in the log | The same version changes nothing. A refusal is unknown | `TrustTest` for versions |
+| `WriteOff` | Fenced, and the zone stays written off | Changes nothing more | A refusal is unknown | No test of its own |
 | `ArchivePayments` | Fenced | Refused while the first runs | A refusal is unknown | No test of its own |
 | `Vouch` | Not fenced. Its connection is to one process, and ends with it, so it can vouch only for the start that was meant | Harmless | Harmless | No test of its own |
 | `Reserve`, `Advance`, `Write`, which no operator sends | A serial, a chain's hash, and an epoch with a step | The same | The same | `RefusedCreateTest`, and the simulator's repeated and late packets |
@@ -53,6 +55,34 @@ The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCal
 - `RESOURCE_EXHAUSTED` is no answer, and speaks only for the copy that heard it. The Java client goes on waiting if it has sent another.
 - A session that names no client and sends before it is accepted is guarded only within one term.
 
+## On real processes
+
+A second client that records every call ran for 130 s with 13 faults, eight of them cuts between it and a leader. All 38 of its checks held, on 34,974 attempts, 4,875 Seals and 98,626 payments.
+An HTTP `Abort` that a TCP proxy held up ended the job's next move on 0.3.0, and does not now.
+
 ## Cost
 
 A caller without the Java client is asked to repeat a change once after an election, if its connection is older than that, and when another such caller has made the same call since it connected.
+In that second case the Java client repeats by itself, up to 50 ms later, and `exchange` returns `RESOURCE_EXHAUSTED`.
+
+## Leads that were tried
+
+These came from testers' reading.
+
+| Lead | Result |
+| --- | --- |
+| `Abort` misses a move that has left its line and is about to be decided again | Real, and fixed: `anAbortFindsAMoveThatIsAboutToBeDecidedAgain` |
+| A deposed leader answers `RetryJob` | Real, and fixed: `aDeposedLeaderAnswersNoRetry` |
+| Repeated moves and retirements have no bound in bytes | Real, and fixed by the budget: `OpenCallsTest`, `retirementsThatWaitForTheSinkAreBounded`. On real processes, 50,000 moves repeated on 107 streams through a cut of 115 s ended no replica |
+| A drain never uses a zone that joins while it runs | Real, and fixed: `JoiningZoneTest` |
+| It leaves a job that came back for lack of room, though there is room again | Real, and fixed: `DrainAnswersTest`, as are the next three |
+| It names a job that was retired or moved after it was noted | Real, and fixed |
+| It gives a false reason for a job whose own move is waiting | Real, and the reason is fixed. The drain still does not end a move that someone asked for |
+| After an election it finishes before the old epoch of a job that left and came back is fenced | Real, and fixed |
+| `SinkClient.info` hides the clocks' and the archive's trouble on all shards but the first | Real, and fixed: `ShardedSinkTest` |
+| `payments` of a mistyped id says "No payments", and `--timeout 999999d` exits with 70 | Fixed: `JobsIT` |
+| `abort`, `job retry` and `drain cancel` exit with 1 when there is nothing to act on | Kept. That is the answer "no": the move may have been done, and an operator must not read it as called off |
+| A command that is run again is a new client, so its first run's late copy was not fenced | Real by reading, and fixed: `PlainGrpcIT.aLateCopyFromAClientThatHasGone…` |
+| A create that joined one whose refusal waited for the sink heard "closed" from an open zone | Real, and caused by joining. The refusal is checked again as it leaves: `aLateCopyOfACreate…` |
+| Dry runs were joined, one shard's calls could take another's room, and `WriteOff` was not listed as a change | Changed by reading, with no test of their own |
+| An input that passes the leader's checks could make every replica throw as it applies it | None found, by reading: each field that a record limits is limited at the leader, and a caller's name by its certificate |

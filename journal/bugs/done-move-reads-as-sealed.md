@@ -13,3 +13,5 @@
 **Cost.** One more commit at the sender before each `DONE`, which the zone's own figures for a handoff leave out. A job that a drain has moved may read as `SEALED` at its sender for up to a second longer.
 
 **Turned down.** A new leader could ask the sink, but "done" needs only the Seal there, so the sink may not know the verdict either.
+
+**What its tester found.** Before the fix had landed, one unplanned election under load took back 29 answers. A run with the fix took back none of 3,328.

@@ -8,6 +8,8 @@
 
 **Fix.** Copies join ([An answer is final](../final-answers.md)). That is not enough, since `job create` draws a new request id for each run. So a refusal also waits for any other create of the id, and is then decided again.
 
-**Test.** `FinalAnswersTest.aRepeatedCreateIsNotRefusedWhileTheFirstMakesTheJob`, with the same id and a new one, and `aLateCopyOfACreateSharesTheRefusalOfItsRepeat`. All failed before the fix.
+**Test.** `FinalAnswersTest.aRepeatedCreateIsNotRefusedWhileTheFirstMakesTheJob`, with the same id and a new one, and `aLateCopyOfACreateSharesTheAnswerOfItsRepeat`. All failed before the fix.
 
 **Cost.** The leader hashes each create once more.
+
+**What its tester found.** By reading, a repeat that joined could hear a refusal whose cause had been mended before it was sent. A refusal is now checked again as it leaves.

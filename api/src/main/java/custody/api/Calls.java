@@ -37,6 +37,7 @@ public final class Calls {
           ARCHIVE_PAYMENTS ->
           true;
       case SET_POLICY -> !request.getSetPolicy().getDryRun();
+      case WRITE_OFF -> !request.getWriteOff().getDryRun();
       default -> false;
     };
   }

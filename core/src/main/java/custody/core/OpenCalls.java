@@ -103,20 +103,19 @@ public final class OpenCalls {
   }
 
   /** Joins the request to an open one that is the same, or else starts it. */
-  public void joinOrStart(Request request, Answer answer, Consumer<Answer> start) {
+  public void joinOrStart(String owner, Request request, Answer answer, Consumer<Answer> start) {
     Callers first = byContent.get(contentOf(request));
     if (first == null) {
-      start(request, answer, start);
+      start(owner, request, answer, start);
     } else {
       first.join(request.getSerializedSize(), answer);
     }
   }
 
   /** Starts the request, even beside one that is the same. Later copies join the newest. */
-  public void start(Request request, Answer answer, Consumer<Answer> start) {
+  public void start(String owner, Request request, Answer answer, Consumer<Answer> start) {
     Request content = contentOf(request);
-    var call =
-        new Callers(count(request.getCallCase().name(), request.getSerializedSize(), answer));
+    var call = new Callers(count(owner, request.getSerializedSize(), answer));
     byContent.put(content, call);
     var toAll =
         new Answer(

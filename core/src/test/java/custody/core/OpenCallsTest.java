@@ -23,7 +23,7 @@ class OpenCallsTest {
   private void retire(String job) {
     var retire = RetireJobRequest.newBuilder().setJob(job);
     Request request = Request.newBuilder().setId(++lastId).setRetireJob(retire).build();
-    calls.joinOrStart(request, new Answer(lastId, replies::add), started::add);
+    calls.joinOrStart("retire", request, new Answer(lastId, replies::add), started::add);
   }
 
   @Test

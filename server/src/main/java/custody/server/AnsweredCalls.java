@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Guards callers that do not number their streams. A call that was held up on one connection may
- * arrive after its repeat has been answered on another. It looks like a new call, but it is old
- * enough, and only a caller that is still there will send it again. Used on the loop, for one term.
+ * A call that was held up on one connection may arrive after its repeat has been answered on
+ * another. It looks like a new call, but it is old enough, and only a caller that is still there
+ * will send it again. Used on the loop, for one term.
  */
 final class AnsweredCalls {
   static final int MAX_CALLS = 100_000;
@@ -50,10 +50,15 @@ final class AnsweredCalls {
 
   /** Whether any of them may have been sent before another connection had its answer. */
   boolean mayHaveLateCopy(List<Request> requests, Origin origin) {
-    return requests.stream()
-        .filter(AnsweredCalls::needsGuard)
-        .map(request -> forgotten.and(byContent.getOrDefault(contentOf(request), forgotten)))
-        .anyMatch(answered -> answered.nanosBeside(origin.connection()) - origin.sinceNanos() > 0);
+    for (Request request : requests) {
+      if (needsGuard(request)) {
+        Answered last = forgotten.and(byContent.getOrDefault(contentOf(request), forgotten));
+        if (last.nanosBeside(origin.connection()) - origin.sinceNanos() > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns where to send the request's reply. */

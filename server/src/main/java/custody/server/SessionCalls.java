@@ -6,8 +6,12 @@ import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
+import custody.core.Refused;
 import custody.transport.Origin;
 import io.grpc.Status;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,7 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private final Consumer<Replies> stream;
   private final Replies.Builder waiting = Replies.newBuilder();
   private final long acceptedAt;
+  private final SequencedMap<Long, Long> askedAgain = new LinkedHashMap<>();
   private int waitingBytes;
   private long unanswered;
   private Runnable onAllAnswered = () -> {};
@@ -58,11 +63,35 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   public void onMessage(Requests requests) {
     unanswered += requests.getRequestsCount();
     for (Request request : requests.getRequestsList()) {
-      reign.onRequest(
-          caller,
-          request,
-          requests.getClient() == 0 ? reign.answeredCalls().watch(request, origin, this) : this);
+      if (requests.getClient() == 0) {
+        serve(request, origin);
+      } else {
+        serveNumbered(request, new Origin(requests.getClient(), origin.sinceNanos(), () -> {}));
+      }
     }
+  }
+
+  private void serve(Request request, Origin from) {
+    reign.onRequest(caller, request, reign.answeredCalls().watch(request, from, this));
+  }
+
+  /**
+   * Its repeat may have come from another client, as when a command is run again. Only this call is
+   * turned away: the same id, sent again, is newer than that.
+   */
+  private void serveNumbered(Request request, Origin client) {
+    Long askedNanos = askedAgain.isEmpty() ? null : askedAgain.remove(request.getId());
+    Origin from = askedNanos == null ? client : client.notBefore(askedNanos);
+    if (!reign.answeredCalls().mayHaveLateCopy(List.of(request), from)) {
+      serve(request, from);
+      return;
+    }
+    askedAgain.put(request.getId(), System.nanoTime());
+    if (askedAgain.size() > Limits.REQUESTS_PER_MESSAGE) {
+      askedAgain.pollFirstEntry();
+    }
+    var why = Refused.unavailable("this may be a late copy: send it again, with the same id");
+    accept(why.reply().setId(request.getId()).build());
   }
 
   @Override

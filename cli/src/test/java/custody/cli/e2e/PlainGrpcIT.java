@@ -196,6 +196,30 @@ class PlainGrpcIT {
   }
 
   @Test
+  void aLateCopyFromAClientThatHasGoneIsNotObeyedEither() throws Exception {
+    var reopen =
+        Requests.newBuilder()
+            .setClient(78)
+            .setStream(1)
+            .addRequests(Request.newBuilder().setId(1).setReopen(REOPEN));
+    try (var old = new Holder(CLUSTER, "z02/operator", "z02");
+        var next = new Holder(CLUSTER, "z02/operator", "z02")) {
+      var session = accepted(old);
+      await(next.client.zone("z02").reopen());
+      await(next.client.zone("z02").closeToArrivals());
+
+      session.write(reopen.build());
+      assertThat(session.read().getReplies(0).getRefusal().getMessage()).contains("late copy");
+      assertThat(isClosed(old)).isTrue();
+
+      session.write(reopen.build());
+      assertThat(session.read().getReplies(0).hasReopen()).isTrue();
+      // The Java client repeats by itself.
+      await(next.client.zone("z02").reopen());
+    }
+  }
+
+  @Test
   void aMessageThatDoesNotParseEndsItsSessionWithTheCause() throws Exception {
     try (var operator = new Holder(CLUSTER, "z01/operator", "z01")) {
       String open = SessionGrpc.getOpenMethod().getFullMethodName();

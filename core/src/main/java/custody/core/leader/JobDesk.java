@@ -106,9 +106,17 @@ final class JobDesk {
    * must not go out while an earlier one may still make the job.
    */
   private void refuse(CreateJob command, Answer answer, Refused refused) {
-    String job = command.getJob();
-    reservationsOf(job)
-        .release(job, () -> answer.send(refused.reply()), () -> decide(command, answer));
+    Runnable again = () -> decide(command, answer);
+    // The sink may take long, and a copy may have joined since the cause was mended.
+    Runnable released =
+        () -> {
+          if (refusal(command) == null) {
+            again.run();
+          } else {
+            answer.send(refused.reply());
+          }
+        };
+    reservationsOf(command.getJob()).release(command.getJob(), released, again);
   }
 
   private void reserve(CreateJob command, Answer answer) {
@@ -160,7 +168,8 @@ final class JobDesk {
     if (applied.isOutdated()) {
       decide(command, answer);
     } else if (applied.refusal() != null) {
-      refuse(command, answer, applied.refusal());
+      Reply.Builder reply = applied.refusal().reply();
+      reservationsOf(job).release(job, () -> answer.send(reply), () -> decide(command, answer));
     } else if (applied.leaves().length == 0) {
       answerOnceConfirmed(job, answer, repeated(command, owner));
     } else {

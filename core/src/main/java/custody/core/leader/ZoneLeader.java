@@ -1,6 +1,7 @@
 package custody.core.leader;
 
 import custody.api.Caller;
+import custody.api.Calls;
 import custody.api.Cosignature;
 import custody.api.Federation;
 import custody.api.Limits;
@@ -121,20 +122,33 @@ public final class ZoneLeader implements Leader {
       Access.check(term.state().name(), caller, request.getCallCase());
       Inputs.atMost("the request", request.getSerializedSize(), Limits.REQUEST_BYTES, "bytes");
       Consumer<Answer> start = to -> routeOnceOpen(caller, request, to);
+      if (!Calls.changes(request)) {
+        start.accept(answer);
+        return;
+      }
       switch (request.getCallCase()) {
         case CREATE_JOB, RETIRE_JOB, RETRY_JOB, ABORT, START_DRAIN, SET_POLICY ->
-            calls.joinOrStart(request, answer, start);
+            calls.joinOrStart(ownerOf(request), request, answer, start);
         case CLOSE, REOPEN, UPDATE_DRAIN, SET_ROSTER, SET_SITE -> {
           // The log keeps these in order, so a copy need join only where it would be refused.
           if (term.proposals().isBacklogged()) {
-            calls.joinOrStart(request, answer, start);
+            calls.joinOrStart(ownerOf(request), request, answer, start);
           } else {
-            calls.start(request, answer, start);
+            calls.start(ownerOf(request), request, answer, start);
           }
         }
         default -> start.accept(answer);
       }
     });
+  }
+
+  /** Calls that wait for a dead shard must leave room for the other shards'. */
+  private String ownerOf(Request request) {
+    return switch (request.getCallCase()) {
+      case CREATE_JOB -> sink.shards().siteOf(request.getCreateJob().getJob()) + " to create";
+      case RETIRE_JOB -> sink.shards().siteOf(request.getRetireJob().getJob()) + " to retire";
+      default -> request.getCallCase().name();
+    };
   }
 
   private void routeOnceOpen(Caller caller, Request request, Answer answer) {

@@ -85,7 +85,7 @@ class FinalAnswersTest extends Script {
   }
 
   @Test
-  void aLateCopyOfACreateSharesTheRefusalOfItsRepeat() {
+  void aLateCopyOfACreateSharesTheAnswerOfItsRepeat() {
     close(z1);
     network.cut("z1", SINK);
     List<Reply> repeat = once(create("first"));
@@ -94,8 +94,8 @@ class FinalAnswersTest extends Script {
     List<Reply> late = once(create("first"));
     network.heal();
 
-    assertThat(await(late).hasRefusal()).isEqualTo(await(repeat).hasRefusal());
-    assertThat(z1.view().holds("loan")).isNotEqualTo(await(repeat).hasRefusal());
+    assertThat(List.of(await(late), await(repeat)))
+        .allMatch(reply -> reply.getCreateJob().getCreated());
   }
 
   @Test
