@@ -24,8 +24,8 @@ public final class Jobs {
 
   /**
    * Loads every {@link Job} that the class path or one of the jars declares as a service. Some jars
-   * may be the others' libraries. A job looks for a class or resource in its own jar, then in the
-   * libraries, in the other jars of jobs, and on the class path.
+   * may be the others' libraries. They are searched in order, before the class path. If several
+   * declare jobs, each of those looks in its own first, and then in the libraries.
    *
    * @throws IllegalArgumentException if a jar is unreadable, two disagree on a class, or the jars
    *     add no working job
@@ -57,8 +57,7 @@ public final class Jobs {
         libraries, declared.size() > 1 ? JarClasses.ofCodeAndResources() : JarClasses.ofCode());
     var byClass = new LinkedHashMap<String, ServiceLoader.Provider<Job>>();
     declared.forEach((jar, own) -> {
-      List<Path> order =
-          Stream.of(List.of(jar), libraries, jars).flatMap(List::stream).distinct().toList();
+      List<Path> order = declared.size() == 1 ? jars : ownFirst(jar, libraries, jars);
       for (ServiceLoader.Provider<Job> job : providers(new JobLoader(order))) {
         String name = job.type().getName();
         if (own.contains(name) || !byClass.containsKey(name)) {
@@ -67,6 +66,16 @@ public final class Jobs {
       }
     });
     return byClass.values().stream().map(Jobs::make).toList();
+  }
+
+  /** A library that is named before the jar may be meant to override it, or to serve another. */
+  private static List<Path> ownFirst(Path jar, List<Path> libraries, List<Path> jars) {
+    for (Path earlier : jars.subList(0, jars.indexOf(jar))) {
+      if (libraries.contains(earlier)) {
+        checkAgree(List.of(earlier, jar), JarClasses.ofCodeAndResources());
+      }
+    }
+    return Stream.of(List.of(jar), libraries, jars).flatMap(List::stream).distinct().toList();
   }
 
   private static List<String> declaredIn(JarFile jar) throws IOException {

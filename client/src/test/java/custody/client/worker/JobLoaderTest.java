@@ -77,6 +77,22 @@ class JobLoaderTest {
         .hasMessageContaining("no space at either end");
   }
 
+  @Test
+  void aLibraryThatIsNamedFirstOverridesALoneJarOfJobsAndIsRefusedBesideSeveral() throws Exception {
+    write("fees.properties", "fee=1000");
+    Path card =
+        jarThatPays(
+            "Long.parseLong(java.util.ResourceBundle.getBundle(\"fees\").getString(\"fee\"))");
+    name = "Wire";
+    Path wire = jarThatPays("1");
+    name = "Site";
+    write("fees.properties", "fee=25");
+    Path site = jar();
+    assertThat(amountOf(Jobs.load(List.of(site, card)).getFirst())).isEqualTo(25);
+    assertThatThrownBy(() -> Jobs.load(List.of(site, card, wire)))
+        .hasMessageContaining("versions of fees.properties");
+  }
+
   private long amountOf(String expression) throws Exception {
     return amountOf(Jobs.load(List.of(jarThatPays(expression))).getFirst());
   }
