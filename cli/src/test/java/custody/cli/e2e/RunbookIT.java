@@ -116,6 +116,8 @@ class RunbookIT {
   void aJobIsDisputed() {
     Map.of("moved", "z01", "forked", "z01", "stays", "z01")
         .forEach((loan, zone) -> lend(loan, zone, 40));
+    // With a record still unconfirmed, the restored zone would dispute its job before sealing it.
+    eventually(() -> assertThat(await(client.zone("z01").info()).getUnconfirmed()).isZero());
     processes.nodes("z01").stream().filter(not(Node::isReplica)).forEach(processes::kill);
     replicas("z01").forEach(processes::kill);
     replicas("z01").forEach(processes::saveDisk);
