@@ -7,6 +7,7 @@ import com.google.protobuf.UnknownFieldSet;
 import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.CustodyRecord;
+import custody.api.DrainPlan;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.Limits;
@@ -18,6 +19,7 @@ import custody.api.Request;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.api.Written;
+import custody.knownbug.KnownBug;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -361,5 +363,19 @@ class ContainmentTest extends Script {
     advances.remove();
 
     assertPaysIn(z2);
+  }
+
+  @Test
+  @KnownBug("restored-zones-drain-says-moved")
+  void aRestoredZonesDrainDoesNotCountASecondBranchAsMoved() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    z1.workers().getFirst().pause();
+    z1.restore(backup);
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("cure").addTo("z3"));
+
+    assertThat(awaitEnd(z1, "cure").getDrain().getMoved()).isZero();
   }
 }
