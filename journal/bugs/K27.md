@@ -12,3 +12,5 @@ That is stricter in one way: an epoch that is still open fails the check even if
 **Test.** The check's doctor adds such a payment, which it must catch in every run.
 
 **Cost.** One more read for each move.
+
+**Two readers of the change** called it a fair exchange, and not strictly stronger, since the old check could see a payment in that gap when no clock was skewed.

@@ -11,3 +11,5 @@
 **Test.** `KeyCheckTest.aTokenThatHangsIsReportedAndHidesNoNewerKey`. The notary's half is shown only by the tester's script.
 
 **Cost.** A token that needs over a second is reported as silent.
+
+**The tester of the fix** read it and found nothing, but had no time to run it.

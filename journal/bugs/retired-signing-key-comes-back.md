@@ -13,3 +13,5 @@
 **Cost.** One more file in `root/`. It cannot know the keys that were retired before it existed; `--revoke` covers those.
 
 **Turned down.** Deleting a retired key's file. A rotation that is interrupted may still need it.
+
+**The tester of the fix** read it and found nothing, but had no time to run it.

@@ -13,3 +13,5 @@
 **Cost.** A rolling restart waits until each replica has really caught up.
 
 **Turned down.** Comparing the replicas' `applied_index`. They are read at different moments, and a quorum needs entries stored, not applied. Using only the time, without the term's first entry: a new leader would call everyone current for two seconds, just when a rolling restart asks.
+
+**The tester of the fix** reran the case, and saw `status` stay well under load.

@@ -11,3 +11,5 @@
 **Tests.** `KeyCheckTest.anOlderKeyThatCannotSignIsNotListed`, and the end of `TokenKeysTest.aTokenSignsExactlyAsTheSameKeyDoesInMemory`.
 
 **Cost.** Each `status` signs once with every key that a replica still has.
+
+**The tester of the fix** read it and found nothing, but had no time to run it.
