@@ -63,7 +63,7 @@ An HTTP `Abort` that a TCP proxy held up ended the job's next move on 0.3.0, and
 ## Cost
 
 A caller without the Java client is asked to repeat a change once after an election, if its connection is older than that, and when another such caller has made the same call since it connected.
-In that second case the Java client repeats by itself, up to 50 ms later, and `exchange` returns `RESOURCE_EXHAUSTED`.
+In that second case the Java client repeats by itself, up to 50 ms later, so [a later call can overtake it](bugs/live-client-doubted-for-ever.md).
 
 ## Leads that were tried
 

@@ -318,8 +318,10 @@ final class Session implements LeaderStream.Handler<Replies> {
       return false;
     }
     unread.onOverload(call.destination(), now);
+    // Only this session can send the same id again.
+    boolean isDoubted = reply.getRefusal().getMessage().equals(Calls.ASK_AGAIN);
     // While another copy may yet take effect, "this changed nothing" would be a lie.
-    if (!call.waitOutOverload && !call.hasStrayCopy) {
+    if (!call.waitOutOverload && !call.hasStrayCopy && !isDoubted) {
       return false;
     }
     call.place = Place.BACKING_OFF;

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import custody.api.AbortReply;
 import custody.api.AbortRequest;
 import custody.api.Bundle;
+import custody.api.Calls;
 import custody.api.CreateJobReply;
 import custody.api.CustodyRecord;
 import custody.api.GetJobRequest;
@@ -129,6 +130,18 @@ class CustodyClientTest {
         .isTrue();
     await(client.zone("z01").info());
     assertThat(seen).hasValue(4);
+  }
+
+  @Test
+  void anExchangeThatIsTakenForALateCopyGoesAgainWithItsId() {
+    var ids = new CopyOnWriteArrayList<Long>();
+    var doubt = refusal(Refusal.Code.RESOURCE_EXHAUSTED);
+    doubt.getRefusalBuilder().setMessage(Calls.ASK_AGAIN);
+    sites.serve(
+        "z01", request -> ids.addIfAbsent(request.getId()) ? doubt.clone() : Reply.newBuilder());
+
+    assertThat(await(client.exchange("z01", INFO, LONG)).hasRefusal()).isFalse();
+    assertThat(ids).hasSize(1);
   }
 
   @Test

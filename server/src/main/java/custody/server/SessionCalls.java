@@ -1,6 +1,7 @@
 package custody.server;
 
 import custody.api.Caller;
+import custody.api.Calls;
 import custody.api.Limits;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -90,8 +91,7 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
     if (askedAgain.size() > Limits.REQUESTS_PER_MESSAGE) {
       askedAgain.pollFirstEntry();
     }
-    var why = Refused.unavailable("this may be a late copy: send it again, with the same id");
-    accept(why.reply().setId(request.getId()).build());
+    accept(Refused.unavailable(Calls.ASK_AGAIN).reply().setId(request.getId()).build());
   }
 
   @Override

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import custody.api.CloseRequest;
 import custody.api.CreateJobRequest;
 import custody.api.DrainPlan;
 import custody.api.GetZoneRequest;
@@ -25,6 +26,7 @@ import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.api.WorkersGrpc;
 import custody.api.ZoneGrpc;
+import custody.knownbug.KnownBug;
 import io.grpc.Status;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
@@ -32,6 +34,8 @@ import io.grpc.reflection.v1.ServiceResponse;
 import io.grpc.stub.BlockingClientCall;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,6 +196,31 @@ class PlainGrpcIT {
 
       assertThatThrownBy(abandoned::read).hasMessageStartingWith("UNAVAILABLE");
       assertThat(isClosed(old)).isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug("live-client-doubted-for-ever")
+  void aCallDoesNotOvertakeAnEarlierOneThatWasDoubted() throws Exception {
+    try (var first = new Holder(CLUSTER, "z02/operator", "z02");
+        var other = new Holder(CLUSTER, "z02/operator", "z02")) {
+      var session = accepted(first);
+      await(other.client.zone("z02").reopen());
+      session.write(
+          Requests.newBuilder()
+              .setClient(79)
+              .setStream(1)
+              .addRequests(Request.newBuilder().setId(1).setReopen(REOPEN))
+              .addRequests(
+                  Request.newBuilder().setId(2).setClose(CloseRequest.getDefaultInstance()))
+              .build());
+      var refused = new HashMap<Long, Boolean>();
+      while (refused.size() < 2) {
+        session.read().getRepliesList().forEach(it -> refused.put(it.getId(), it.hasRefusal()));
+      }
+      await(other.client.zone("z02").reopen());
+
+      assertThat(refused).isNotEqualTo(Map.of(1L, true, 2L, false));
     }
   }
 
