@@ -7,9 +7,12 @@
 **Cause.** The check was wrong. It took a payment's date for the leader's clock, and corrected it by that leader's offset, but the sink dates by the majority's [calendar](../calendar.md). The tester read 91,877 heads straight after such answers, with no clock, and every one showed the epoch ended. Seven of the ten old payments stay undecided.
 
 **Fix.** The check uses no clock. After every "done", "returned" or "retired" the client reads the job at the sink. Its head must have ended that epoch, and the final ledger may have no later step of it.
-That is stricter in one way: an epoch that is still open fails the check even if it happens not to pay. It cannot see a fence that comes between the answer and the read, so the scenes that cut zones from the sink hold that gap open.
+That is stricter in one way: an epoch that is still open fails the check even if it happens not to pay. It cannot see a fence that comes between the answer and the read.
 
 **Test.** The check's doctor adds such a payment, which it must catch in every run.
+
+**What is left.** With `done-before-fence.patch` planted, a short run failed five other checks, and **not this one** (one run). Probably no scene holds that gap open: a zone that is cut from the sink relays through a peer, and a sink with no majority answers no read either.
+It needs a scene that cuts every zone from the sink while the client still reads it. The long run with skewed clocks has not been repeated.
 
 **Cost.** One more read for each move.
 

@@ -8,4 +8,4 @@
 
 **Left to try.** Count as a fork any record whose position is that of the sink's head, or of the missing record, and whose hash differs. There was no time to try it.
 
-**Test.** None in the project yet.
+**Test.** `AuditorTest.aRecordInThePlaceOfTheSinksHeadIsAFalseBranch`, marked as a known bug. It shows the unmarked Seal, and not the audit's exit.

@@ -6,4 +6,4 @@
 
 **Fix, for the replay.** The wait after a job's last step comes from the job's present due time. `LeapsTest.aReplayAfterClocksAreSetBackWaitsOnlyForItsStep` shows it.
 
-**Open, for the move.** A job that starts from a state that was stored while the clocks were ahead replays nothing, and sleeps by the zone's stale due time, for 10 minutes at most. It is then paid all that is overdue. No fix was tried, and it has no test: the simulator can set only one of the sink's clocks.
+**Open, for the move.** A job that starts from a state that was stored while the clocks were ahead replays nothing, and sleeps by the zone's stale due time, for 10 minutes at most. It is then paid all that is overdue. No fix was tried. `ScheduleTest.aJobThatMovesJustAfterTheClocksAreSetBackPaysOnTime` shows it, and is marked as a known bug.

@@ -1,5 +1,17 @@
 package custody.client.audit;
 
+import custody.lineage.OpenBundle;
+import custody.lineage.Roster;
+import custody.lineage.NoteSigner;
+import custody.lineage.Ed25519;
+import custody.lineage.HashedRecord;
+import custody.lineage.CertifiedRecord;
+import custody.api.Bundle;
+import custody.api.Cosignature;
+import custody.api.Certificate;
+import custody.api.CustodyRecord;
+import java.security.KeyPair;
+import custody.knownbug.KnownBug;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,6 +71,46 @@ class AuditorTest {
     assertThat(auditor.audit(null, (_, _) -> {}).jobs()).isEqualTo(3);
     auditor.lineages(List.of("a", "b", "c"), _ -> {});
     assertThat(jobsAskedFor).containsOnly(1);
+  }
+
+  /** The true record was only in a zone that is lost, so the sink's head must stand for it. */
+  @Test
+  @KnownBug("audit-fails-for-ever-after-write-off")
+  void aRecordInThePlaceOfTheSinksHeadIsAFalseBranch() {
+    var seal =
+        CustodyRecord.newBuilder()
+            .setFormat(1)
+            .setType(RecordType.SEAL)
+            .setJob("a")
+            .setZone("z01")
+            .setEpoch(1)
+            .setPosition(1);
+    CertifiedRecord found = certified(HashedRecord.of(seal.build()));
+    Head retired =
+        heads(1, "a").getJobs(0).getHead().toBuilder()
+            .setHash(HashedRecord.of(seal.setType(RecordType.RETIRE).build()).hash())
+            .build();
+
+    var lineage = new Lineage("a", Lineage.Status.INCOMPLETE, "", retired, List.of(found), "");
+    assertThat(lineage.falseRecords()).containsExactly(found);
+  }
+
+  private static CertifiedRecord certified(HashedRecord only) {
+    KeyPair pair = Ed25519.generate();
+    var key = new NoteSigner("z01", pair.getPrivate(), pair.getPublic());
+    String roster = Roster.issue("z01", 1, List.of(key.verifierKey()), key);
+    var certificate =
+        Certificate.newBuilder()
+            .setZone("z01")
+            .setRosterVersion(1)
+            .setSize(1)
+            .setRoot(only.hash())
+            .addSignatures(
+                Cosignature.newBuilder().setSignature(key.signCheckpoint("z01", 1, only.hash())));
+    var bundle = Bundle.newBuilder().setCertificate(certificate).addIndexes(0).addRecords(only.bytes());
+    return CertifiedRecord.allOf(
+            OpenBundle.open(bundle.build()), Roster.open(roster, "z01", key.verifierKey()))
+        .getFirst();
   }
 
   @Test

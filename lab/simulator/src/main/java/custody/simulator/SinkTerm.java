@@ -47,6 +47,10 @@ final class SinkTerm extends Term implements Clocks {
     wrongByMs = byMs;
   }
 
+  void shiftEveryClock(long byMs) {
+    super.jumpClocks(0, byMs);
+  }
+
   void stopFollower() {
     stop(world.dice.pick(FOLLOWERS));
   }

@@ -1,5 +1,9 @@
 package custody.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import custody.api.MoveReply;
+import custody.knownbug.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -17,5 +21,25 @@ final class ScheduleTest extends Script {
     seconds(11);
 
     assertThat(world.books.steps("rent")).isEqualTo(16);
+  }
+
+  @Test
+  @KnownBug("set-back-clocks-oversleep-a-replay")
+  void aJobThatMovesJustAfterTheClocksAreSetBackPaysOnTime() {
+    String job = createJobs(z1, "us", 1, 20_000).getFirst();
+    SinkTerm sink = requireNonNull(world.sinks.getFirst().leader());
+    sink.shiftEveryClock(3_600_000);
+    seconds(25);
+    checkState(z1.operator.move(job, "z2").outcome() == MoveReply.Outcome.DONE);
+    sink.shiftEveryClock(-3_600_000);
+    seconds(3);
+    checkState(z2.operator.move(job, "z3").outcome() == MoveReply.Outcome.DONE);
+
+    long steps = world.books.steps(job);
+    seconds(25);
+    long later = world.books.steps(job);
+    // The oversleeping ends, so that the story can settle.
+    seconds(600);
+    assertThat(later).isGreaterThan(steps);
   }
 }
