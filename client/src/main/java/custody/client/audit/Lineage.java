@@ -66,10 +66,13 @@ public record Lineage(
     var refused = new ArrayList<CertifiedRecord>();
     ByteString wanted = head == null ? ByteString.EMPTY : head.getHash();
     var taken = new HashMap<Long, ByteString>();
+    if (head != null) {
+      taken.put(head.getPosition(), wanted);
+    }
     for (CertifiedRecord found : records.reversed()) {
       if (found.hashed().hash().equals(wanted)) {
-        taken.put(found.record().getPosition(), wanted);
         wanted = found.record().getPrevious();
+        taken.put(found.record().getPosition() - 1, wanted);
       }
     }
     for (CertifiedRecord found : records) {

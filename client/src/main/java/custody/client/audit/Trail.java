@@ -121,8 +121,21 @@ final class Trail {
 
   /** Whether a zone that has since been written off gave the job a second branch. */
   boolean isForkedByLostZone(Inquiry inquiry) {
-    Fork fork = falseEvidence == null ? forkIn(records()) : null;
-    return fork != null && inquiry.isWrittenOff(fork.culprit());
+    Fork fork = forkIn(records());
+    String culprit = fork != null ? fork.culprit() : rivalOfWanted();
+    return falseEvidence == null && culprit != null && inquiry.isWrittenOff(culprit);
+  }
+
+  /** The missing record's writer, if it signed another in its place. The true one may be lost. */
+  private @Nullable String rivalOfWanted() {
+    Wanted missing = wanted;
+    return missing != null
+            && found.values().stream()
+                .map(CertifiedRecord::record)
+                .anyMatch(it ->
+                    it.getPosition() == missing.position() && it.getZone().equals(missing.writer()))
+        ? missing.writer()
+        : null;
   }
 
   Lineage judge(Inquiry inquiry) {

@@ -1,21 +1,13 @@
 package custody.client.audit;
 
-import custody.lineage.OpenBundle;
-import custody.lineage.Roster;
-import custody.lineage.NoteSigner;
-import custody.lineage.Ed25519;
-import custody.lineage.HashedRecord;
-import custody.lineage.CertifiedRecord;
-import custody.api.Bundle;
-import custody.api.Cosignature;
-import custody.api.Certificate;
-import custody.api.CustodyRecord;
-import java.security.KeyPair;
-import custody.knownbug.KnownBug;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Bundle;
+import custody.api.Certificate;
+import custody.api.Cosignature;
+import custody.api.CustodyRecord;
 import custody.api.Federation;
 import custody.api.Head;
 import custody.api.HeadsReply;
@@ -23,6 +15,14 @@ import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.lineage.CertifiedRecord;
+import custody.lineage.Ed25519;
+import custody.lineage.HashedRecord;
+import custody.lineage.NoteSigner;
+import custody.lineage.OpenBundle;
+import custody.lineage.Roster;
+import custody.lineage.Rosters;
+import java.security.KeyPair;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -75,7 +75,6 @@ class AuditorTest {
 
   /** The true record was only in a zone that is lost, so the sink's head must stand for it. */
   @Test
-  @KnownBug("audit-fails-for-ever-after-write-off")
   void aRecordInThePlaceOfTheSinksHeadIsAFalseBranch() {
     var seal =
         CustodyRecord.newBuilder()
@@ -93,6 +92,21 @@ class AuditorTest {
 
     var lineage = new Lineage("a", Lineage.Status.INCOMPLETE, "", retired, List.of(found), "");
     assertThat(lineage.falseRecords()).containsExactly(found);
+
+    var trail = new Trail(SinkJob.newBuilder().setJob("a").setHead(retired).build());
+    trail.add(found, "z02");
+    var lost = FEDERATION.toBuilder();
+    lost.getZonesBuilder(0).setWrittenOff(true);
+    assertThat(trail.isForkedByLostZone(inquiry(lost.build()))).isTrue();
+    assertThat(trail.isForkedByLostZone(inquiry(FEDERATION))).isFalse();
+  }
+
+  private static Inquiry inquiry(Federation federation) {
+    return new Inquiry(
+        (_, _) -> failedFuture(new IllegalStateException("down")),
+        federation,
+        new Rosters(federation),
+        Duration.ofMinutes(1));
   }
 
   private static CertifiedRecord certified(HashedRecord only) {
@@ -107,7 +121,8 @@ class AuditorTest {
             .setRoot(only.hash())
             .addSignatures(
                 Cosignature.newBuilder().setSignature(key.signCheckpoint("z01", 1, only.hash())));
-    var bundle = Bundle.newBuilder().setCertificate(certificate).addIndexes(0).addRecords(only.bytes());
+    var bundle =
+        Bundle.newBuilder().setCertificate(certificate).addIndexes(0).addRecords(only.bytes());
     return CertifiedRecord.allOf(
             OpenBundle.open(bundle.build()), Roster.open(roster, "z01", key.verifierKey()))
         .getFirst();

@@ -2,10 +2,10 @@ package custody.simulator;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import custody.api.MoveReply;
-import custody.knownbug.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.MoveReply;
+import custody.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** R12. */
