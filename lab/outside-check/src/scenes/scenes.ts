@@ -3,6 +3,7 @@ import { exportAs } from '../load/audit.js';
 import type { Stage } from '../load/stage.js';
 import { say, within } from '../util.js';
 import { drainByOrders, drainThroughPeers } from './drains.js';
+import { moveWithoutFence } from './fence.js';
 import { erasure, httpStatuses, secretException, stateStaysHome, strangers } from './guards.js';
 import { blockedUdp, illLeaders, lossyLink } from './links.js';
 import { clumsyWorker, differingReplay, hastyWorker } from './payments.js';
@@ -37,6 +38,7 @@ const HARMLESS_ACTS: Scene[][] = [
 const ACTS: Scene[][] = [
   [stateStaysHome],
   [unfitZone],
+  [moveWithoutFence],
   [stalledMoves, failingJobs],
   [silentZone],
   [drainThroughPeers, pausedWorker, differingReplay],
