@@ -11,8 +11,10 @@ That is stricter in one way: an epoch that is still open fails the check even if
 
 **Test.** The check's doctor adds such a payment, which it must catch in every run.
 
-**What is left.** With `done-before-fence.patch` planted, a short run failed five other checks, and **not this one** (one run). Probably no scene holds that gap open: a zone that is cut from the sink relays through a peer, and a sink with no majority answers no read either.
-It needs a scene that cuts every zone from the sink while the client still reads it. The long run with skewed clocks has not been repeated.
+**What did not work.** With `done-before-fence.patch` planted, a short run first failed five other checks, and not this one. No scene held that gap open: a zone that is cut from the sink relays through a peer, and a sink with no majority answers no read either.
+A new scene moves a job while every zone is cut off from the sink. With it, this check catches that patch (one run).
+
+**What is left.** The long run with skewed clocks has not been repeated.
 
 **Cost.** One more read for each move.
 

@@ -6,7 +6,7 @@
 
 **Cause:** Each step counted as due from when the worker turned to it, and steps that waited for a thread were not counted.
 
-**Fix:** `Lateness` holds every due step, whatever it waits for. When the sink says that the next is due already, its time is the last one's plus the delay, as in the sink's own schedule. This needs no agreement of clocks. A delay of under 100 ms counts as 100, or a job that runs as fast as it can would always be late.
+**Fix:** `Lateness` holds every due step, whatever it waits for. When the sink says that the next is due already, its time is the last one's plus the delay, as in the sink's own schedule. This needs no agreement of clocks. After a delay of under 100 ms nothing carries over, or a job that runs as fast as it can [would always be late](fast-job-pages-on-a-far-sink.md).
 
 **Test:** `WorkerLimitsTest.aJobThatFallsEverFurtherBehindIsAsLateAsItsScheduleSays`, which failed before.
 

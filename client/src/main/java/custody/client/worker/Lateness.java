@@ -22,7 +22,7 @@ final class Lateness {
   /** The run's next step is due already. Delays count from due times, so lateness carries over. */
   void onBehind(Run run, long delayMs, long nowMs) {
     clear(run);
-    onDue(run, Math.min(nowMs, run.dueSinceMs + Math.max(delayMs, SHORTEST_DELAY_MS)));
+    onDue(run, delayMs < SHORTEST_DELAY_MS ? nowMs : Math.min(nowMs, run.dueSinceMs + delayMs));
   }
 
   void clear(Run run) {

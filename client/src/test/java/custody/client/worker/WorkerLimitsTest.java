@@ -225,6 +225,19 @@ class WorkerLimitsTest {
   }
 
   @Test
+  void aJobWithNoDelayIsNotLateHoweverFarItsSinkIs() {
+    bench.job = Counter.every(0);
+    bench.create("j");
+    for (int step = 0; step < 100; step++) {
+      bench.skip(250);
+      bench.compute();
+      bench.pay();
+    }
+    assertThat(bench.core.status(bench.nowMs).paidSteps()).isGreaterThan(90);
+    assertThat(bench.core.status(bench.nowMs).overdueMs()).isLessThanOrEqualTo(250);
+  }
+
+  @Test
   void aLongSleepIsCheckedWithTheSinkBeforeItEnds() {
     bench.job = new ScriptedJob(Counter.KIND, (state, _) -> asleep(state));
     bench.create("j");
