@@ -8,21 +8,23 @@ import com.google.protobuf.ByteString;
 import custody.client.CustodyClient;
 import custody.client.worker.Job;
 import custody.client.worker.Step;
+import custody.drill.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** A worker's process, as a service manager and its jobs see it. */
 @ExtendWith(Cluster.Shared.class)
 class WorkerProcessIT {
+  @AutoClose private final Ports ports = new Ports();
+
   /** Ends its process at step 3, for as long as the file that its state names is there. */
   public static final class Quitter implements Job {
     @Override
@@ -48,9 +50,9 @@ class WorkerProcessIT {
       throws IOException {
     Path jar = JobJar.of(Quitter.class, cluster.file("quitter.jar"));
     Path flaw = Files.createFile(cluster.file("flaw"));
-    String health = freeAddress();
+    String health = ports.freeAddress();
     try (CustodyClient client = cluster.client();
-        var first = worker(cluster, jar, freeAddress())) {
+        var first = worker(cluster, jar, ports.freeAddress())) {
       create(cluster, "stayer", cluster.file("absent"));
       eventually(() -> assertThat(client.sink().payments("stayer")).isNotEmpty());
       create(cluster, "quitter", flaw);
@@ -76,11 +78,11 @@ class WorkerProcessIT {
   @Test
   void anExitOnAnotherThreadIsADeathWhoseCauseTheZoneSeeks(Cluster cluster) throws IOException {
     Path jar = JobJar.of(Quitter.class, cluster.file("delegator.jar"));
-    try (var first = worker(cluster, jar, freeAddress())) {
+    try (var first = worker(cluster, jar, ports.freeAddress())) {
       create(cluster, "delegator", cluster.file("elsewhere"));
       first.await();
     }
-    try (var second = worker(cluster, jar, freeAddress())) {
+    try (var second = worker(cluster, jar, ports.freeAddress())) {
       second.await();
     }
     cluster.ok("lineage", "show", "delegator").says("went silent");
@@ -106,12 +108,6 @@ class WorkerProcessIT {
 
   private static void create(Cluster cluster, String job, Path state) {
     cluster.ok("job", "create", job, "--zone", "z02", "--kind", "quitter", "--state", state);
-  }
-
-  private static String freeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
   }
 
   private static String get(String address, String path) {

@@ -6,6 +6,7 @@ import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
 import custody.api.Federation;
 import custody.api.ReplicaInfo;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.keys.SiteKeys;
 import custody.lineage.Descriptions;
@@ -304,6 +305,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Lets the processes started so far outlive this one. {@link #open} finds them again. */
   public void detach() {
     processes.detach();
+    Shards.sitesIn(federation).stream()
+        .flatMap(site -> site.getReplicasList().stream())
+        .forEach(replica -> Ports.reserve(replica.getAddress(), layout.planFile()));
   }
 
   /** Kills the processes that were started here and not detached. */

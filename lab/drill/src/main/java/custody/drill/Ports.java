@@ -1,9 +1,12 @@
 package custody.drill;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,7 +16,8 @@ import java.util.stream.IntStream;
  * Hands out loopback addresses that stay free while their process is down.
  *
  * <p>They lie below the ephemeral range, so no outgoing connection takes one. They come from blocks
- * that are claimed by listening on the block's first port, so no other cluster takes one either.
+ * that are claimed by listening on the block's first port, so no other cluster takes one either. A
+ * cluster that outlives its claims {@linkplain #reserve reserves} its blocks.
  */
 public final class Ports implements AutoCloseable {
   private static final int FIRST_PORT = 8192;
@@ -23,6 +27,12 @@ public final class Ports implements AutoCloseable {
 
   private static final int BLOCK_PORTS = 32;
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+
+  /** Holds a link for each reserved block, named after its first port. */
+  private static final Path RESERVATIONS =
+      Path.of(
+          System.getProperty("java.io.tmpdir"),
+          "custody-" + System.getProperty("user.name") + "-ports");
 
   private final List<ServerSocket> claims = new ArrayList<>();
   private int next;
@@ -40,15 +50,34 @@ public final class Ports implements AutoCloseable {
     return LOOPBACK.getHostAddress() + ":" + port;
   }
 
+  /** For as long as the file exists, the address's block is handed out only if no other is left. */
+  static void reserve(String address, Path file) {
+    int port = HostAndPort.fromString(address).getPort();
+    Path link = reservation(port - port % BLOCK_PORTS);
+    try {
+      Files.createDirectories(RESERVATIONS);
+      Files.deleteIfExists(link);
+      Files.createSymbolicLink(link, file.toAbsolutePath());
+    } catch (IOException _) {
+      // The cluster runs without it, and a clash at a later start is reported by its replica.
+    }
+  }
+
+  private static Path reservation(int block) {
+    return RESERVATIONS.resolve(Integer.toString(block));
+  }
+
   private int claimAnyBlock() {
     var blocks = new ArrayList<Integer>();
     for (int port = FIRST_PORT; port < EPHEMERAL_PORTS_START; port += BLOCK_PORTS) {
       blocks.add(port);
     }
     Collections.shuffle(blocks);
-    for (int block : blocks) {
-      if (claim(block)) {
-        return block;
+    for (boolean reserved : List.of(false, true)) {
+      for (int block : blocks) {
+        if (Files.exists(reservation(block)) == reserved && claim(block)) {
+          return block;
+        }
       }
     }
     throw new DrillException(

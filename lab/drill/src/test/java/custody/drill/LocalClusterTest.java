@@ -2,10 +2,13 @@ package custody.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
+import custody.api.Member;
 import custody.api.Shards;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +25,27 @@ class LocalClusterTest {
       assertThat(Shards.of(cluster.federation()).count()).isEqualTo(2);
       assertThat(cluster.plan().siteNames()).containsExactly("z01", "sink-1-of-2", "sink-2-of-2");
       assertThat(cluster.nodes("sink-2-of-2")).hasSize(3).allMatch(Node::isReplica);
+    }
+  }
+
+  @Test
+  void nobodyIsGivenTheAddressOfAClusterThatIsDown() {
+    String address;
+    try (var cluster = LocalCluster.create(directory, ClusterPlan.ofZones(1), launcher)) {
+      cluster.detach();
+      // The first of its block, where anybody else would begin.
+      address =
+          Shards.sitesIn(cluster.federation()).stream()
+              .flatMap(site -> site.getReplicasList().stream())
+              .map(Member::getAddress)
+              .min(Comparator.comparingInt(it -> HostAndPort.fromString(it).getPort()))
+              .orElseThrow();
+    }
+
+    for (int draw = 0; draw < 2000; draw++) {
+      try (var ports = new Ports()) {
+        assertThat(ports.freeAddress()).isNotEqualTo(address);
+      }
     }
   }
 
