@@ -42,12 +42,26 @@ record Columns(List<String> known, Collection<String> ignored, boolean idsAreNew
       throw new IllegalArgumentException(
           "the heading \"%s\" starts its key with a capital, and rules tell cases apart. Write it in lower case, or give it under labels"
               .formatted(name));
-    } else if (known.contains(name.startsWith(RowFile.LABEL) ? RowFile.LABEL : name)) {
+    } else if (isKnown(name)) {
       return true;
     }
     throw new IllegalArgumentException(
         "unknown column \"%s\". Use %s, or pass --ignore-column '%s'"
             .formatted(name, String.join(", ", known).replace(RowFile.LABEL, "label:KEY"), name));
+  }
+
+  /** Whether a row with this id names columns, as where two files were joined. */
+  boolean mayBeHeader(String id, List<String> cells) {
+    return isKnown(nameOf(withoutMark(id)))
+        && cells.stream().anyMatch(cell -> nameOf(withoutMark(cell)).equals(key()));
+  }
+
+  private static String withoutMark(String cell) {
+    return CharMatcher.is('\ufeff').trimLeadingFrom(cell);
+  }
+
+  private boolean isKnown(String name) {
+    return known.contains(name.startsWith(RowFile.LABEL) ? RowFile.LABEL : name);
   }
 
   /** People and spreadsheets capitalize headings, and a rule on "region" misses "Region". */

@@ -2,6 +2,7 @@ package custody.cli.input;
 
 import static java.util.function.Predicate.not;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import custody.cli.input.CsvLines.Line;
 import custody.cli.output.Formulas;
@@ -34,7 +35,7 @@ final class CsvRows {
   private final int width;
   private final Notes notes;
   private final RowSink sink;
-  private final boolean idsAreNew;
+  private final Columns columns;
   private long count;
   private boolean isCounted;
 
@@ -43,7 +44,7 @@ final class CsvRows {
     this.names = names;
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
     this.notes = new Notes(names.indexOf(columns.key()), width, rows);
-    this.idsAreNew = columns.idsAreNew();
+    this.columns = columns;
     this.sink = sink;
   }
 
@@ -117,9 +118,12 @@ final class CsvRows {
           line,
           "it has %d of %d cells, so it may be cut off. Add the rest, even if they are empty"
               .formatted(cells.size(), width));
-    } else if (idsAreNew && WHOLE_WITH_POINT.matcher(notes.idOf(cells)).matches()) {
+    } else if (columns.idsAreNew() && columns.mayBeHeader(notes.idOf(cells), cells)) {
+      sink.problem(
+          line, "it may be another file's header. Import each file by itself, or use JSON Lines");
+    } else if (columns.idsAreNew() && WHOLE_WITH_POINT.matcher(notes.idOf(cells)).matches()) {
       sink.problem(line, notes.idOf(cells) + RowFile.ROUNDED + ", or use JSON Lines");
-    } else if ((idsAreNew || Notes.isLone(cells))
+    } else if ((columns.idsAreNew() || Notes.isLone(cells))
         && notes.isDoubtful(cells, row.followsEmptyRow())) {
       sink.problem(
           line, "it may be a total or a note. Remove it or, if it is a row, use JSON Lines");
@@ -131,12 +135,18 @@ final class CsvRows {
       sink.problem(
           line,
           "its state has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines");
-    } else if (!lines.hasNext() && lines.isUnfinished(row)) {
+    } else if (!lines.hasNext() && lines.isUnfinished(row) && !isPassedOver(cells.size() - 1)) {
       sink.problem(
-          line, "no line break ends it, so the file may be cut off. If it is whole, add one");
+          line,
+          "no line break ends it, so the file may be cut off. If it is whole, add one: echo >> FILE");
     } else {
       readCells(line, cells);
     }
+  }
+
+  /** As an ignored column is, and what follows the last bar of a Markdown table. */
+  private boolean isPassedOver(int column) {
+    return column < names.size() && Strings.isNullOrEmpty(names.get(column));
   }
 
   private static boolean lostSpaces(Line row, int column, CsvLines lines) {

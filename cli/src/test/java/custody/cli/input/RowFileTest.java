@@ -52,6 +52,7 @@ class RowFileTest {
         " job | zone \n-----+------\n a   | z01\n é   | z02\n(2 rows)\n\n",
         " job | zone \n─────┼──────\n a   | z01\n é   | z02\n",
         "job|zone\na|z01\né|z02\n(2 rows)\n",
+        "| job | zone |\n| --- | --- |\n| a | z01 |\n| é | z02 |",
         "| job | zone |\n| :-- | --: |\n| a | z01 |\n| é | z02 |\n",
         "{\"job\":\"a\",\"zone\":\"z01\"}\r\n\r\n{\"Zone\":\"z02\",\"job\":\"é\",\"state\":null}",
       })
@@ -118,6 +119,11 @@ class RowFileTest {
         "'job\n-1.2345678901234568e+17' | a number that a tool rounded",
         "'job\tstate\na\t\\N' | line 2: it has a backslash",
         "'job\tstate\na\t{\"n\":\"M\\\\u00fcller\"}' | line 2: it has a backslash",
+        "'job,state\na,1\nJob,State\nb,2' | line 3: it may be another file",
+        "'job,state\na,1\nstate,job\n2,b' | line 3: it may be another file",
+        "'job,state\na,1\nlabel:x,job\n2,b' | line 3: it may be another file",
+        "'job\na\nJOB\nb' | line 3: it may be another file",
+        "'job,state\na,1\n\ufeffjob,state\nb,2' | line 3: it may be another file",
         "'job,label:\na,b' | names no label",
         "'Job,Label:Region\na,us' | starts its key with a capital",
         "'a,z01'                        | found no header",
@@ -157,6 +163,7 @@ class RowFileTest {
   @Test
   void idsThatOnlyResembleNotesOrNumbersAreRead() throws IOException {
     assertThat(read("job\nLoan 1\nLoan 2\n")).hasSize(2);
+    assertThat(read("job,state\nzone,1\na,job\n")).hasSize(2);
     assertThat(read("job\n#1001\n#1002\n")).hasSize(2);
     assertThat(read("job\ntotal-eur\nsummit\n12e45\n1.5\n123456789012345678\n")).hasSize(5);
     assertThat(read("{\"job\":1001}\n{\"job\":\"Total\"}\n{\"job\":\"1.0\"}")).hasSize(3);
@@ -196,6 +203,7 @@ class RowFileTest {
   void anIgnoredColumnIsPassedOver() throws IOException {
     reader.ignored = List.of("Owner name");
     assertThat(read("job,owner name,zone\na,Ann,z01\né,Bo,z02\n")).isEqualTo(CLEAN);
+    assertThat(read("job,zone,owner name\na,z01,Ann\né,z02,B")).isEqualTo(CLEAN);
   }
 
   @Property
