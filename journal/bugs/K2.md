@@ -8,8 +8,10 @@
 
 **Fix.** `RuleTime` gives such judging 5 ms of each turn, and the rest waits. An envelope's command is made once all its answers are in, and they start again if the policy changes.
 A drain that gives up already took turns, but read the clock only every 16 jobs. It now does so whenever the labels change.
-Compiling a rule still takes one turn, of at most about 120 ms as measured there. By reading, so does judging one run of up to 512 jobs again, if a policy changes between their request and their Seal.
+Compiling a rule still takes one turn, of at most about 120 ms as measured there.
+Jobs are judged twice more: as a waiting run starts, and as an envelope is packed. After a change of policy or of leader no answer is remembered, so each took one turn for up to 512 jobs or more. Both now stop after 5 ms, and go on in the next turn.
+That limit is for each destination, so a turn can still take 40 times as long if moves to 40 zones wait under the costliest rules.
 
-**Test.** `FinalAnswersTest.theRulesJudgeABigMessageOverManyTurns` and `andAMessageOfMovesOrCreates`. Both failed before the fix.
+**Test.** `FinalAnswersTest.theRulesJudgeABigMessageOverManyTurns`, `andAMessageOfMovesOrCreates`, `andMovesThatHaveWaitedAsTheyStart` and `andSealedJobsAsTheyAreSentAgain`. Each failed before its fix.
 
-**Cost.** A zone that has rules parses each Seal once more.
+**Cost.** A zone that has rules parses each Seal once more. A slow turn may split a run or an envelope in two.

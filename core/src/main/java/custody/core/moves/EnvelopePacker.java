@@ -15,8 +15,10 @@ import custody.core.zone.Transfer;
 import custody.core.zone.Unconfirmed;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SequencedCollection;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Packs sealed moves for one destination, once a certificate covers them. */
@@ -28,7 +30,8 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
       return null;
     }
     var earlier = new Places();
-    List<Move> moves = take(line, certificate, earlier);
+    var refused = new HashSet<Move>();
+    List<Move> moves = take(line, certificate, earlier, refused);
     if (moves.isEmpty()) {
       return null;
     }
@@ -36,14 +39,9 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     var envelopes = Envelopes.newBuilder().setRoster(term.state().roster().note());
     var shipment = new Shipment(moves, new ArrayList<>(moves.size()));
     long[] leaves = new long[moves.size()];
-    boolean isRefused = false;
     for (int i = 0; i < leaves.length; i++) {
-      Transfer transfer = transfer(moves.get(i));
-      if (i == 0 || !areAlike(transfer, shipment.seals().getLast())) {
-        isRefused = term.state().routing().isRefusedBy(zone, transfer.seal());
-      }
-      leaves[i] = transfer.leaf();
-      envelopes.addParcels(ship(moves.get(i), shipment, isRefused));
+      leaves[i] = transfer(moves.get(i)).leaf();
+      envelopes.addParcels(ship(moves.get(i), shipment, refused.contains(moves.get(i))));
     }
     Archive archive = term.state().archive();
     envelopes
@@ -68,15 +66,27 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     return parcel(move, isRefused);
   }
 
-  private List<Move> take(SequencedCollection<Move> line, Certificate certificate, Places earlier) {
+  /** Notes the moves that the destination's rules refuse, and stops if judging them takes long. */
+  private List<Move> take(
+      SequencedCollection<Move> line, Certificate certificate, Places earlier, Set<Move> refused) {
     var moves = new ArrayList<Move>();
+    long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
+    boolean hasTime = true;
+    boolean isRefused = false;
     int bytes = 0;
-    while (!line.isEmpty() && !earlier.areTooScattered()) {
+    while (hasTime && !line.isEmpty() && !earlier.areTooScattered()) {
       Move move = line.getFirst();
       if (move.awaitsVerdict()) {
         if (transfer(move).leaf() >= certificate.getSize()
             || !(moves.isEmpty() || fits(move, moves.getLast(), bytes))) {
           break;
+        }
+        if (moves.isEmpty() || !areAlike(transfer(move), transfer(moves.getLast()))) {
+          isRefused = term.state().routing().isRefusedBy(zone, transfer(move).seal());
+          hasTime = term.nowMs() < turnEndsMs;
+        }
+        if (isRefused) {
+          refused.add(move);
         }
         moves.add(move);
         bytes += bytes(move);

@@ -1,5 +1,6 @@
 package custody.core.moves;
 
+import custody.core.peers.Outbox;
 import custody.core.term.Term;
 import custody.core.zone.Confirmations;
 import custody.core.zone.Job;
@@ -116,22 +117,35 @@ final class Waiting {
 
   void flush() {
     if (count > 0) {
-      lines.forEach((traffic, line) -> {
-        while (!line.isEmpty() && route.isOpen() && route.hasRoom(traffic)) {
-          start(line.remove(), line);
-        }
-      });
+      lines.forEach(this::startFrom);
     }
   }
 
-  private void start(Run run, Deque<Run> line) {
+  /** Each job is judged again as it starts, and under a new rule that can take 13 ms. */
+  private void startFrom(Traffic traffic, Deque<Run> line) {
+    long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
+    while (!line.isEmpty() && route.isOpen() && route.hasRoom(traffic)) {
+      start(line.remove(), line, turnEndsMs);
+      if (!line.isEmpty() && term.nowMs() >= turnEndsMs) {
+        term.host().askForTurn();
+        return;
+      }
+    }
+  }
+
+  private void start(Run run, Deque<Run> line, long turnEndsMs) {
     var rest = new Run(term, route, run.cause, run.traffic, run.hasSmallStates);
     int vacancies = route.vacancies();
+    boolean isFirst = true;
     for (Move move : run.takeAll()) {
-      if (hasEnded(move)) {
+      boolean hasTime = isFirst || term.nowMs() < turnEndsMs;
+      isFirst = false;
+      if (hasEnded(move, hasTime)) {
         continue;
       }
-      if (awaitedToPay(move.job) != null) {
+      if (!hasTime) {
+        rest.add(move);
+      } else if (awaitedToPay(move.job) != null) {
         append(forSink, run.cause, run.traffic, move);
       } else if (vacancies-- > 0) {
         count(move, -1);
@@ -148,11 +162,12 @@ final class Waiting {
   }
 
   /** Ends the move if it has run out of time, or could no longer be sealed. */
-  private boolean hasEnded(Move move) {
+  private boolean hasEnded(Move move, boolean hasTimeForRules) {
     if (move.listener != null
         && (!move.job.holds(move.epoch)
             || term.nowMs() >= move.deadlineMs
-            || all.destinations().obstacle(move.job.head(), route.zone()) != null)) {
+            || (hasTimeForRules
+                && all.destinations().obstacle(move.job.head(), route.zone()) != null))) {
       drop(move);
     }
     return move.listener == null;
@@ -168,11 +183,14 @@ final class Waiting {
         toLookAt.addAll(line);
       }
     }
+    long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
     for (int left = Run.MAX_JOBS; left > 0 && !toLookAt.isEmpty(); ) {
       Run run = toLookAt.remove();
       if (run.phase() == Run.Phase.WAITING) {
         left -= run.moves.size();
-        run.takeAll().stream().filter(move -> !hasEnded(move)).forEach(run::add);
+        run.takeAll().stream()
+            .filter(move -> !hasEnded(move, term.nowMs() < turnEndsMs))
+            .forEach(run::add);
       }
     }
     for (int left = Run.MAX_JOBS; left > 0 && hasRested(forSink.peek()); ) {

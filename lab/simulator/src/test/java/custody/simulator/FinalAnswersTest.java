@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a caller hears stays true, whatever other copies of its call are about. */
 class FinalAnswersTest extends Script {
   private static final Caller ADA = new Caller("z1", Caller.Role.OPERATOR, "ada");
+  private static final int UNLIKE_JOBS = 400;
   private static final ByteString STATE =
       PayingJob.firstState("secret", 1000, PayingJob.FOR_EVER, PayingJob.SMALL);
 
@@ -96,6 +97,7 @@ class FinalAnswersTest extends Script {
 
     assertThat(List.of(await(late), await(repeat)))
         .allMatch(reply -> reply.getCreateJob().getCreated());
+    assertThat(z1.view().holds("loan")).isTrue();
   }
 
   @Test
@@ -293,15 +295,9 @@ class FinalAnswersTest extends Script {
   @Test
   void theRulesJudgeABigMessageOverManyTurns() {
     z2.operator.setPolicy(Policy.newBuilder().setEnter("labels.region != 'us'")).await();
-    int count = 400;
-    IntStream.range(0, count)
-        .mapToObj(i -> z1.operator.create("own-" + i, "region-" + i, 600_000, PayingJob.FOR_EVER))
-        .toList()
-        .forEach(Call::await);
-    seconds(3);
+    createUnlikeJobs();
     Network.Tap envelopes = network.hold(Packet::isEnvelope);
-    List<Call> moves =
-        IntStream.range(0, count).mapToObj(i -> z1.operator.move("own-" + i, "z2")).toList();
+    List<Call> moves = moveUnlikeJobs();
     seconds(1);
     PeerCall biggest =
         envelopes.packets().stream()
@@ -320,6 +316,58 @@ class FinalAnswersTest extends Script {
 
     z2.deliver(term -> turns.add(term.countTurnsAskedFor()));
     assertThat(turns.getLast()).isGreaterThan(turns.getFirst());
+    envelopes.deliver();
+    assertThat(moves).allMatch(move -> move.outcome() == DONE);
+  }
+
+  private void createUnlikeJobs() {
+    IntStream.range(0, UNLIKE_JOBS)
+        .mapToObj(i -> z1.operator.create("own-" + i, "region-" + i, 600_000, PayingJob.FOR_EVER))
+        .toList()
+        .forEach(Call::await);
+    seconds(3);
+  }
+
+  private List<Call> moveUnlikeJobs() {
+    return IntStream.range(0, UNLIKE_JOBS)
+        .mapToObj(i -> z1.operator.move("own-" + i, "z2"))
+        .toList();
+  }
+
+  @Test
+  void andMovesThatHaveWaitedAsTheyStart() {
+    createUnlikeJobs();
+    network.cut("z1", "z2");
+    seconds(10);
+    List<Call> moves = moveUnlikeJobs();
+    seconds(1);
+    z1.deliver(ZoneTerm::letWorkTakeTime);
+
+    network.heal();
+
+    assertThat(moves).allMatch(move -> move.outcome() == DONE);
+    assertThat(z1.backUp().log())
+        .flatMap(Entry::getCommandsList)
+        .allMatch(command -> command.getSeal().getJobsCount() < UNLIKE_JOBS / 2);
+  }
+
+  @Test
+  void andSealedJobsAsTheyAreSentAgain() {
+    createUnlikeJobs();
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    List<Call> moves = moveUnlikeJobs();
+    seconds(1);
+    int sentOnce = envelopes.packets().size();
+
+    z1.deliver(term -> {
+      term.letWorkTakeTime();
+      term.reconnect();
+    });
+    until(() -> envelopes.packets().size() > sentOnce);
+
+    assertThat(envelopes.packets().stream().skip(sentOnce))
+        .map(packet -> ((PeerCall) packet.body()).getEnvelopes().getParcelsCount())
+        .allMatch(parcels -> parcels < UNLIKE_JOBS / 2);
     envelopes.deliver();
     assertThat(moves).allMatch(move -> move.outcome() == DONE);
   }
