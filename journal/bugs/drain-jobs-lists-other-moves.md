@@ -6,8 +6,11 @@
 
 **Cause.** The listing searched the zone's history for Seals with that id.
 
-**Fix.** It reads the Seals that the log counted for the drain, as `WatchDrain` does. Release 0.2.0 noted none, so a drain that it began is still searched for, and can still be wrong in this way.
+**Fix.** It reads the Seals that the log counted for the drain, as `WatchDrain` does. Release 0.2.0 noted none, so a drain that it began is still searched for. The search now also demands the drain's operator, reason and labels.
 
-**Test.** `DrainAnswersTest.aMoveWithTheDrainsIdIsNotAmongItsJobs`, which failed before the fix.
+**What cannot be fixed.** A move by name that has all of those and the id is still listed for a drain of 0.2.0. Its Seal has the same fields as the drain's own, and 0.2.0 kept only a count once a transfer had settled.
+Only dates could exclude those made after the drain, and they come from different leaders' clocks, so that could drop a job that the drain did move.
+
+**Test.** `DrainAnswersTest.aMoveWithTheDrainsIdIsNotAmongItsJobs`, which failed before the fix, and in its two searches before the second. `butASearchCannotTellOneThatIsJustLikeTheDrainsOwn` shows what is left.
 
 **Cost.** None. The listing no longer reads all later history.

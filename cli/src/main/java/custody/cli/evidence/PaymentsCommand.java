@@ -13,6 +13,7 @@ import custody.client.CustodyClient;
 import custody.client.SinkClient;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "payments", description = "List the payments that the sink accepted.")
 public final class PaymentsCommand implements Runnable {
   @Parameters(paramLabel = "JOB", arity = "0..1", description = "Default: every job.")
-  String job = "";
+  @Nullable String job;
 
   @Mixin Connection connection = new Connection();
   @Mixin Listing listing = new Listing();
@@ -37,13 +38,13 @@ public final class PaymentsCommand implements Runnable {
   }
 
   private void read(CustodyClient client, Consumer<Payment> each) {
-    if (job.isEmpty()) {
+    if (job == null) {
       Sites.merge(
           client.directory().shards().sites(),
           shard -> client.sink().shard(shard).paymentsAfter(0),
           SinkClient.BY_TIME,
           each);
-    } else if (!await(client.sink().heads(List.of(job))).getFirst().hasHead()) {
+    } else if (job.isEmpty() || !await(client.sink().heads(List.of(job))).getFirst().hasHead()) {
       throw Failure.badInput("the sink has no job \"%s\". Check the id", job);
     } else {
       client.sink().payments(job).forEach(each);

@@ -2,6 +2,7 @@ package custody.cli.zone;
 
 import static custody.client.CustodyClient.await;
 
+import custody.api.DrainInfo;
 import custody.api.Policy;
 import custody.api.SetPolicyReply;
 import custody.api.SetPolicyRequest;
@@ -12,6 +13,7 @@ import custody.cli.Sites;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import custody.client.ZoneClient;
+import custody.core.zone.Drains;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -74,11 +76,19 @@ final class SetPolicyCommand implements Callable<Integer> {
         return Exit.OK;
       }
       output.show(reply, () -> PolicyCommand.describe(reply.getPolicy()).print());
-      if (reply.getDrain().isEmpty() || detach) {
-        return Exit.OK;
-      }
-      return new DrainWatch(zone, source, output).follow(await(source.drain(reply.getDrain())));
+      DrainInfo eviction = detach ? null : evictionAskedFor(source, reply);
+      return eviction == null ? Exit.OK : new DrainWatch(zone, source, output).follow(eviction);
     }
+  }
+
+  /** A rule that was in force already has the eviction of the version that brought it. */
+  private @Nullable DrainInfo evictionAskedFor(ZoneClient source, SetPolicyReply reply) {
+    if (!reply.getDrain().isEmpty()) {
+      return await(source.drain(reply.getDrain()));
+    } else if (stay == null || stay.isEmpty()) {
+      return null;
+    }
+    return Drains.evictionAmong(await(source.info()).getDrainsList().stream(), reply.getPolicy());
   }
 
   /** Pins the version that was read, so that another operator's change is never undone unseen. */

@@ -158,6 +158,9 @@ class DrainIT {
     CLUSTER.ok("lineage", "show", "us-3").says(rule);
     CLUSTER.ok("policy", "show", "z01").says(rule, "z01/operator");
     CLUSTER.run("move", "us-3", "--to", "z01").exits(1).says("stay rule");
+
+    CLUSTER.ok("policy", "set", "z01", "--enter", "kind != 'other'");
+    CLUSTER.ok("policy", "set", "z01", "--stay", rule).says("30 of 30 jobs moved");
   }
 
   private static void create(String zone, String set, int count) throws IOException {

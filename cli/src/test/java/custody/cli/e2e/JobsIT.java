@@ -192,5 +192,6 @@ class JobsIT {
   @Test
   void aJobThatDoesNotExistIsNotSaidToHaveNoPayments() {
     cluster.run("payments", "mistyped").exits(2).says("no job");
+    cluster.run("payments", "").exits(2);
   }
 }

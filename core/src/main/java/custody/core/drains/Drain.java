@@ -98,8 +98,7 @@ final class Drain implements Move.Listener {
     this.feed = feed;
     this.id = plan.getId();
     this.horizon = drain.getHorizon();
-    String reason = plan.getReason().isEmpty() ? "drain" : plan.getReason();
-    this.cause = new Cause(drain.getInfo().getRequestedBy(), reason, id);
+    this.cause = new Cause(drain.getInfo().getRequestedBy(), Drains.reasonOf(plan), id);
     addNewDestinations();
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();

@@ -2,6 +2,7 @@ package custody.core.queries;
 
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
+import custody.api.DrainPlan;
 import custody.api.GetDrainReply;
 import custody.api.Limits;
 import custody.api.RecordType;
@@ -9,9 +10,11 @@ import custody.api.Reply;
 import custody.core.Answer;
 import custody.core.rows.DrainRow;
 import custody.core.rows.Episode;
+import custody.core.zone.Drains;
 import custody.core.zone.Governance;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
+import custody.lineage.Labels;
 
 /** One page of the jobs that a drain has moved, by a search of the zone's history for its Seals. */
 final class SearchedPage implements Work {
@@ -19,7 +22,6 @@ final class SearchedPage implements Work {
   private static final int LEAVES_PER_PAGE = 20_000;
 
   private final ZoneState state;
-  private final String drain;
   private final Answer answer;
   private final GetDrainReply.Builder page = GetDrainReply.newBuilder();
   private final long end;
@@ -28,7 +30,6 @@ final class SearchedPage implements Work {
   SearchedPage(ZoneState state, String drain, long from, Answer answer) {
     DrainRow row = state.drains().get(drain);
     this.state = state;
-    this.drain = drain;
     this.answer = answer;
     page.setDrain(row.getInfo());
     long size = state.archive().tree().size();
@@ -56,9 +57,18 @@ final class SearchedPage implements Work {
     return next == end || page.getMovedJobsCount() == Limits.PAGE_ITEMS;
   }
 
+  /** A move by name may have the drain's id as its request id. */
+  private boolean isDrains(CustodyRecord seal) {
+    DrainPlan plan = page.getDrain().getPlan();
+    return seal.getRequestId().equals(plan.getId())
+        && seal.getRequestedBy().equals(page.getDrain().getRequestedBy())
+        && seal.getReason().equals(Drains.reasonOf(plan))
+        && Labels.decode(seal.getLabels()).entrySet().containsAll(plan.getLabelsMap().entrySet());
+  }
+
   /** R6: a job has not moved until the sink has ended its epoch. */
   private void add(CustodyRecord seal) {
-    if (seal.getType() != RecordType.SEAL || !seal.getRequestId().equals(drain)) {
+    if (seal.getType() != RecordType.SEAL || !isDrains(seal)) {
       return;
     }
     Episode ending = state.ending(seal.getJob(), seal.getEpoch());

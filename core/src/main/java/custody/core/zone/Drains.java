@@ -57,6 +57,11 @@ public final class Drains {
     return plan.getLabelsCount() == 0 && plan.getUnless().isEmpty();
   }
 
+  /** What its Seals give as their reason. */
+  public static String reasonOf(DrainPlan plan) {
+    return plan.getReason().isEmpty() ? "drain" : plan.getReason();
+  }
+
   public static boolean hasEnded(DrainInfo drain) {
     return drain.getState() == State.FINISHED || drain.getState() == State.CANCELLED;
   }
@@ -74,19 +79,27 @@ public final class Drains {
 
   /** The drain that enforces the policy's {@code stay} rule, ended or not, if there is a rule. */
   public @Nullable DrainInfo evictionFor(Policy policy) {
-    return newestEviction()
+    return evictionAmong(recentInfo(), policy);
+  }
+
+  /** The same, given the drains that a zone lists. */
+  public static @Nullable DrainInfo evictionAmong(Stream<DrainInfo> drains, Policy policy) {
+    return newestEviction(drains)
         .filter(drain -> drain.getPlan().getUnless().equals(policy.getStay()))
         .orElse(null);
   }
 
-  private Optional<DrainInfo> newestEviction() {
+  private static Optional<DrainInfo> newestEviction(Stream<DrainInfo> drains) {
     // The ids differ only in a number.
     Comparator<String> byVersion =
         Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
-    return recent.keySet().stream()
-        .filter(Governance::isEviction)
-        .max(byVersion)
-        .map(id -> get(id).getInfo());
+    return drains
+        .filter(drain -> Governance.isEviction(drain.getPlan().getId()))
+        .max(Comparator.comparing(drain -> drain.getPlan().getId(), byVersion));
+  }
+
+  private Stream<DrainInfo> recentInfo() {
+    return recent.values().stream().map(DrainRow::getInfo);
   }
 
   /** Every unfinished drain, the newest eviction, and the last few others. */
@@ -125,7 +138,7 @@ public final class Drains {
   }
 
   public Stream<DrainInfo> unfinished() {
-    return recent.values().stream().map(DrainRow::getInfo).filter(drain -> !hasEnded(drain));
+    return recentInfo().filter(drain -> !hasEnded(drain));
   }
 
   void checkRoom() {
@@ -261,9 +274,8 @@ public final class Drains {
   }
 
   private void forgetOldest() {
-    DrainInfo eviction = newestEviction().orElse(null);
-    recent.values().stream()
-        .map(DrainRow::getInfo)
+    DrainInfo eviction = newestEviction(recentInfo()).orElse(null);
+    recentInfo()
         .filter(Drains::hasEnded)
         .sorted(Comparator.comparingLong(DrainInfo::getEndedMs).reversed())
         .skip(ENDED_IN_MEMORY)

@@ -13,8 +13,11 @@ import custody.api.Policy;
 import custody.api.Request;
 import custody.api.WorkerInfo;
 import custody.core.Setting;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a drain says that it has moved, left and paused. */
 class DrainAnswersTest extends Script {
@@ -35,16 +38,21 @@ class DrainAnswersTest extends Script {
     until(() -> holds(z2));
   }
 
-  @Test
-  void aMoveWithTheDrainsIdIsNotAmongItsJobs() {
+  /** A cursor of 1 asks for the search of history that a drain of 0.2.0 gets. */
+  @ParameterizedTest
+  @CsvSource({"0, us, drain", "1, us, by hand", "1, eu, drain"})
+  void aMoveWithTheDrainsIdIsNotAmongItsJobs(long cursor, String region, String reason) {
     List<String> jobs = createJobs(z1, "us", 3, 5000);
     z1.operator.drain(DrainPlan.newBuilder().setId("ticket").putLabels("region", "us"));
     awaitEnd(z1, "ticket");
-    var move = MoveRequest.newBuilder().setJob(JOB).setEpoch(1).setTo("z2").setRequestId("ticket");
-    assertThat(z1.operator.call(Request.newBuilder().setMove(move)).outcome()).isEqualTo(DONE);
+    z1.operator.create("other", region).await();
+    var move = MoveRequest.newBuilder().setJob("other").setEpoch(1).setTo("z2").setReason(reason);
+    assertThat(
+            z1.operator.call(Request.newBuilder().setMove(move.setRequestId("ticket"))).outcome())
+        .isEqualTo(DONE);
     seconds(2);
 
-    var moved = GetDrainRequest.newBuilder().setId("ticket").setMovedFrom(0);
+    var moved = GetDrainRequest.newBuilder().setId("ticket").setMovedFrom(cursor);
 
     assertThat(
             z1.operator
@@ -54,6 +62,12 @@ class DrainAnswersTest extends Script {
                 .getMovedJobsList())
         .extracting(DrainedJob::getJob)
         .containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
+  @Test
+  @KnownBug("drain-jobs-lists-other-moves")
+  void butASearchCannotTellOneThatIsJustLikeTheDrainsOwn() {
+    aMoveWithTheDrainsIdIsNotAmongItsJobs(1, "us", "drain");
   }
 
   @Test
