@@ -16,10 +16,10 @@ The rule now: **a copy of a call joins the first or is fenced, and "nothing chan
 | **Each message names its client and stream** | Chosen for the Java client (`ClientStreams`). Only a stream that the client has spoken on ends the older ones. Streams end with their term, so nothing is logged |
 | **Doubt a call that is old enough to be a copy** | Chosen for all others, with no change on their side, and for a repeat that comes from another client (`AnsweredCalls`) |
 
-The leader cannot tell a late copy from a new call with the same content. It can tell how old a call may be: no older than its gRPC connection, or than the last answer on its HTTP connection.
+The leader cannot tell a late copy from a new call with the same content. It can tell how old a call may be: no older than its connection.
 If the same call has been answered on another connection since then, or an earlier leader may have answered it, the leader has the caller send it again, as it does when another replica leads.
-A caller that has gone does not. A gRPC connection is also told to dial again, since several copies may be queued on it.
-A numbered client is asked to repeat only that call, with the same id, so its stream and its other calls go on.
+A caller that has gone does not. The connection is also ended, since several copies may be queued on it.
+A numbered client keeps its stream and its open calls, and [repeats that call and those behind it](bugs/live-client-doubted-for-ever.md).
 Both tables are bounded. Whatever they forget is doubted, and never trusted.
 
 **Open at the leader.** `OpenCalls` joins a copy to an unanswered call with the same content. Calls that go straight to the log are not joined, so that close, reopen, close on one stream still ends closed.
@@ -35,7 +35,7 @@ The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCal
 
 | Call | A copy that arrives after the answer | A copy beside the first | A repeat after a lost reply | Tests |
 | --- | --- | --- | --- | --- |
-| `Move` | Hears the logged Seal or refusal | Joins | Hears the first outcome | `RepeatsTest`, and the simulator's check of every answer |
+| `Move` | Hears the logged Seal or refusal, or [after `NOT_FOUND`](bugs/late-move-to-a-joining-zone.md) it is fenced | Joins | Hears the first outcome | `RepeatsTest`, `JoiningZoneTest`, and the simulator's check of every answer |
 | `Move` by the Java client, with an id and no epoch | The same, at the epoch that was sent | Finds the open call, and joins | The client looks for the Seal or refusal in each zone that has had the job | `MoverTest`, `aZoneTellsWithWhichEpochItHasMetAMove` |
 | `CreateJob` | The id is taken, or after a refusal it is fenced | Joins. With another request id, its refusal waits for the other create | Hears `created` | `aRepeatedCreateIsNotRefused…`, `aLateCopyOfACreate…`, `AnsweredCallsTest` |
 | `RetireJob` | The job stays retired, or after "not here" it is fenced | Joins | Hears `already` | `OpenCallsTest`, `RepeatsTest` |
@@ -63,7 +63,7 @@ An HTTP `Abort` that a TCP proxy held up ended the job's next move on 0.3.0, and
 ## Cost
 
 A caller without the Java client is asked to repeat a change once after an election, if its connection is older than that, and when another such caller has made the same call since it connected.
-In that second case the Java client repeats by itself, up to 50 ms later, so [a later call can overtake it](bugs/live-client-doubted-for-ever.md).
+In that second case the Java client repeats by itself, and its later calls wait a round trip.
 
 ## Leads that were tried
 
@@ -80,9 +80,13 @@ These came from testers' reading.
 | It gives a false reason for a job whose own move is waiting | Real, and the reason is fixed. The drain still does not end a move that someone asked for |
 | After an election it finishes before the old epoch of a job that left and came back is fenced | Real, and fixed |
 | `SinkClient.info` hides the clocks' and the archive's trouble on all shards but the first | Real, and fixed: `ShardedSinkTest` |
-| `payments` of a mistyped id says "No payments", and `--timeout 999999d` exits with 70 | Fixed: `JobsIT` |
+| `payments` of an empty id lists every job's, of a mistyped one says "No payments", and `--timeout 999999d` exits with 70 | Fixed: `JobsIT` |
 | `abort`, `job retry` and `drain cancel` exit with 1 when there is nothing to act on | Kept. That is the answer "no": the move may have been done, and an operator must not read it as called off |
 | A command that is run again is a new client, so its first run's late copy was not fenced | Real by reading, and fixed: `PlainGrpcIT.aLateCopyFromAClientThatHasGone…` |
 | A create that joined one whose refusal waited for the sink heard "closed" from an open zone | Real, and caused by joining. The refusal is checked again as it leaves: `aLateCopyOfACreate…` |
 | Dry runs were joined, one shard's calls could take another's room, and `WriteOff` was not listed as a change | Changed by reading, with no test of their own |
+| A late copy of a move acts once its zone has joined; HTTP pipelining passes the guard | Both real, and fixed: [the move](bugs/late-move-to-a-joining-zone.md), [pipelining](bugs/pipelined-late-copy.md) |
+| The client's first credentials; a second header in a file; `policy set` run again | All real, and fixed: [credentials](bugs/client-keeps-dead-credentials.md), [header](bugs/import-pays-a-second-header.md), [policy](bugs/policy-set-leaves-its-eviction.md) |
+| A call that a revocation cuts off exits with 1 | No longer, by reading: `Errors` gives 3 for any failure that is not a refusal |
+| A repeated move is called a refusal after the first attempt moved the job | Not found, by reading. With its id it goes to the zone that sealed it, and without one it is [a new request with nothing to do](bugs/move-again-is-refused.md) |
 | An input that passes the leader's checks could make every replica throw as it applies it | None found, by reading: each field that a record limits is limited at the leader, and a caller's name by its certificate |

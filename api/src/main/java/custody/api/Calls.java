@@ -7,8 +7,9 @@ import com.google.protobuf.Descriptors.MethodDescriptor;
  * Where each method of the Zone and Sink services goes in a {@link Request} and a {@link Reply}.
  */
 public final class Calls {
-  /** A leader's word for a call that it will take once its caller shows that it is still there. */
-  public static final String ASK_AGAIN = "this may be a late copy: send it again, with the same id";
+  /** A leader's word for calls that it will take once their caller shows that it is still there. */
+  public static final String ASK_AGAIN =
+      "this or an earlier call may be a late copy: add one to `stream`, and send them again";
 
   private Calls() {}
 

@@ -28,6 +28,7 @@ import custody.transport.Route;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,8 +68,9 @@ public final class CustodyClient implements AutoCloseable {
   private boolean closed;
 
   /**
-   * With each site it uses the first of that site's own credentials, or else the first of all. With
-   * a shard of the sink, another shard's come before a zone's.
+   * With each site it uses the first of that site's own credentials, or else the first that has not
+   * expired and whose zone is not written off. With a shard of the sink, another shard's come
+   * before a zone's.
    */
   public CustodyClient(Directory directory, List<Credentials> credentials, Route route) {
     this(directory, credentials, _ -> route, DEFAULT_TIMEOUT);
@@ -262,12 +264,20 @@ public final class CustodyClient implements AutoCloseable {
 
   private Session session(String site) {
     var session = sessions.get(site);
-    return session != null ? session : openSession(site);
+    return session != null && !session.isRejected() ? session : openSession(site);
   }
 
   private synchronized Session openSession(String site) {
     var dialer = dialer(site);
-    return sessions.computeIfAbsent(site, _ -> new Session(site, dialer));
+    Session old = sessions.get(site);
+    if (old != null && (old.uses(dialer) || !old.isRejected())) {
+      return old;
+    } else if (old != null) {
+      old.close();
+    }
+    var session = new Session(site, dialer);
+    sessions.put(site, session);
+    return session;
   }
 
   private synchronized Dialer dialer(String site) {
@@ -285,7 +295,12 @@ public final class CustodyClient implements AutoCloseable {
             credentials.stream().filter(it -> it.caller().site().equals(site)),
             credentials.stream().filter(it -> Shards.isSink(site) && it.caller().isOfSink()))
         .findFirst()
+        .or(() -> credentials.stream().filter(this::isInForce).findFirst())
         .orElse(credentials.getFirst());
+  }
+
+  private boolean isInForce(Credentials held) {
+    return !isWrittenOff(held.caller().site()) && held.expiry().isAfter(Instant.now());
   }
 
   static String orNew(String requestId) {

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A stream loses nothing, so a call goes again only after a refusal, or on a new stream. A
  * second copy would add to an overload, and could take effect after the first was answered with a
  * no. Each message names its stream, so that the leader drops what arrives late on an earlier one.
+ * Calls that go again on a new stream, or after a doubt, keep their order.
  *
  * <p>Every limit is for each destination, so that moves to a dark zone hold up no others.
  */
@@ -56,6 +57,8 @@ final class Session implements LeaderStream.Handler<Replies> {
   private static final long SWEEP_MILLIS = 50;
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
   private static final int MAX_DOUBLINGS = 5;
+  // A call that is doubted again and again holds up the rest for only this part of its time.
+  private static final int DOUBTS_PER_TIMEOUT = 10;
 
   private enum Place {
     QUEUED,
@@ -75,6 +78,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     int overloads;
     String whyRefused = "";
     long resendNanos;
+    @Nullable Long firstDoubtedNanos;
 
     Call(Request request, Duration timeout, boolean waitOutOverload) {
       this.request = request;
@@ -112,8 +116,12 @@ final class Session implements LeaderStream.Handler<Replies> {
   private final FailedDials failedDials = new FailedDials();
   private Unread unread = new Unread();
   private long streams;
+  private long lastSentId;
+  // The leader has doubted a call, and its refusals of those behind it have yet to come.
+  private boolean isDoubted;
   private boolean sweeping;
   private volatile boolean closed;
+  private volatile boolean isRejected;
 
   Session(String site, Dialer dialer) {
     this.site = site;
@@ -151,6 +159,15 @@ final class Session implements LeaderStream.Handler<Replies> {
     return call.result;
   }
 
+  /** Whether every replica has refused its certificate, so that another may do better. */
+  boolean isRejected() {
+    return isRejected;
+  }
+
+  boolean uses(Dialer other) {
+    return dialer == other;
+  }
+
   void close() {
     closed = true;
     stream.close();
@@ -160,15 +177,28 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   @Override
   public void onConnected() {
-    streams++;
     failedDials.clear();
+    isRejected = false;
     unread = new Unread();
     for (Call call : pending.values()) {
       call.hasStrayCopy |= call.place == Place.ON_STREAM;
-      enqueue(call);
+      call.place = Place.QUEUED;
     }
+    startOver();
     flush();
     firstConnected.complete(true);
+  }
+
+  /** Takes the next stream number, and lines the calls up in the order in which they were made. */
+  private void startOver() {
+    streams++;
+    isDoubted = false;
+    unsent.clear();
+    for (Call call : pending.values()) {
+      if (call.place == Place.QUEUED) {
+        lineOf(call).add(call);
+      }
+    }
   }
 
   @Override
@@ -178,6 +208,8 @@ final class Session implements LeaderStream.Handler<Replies> {
       Call call = pending.get(reply.getId());
       if (reply.getId() == Unread.MARK.getId()) {
         unread.onMarkRead(now);
+      } else if (reply.getRefusal().getMessage().equals(Calls.ASK_AGAIN)) {
+        onDoubted(reply.getId(), now);
       } else if (call != null && !backOff(call, reply, now)) {
         pending.remove(reply.getId());
         String denial = call.hasStrayCopy ? denialIn(call.request, reply) : null;
@@ -193,6 +225,35 @@ final class Session implements LeaderStream.Handler<Replies> {
       }
     }
     flush();
+  }
+
+  /** The leader turns away all that follows a doubted call, until the stream's number goes up. */
+  private void onDoubted(long id, long now) {
+    Call call = pending.get(id);
+    if (call != null) {
+      call.place = Place.QUEUED;
+      if (!isDoubted) {
+        giveUpIfDoubtedForLong(call, now);
+      }
+    }
+    isDoubted = true;
+    if (id == lastSentId) {
+      startOver();
+    }
+  }
+
+  private void giveUpIfDoubtedForLong(Call call, long now) {
+    if (call.firstDoubtedNanos == null) {
+      call.firstDoubtedNanos = now;
+    } else if (now - call.firstDoubtedNanos
+        > NANOSECONDS.convert(call.timeout) / DOUBTS_PER_TIMEOUT) {
+      pending.remove(call.request.getId());
+      fail(
+          call,
+          Status.Code.RESOURCE_EXHAUSTED,
+          "another caller keeps making the same call, so %s cannot tell this one from a late copy: stop that caller, or try again"
+              .formatted(site));
+    }
   }
 
   /** A reply's word that the call changed nothing, if an earlier copy could be the reason. */
@@ -218,6 +279,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   @Override
   public void onAttemptFailed(String address, Status status) {
     failedDials.add(address, status);
+    isRejected = rejection() != null;
   }
 
   /** A caller with many calls open is after throughput, so its calls wait to share a message. */
@@ -251,20 +313,13 @@ final class Session implements LeaderStream.Handler<Replies> {
     scheduleSweep();
   }
 
-  private void enqueue(Call call) {
-    if (call.place != Place.QUEUED) {
-      call.place = Place.QUEUED;
-      lineOf(call).add(call);
-    }
-  }
-
   private Deque<Call> lineOf(Call call) {
     return unsent.computeIfAbsent(call.destination(), _ -> new ArrayDeque<>());
   }
 
   /** Sends whatever may go, in as few messages as it fits. */
   private void flush() {
-    while (!unsent.isEmpty() && stream.address() != null) {
+    while (!unsent.isEmpty() && !isDoubted && stream.address() != null) {
       List<Call> batch = takeBatch(System.nanoTime());
       if (batch.isEmpty()) {
         return;
@@ -278,6 +333,7 @@ final class Session implements LeaderStream.Handler<Replies> {
       }
       unread.onSent(message, System.nanoTime());
       batch.forEach(call -> call.place = Place.ON_STREAM);
+      lastSentId = batch.getLast().request.getId();
     }
   }
 
@@ -318,10 +374,8 @@ final class Session implements LeaderStream.Handler<Replies> {
       return false;
     }
     unread.onOverload(call.destination(), now);
-    // Only this session can send the same id again.
-    boolean isDoubted = reply.getRefusal().getMessage().equals(Calls.ASK_AGAIN);
     // While another copy may yet take effect, "this changed nothing" would be a lie.
-    if (!call.waitOutOverload && !call.hasStrayCopy && !isDoubted) {
+    if (!call.waitOutOverload && !call.hasStrayCopy) {
       return false;
     }
     call.place = Place.BACKING_OFF;
@@ -352,7 +406,8 @@ final class Session implements LeaderStream.Handler<Replies> {
         calls.remove();
         expire(call);
       } else if (call.place == Place.BACKING_OFF && now - call.resendNanos >= 0) {
-        enqueue(call);
+        call.place = Place.QUEUED;
+        lineOf(call).add(call);
       }
     }
     unsent.values().forEach(line -> line.removeIf(call -> call.result.isDone()));
@@ -361,10 +416,13 @@ final class Session implements LeaderStream.Handler<Replies> {
     scheduleSweep();
   }
 
-  private void failAllIfRejected() {
+  private @Nullable Status rejection() {
     var known = dialer.directory().site(site);
-    Status reason =
-        known == null || stream.address() != null ? null : failedDials.rejectionByAll(known);
+    return known == null || stream.address() != null ? null : failedDials.rejectionByAll(known);
+  }
+
+  private void failAllIfRejected() {
+    Status reason = rejection();
     if (reason != null) {
       failAll(reason.getCode(), "cannot use " + site + ": " + reason.getDescription());
     }

@@ -1,6 +1,7 @@
 package custody.client;
 
 import static custody.client.CustodyClient.await;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -30,6 +31,7 @@ import custody.api.RetryJobRequest;
 import custody.api.SinkJob;
 import custody.api.UpdateDrainRequest;
 import custody.keys.SiteKeys;
+import custody.lineage.Descriptions;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +91,18 @@ class CustodyClientTest {
   }
 
   @Test
+  void theFirstCredentialsGiveWayOnceTheirZoneIsWrittenOff() {
+    sites.serve("sink", _ -> Reply.newBuilder());
+    await(client.sink().info());
+
+    sites.directory.learn(Descriptions.writtenOff(requireNonNull(sites.directory.site("z01"))));
+    sites.serve("sink", _ -> Reply.newBuilder());
+
+    Polling.until(() -> client.sink().info().handle((_, e) -> e == null).join(), it -> it, LONG);
+    assertThat(sites.callers.get("sink")).hasToString("z02/operator/operator");
+  }
+
+  @Test
   void sendsAnUnansweredCallToTheNextLeaderUnchanged() {
     var first = new CompletableFuture<Request>();
     sites.serve(
@@ -133,15 +148,67 @@ class CustodyClientTest {
   }
 
   @Test
-  void anExchangeThatIsTakenForALateCopyGoesAgainWithItsId() {
-    var ids = new CopyOnWriteArrayList<Long>();
-    var doubt = refusal(Refusal.Code.RESOURCE_EXHAUSTED);
-    doubt.getRefusalBuilder().setMessage(Calls.ASK_AGAIN);
+  void callsThatAreTakenForLateCopiesGoAgainInOrderUnderTheNextStreamNumber() {
+    var taken = new CopyOnWriteArrayList<Long>();
     sites.serve(
-        "z01", request -> ids.addIfAbsent(request.getId()) ? doubt.clone() : Reply.newBuilder());
+        "z01",
+        request -> {
+          if (sites.lastBatch.get().getStream() == 1) {
+            return doubt();
+          }
+          taken.add(request.getId());
+          return Reply.newBuilder();
+        });
+    await(client.connect("z01"));
 
-    assertThat(await(client.exchange("z01", INFO, LONG)).hasRefusal()).isFalse();
-    assertThat(ids).hasSize(1);
+    var calls = Stream.generate(() -> client.exchange("z01", INFO, LONG)).limit(500).toList();
+
+    assertThat(calls).noneMatch(call -> await(call).hasRefusal());
+    assertThat(taken).hasSize(500).isSorted();
+  }
+
+  @Test
+  void aCallThatIsDoubtedAgainAndAgainIsRefusedAndLetsTheNextOneGo() {
+    var doubtedStream = new AtomicLong();
+    sites.serve(
+        "z01",
+        request -> {
+          long stream = sites.lastBatch.get().getStream();
+          if (request.hasReopen()) {
+            doubtedStream.set(stream);
+          }
+          return stream == doubtedStream.get() ? doubt() : Reply.newBuilder();
+        });
+    await(client.connect("z01"));
+
+    var reopened = client.zone("z01").reopen();
+    await(client.zone("z01").closeToArrivals());
+
+    assertThat(reopened).isDone();
+    assertThat(failure(reopened).isRefusal()).isTrue();
+    assertThat(failure(reopened)).hasMessageContaining("another caller");
+  }
+
+  @Test
+  void aCallThatWaitsForALeaderDoesNotOvertakeAnUnansweredOne() {
+    var unanswered = exchangeLeftUnanswered(LONG);
+    sites.stop("z01");
+    Polling.until(
+        () -> failure(client.call("z01", INFO, Duration.ofMillis(1))).code(),
+        Status.Code.UNAVAILABLE::equals,
+        LONG);
+    var later = client.call("z01", INFO);
+    var taken = new CopyOnWriteArrayList<Long>();
+
+    sites.serve(
+        "z01",
+        request -> {
+          taken.add(request.getId());
+          return Reply.newBuilder();
+        });
+
+    List<Long> inOrder = List.of(await(unanswered).getId(), await(later).getId());
+    assertThat(taken).isEqualTo(inOrder);
   }
 
   @Test
@@ -468,6 +535,12 @@ class CustodyClientTest {
     var head = Head.newBuilder().setType(RecordType.ADMIT).setZone(zone).setEpoch(epoch);
     return Reply.newBuilder()
         .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setHead(head)));
+  }
+
+  private static Reply.Builder doubt() {
+    var doubt = refusal(Refusal.Code.RESOURCE_EXHAUSTED);
+    doubt.getRefusalBuilder().setMessage(Calls.ASK_AGAIN);
+    return doubt;
   }
 
   private static Reply.Builder refusal(Refusal.Code code) {

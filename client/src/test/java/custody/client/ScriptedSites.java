@@ -72,12 +72,16 @@ final class ScriptedSites implements AutoCloseable {
     return clients.getLast();
   }
 
+  void stop(String site) {
+    var listener = listeners.remove(site);
+    if (listener != null) {
+      listener.close();
+    }
+  }
+
   /** Starts the site, or starts it again. */
   void serve(String site, Script script) {
-    var earlier = listeners.remove(site);
-    if (earlier != null) {
-      earlier.close();
-    }
+    stop(site);
     String address = Objects.requireNonNull(directory.site(site)).getReplicas(0).getAddress();
     var credentials = Credentials.load(home.resolve(site).resolve("replica-1"));
     var service = new Service(site, script).bindService();

@@ -51,7 +51,7 @@ final class AnsweredCalls {
   /** Whether any of them may have been sent before another connection had its answer. */
   boolean mayHaveLateCopy(List<Request> requests, Origin origin) {
     for (Request request : requests) {
-      if (needsGuard(request)) {
+      if (Calls.changes(request)) {
         Answered last = forgotten.and(byContent.getOrDefault(contentOf(request), forgotten));
         if (last.nanosBeside(origin.connection()) - origin.sinceNanos() > 0) {
           return true;
@@ -63,7 +63,7 @@ final class AnsweredCalls {
 
   /** Returns where to send the request's reply. */
   Consumer<Reply> watch(Request request, Origin origin, Consumer<Reply> replies) {
-    if (!needsGuard(request)) {
+    if (!Calls.changes(request)) {
       return replies;
     }
     long content = contentOf(request);
@@ -82,15 +82,14 @@ final class AnsweredCalls {
     }
   }
 
-  /** The log has a move's outcome, for every copy. */
-  private static boolean needsGuard(Request request) {
-    return Calls.changes(request) && !request.hasMove();
-  }
-
-  /** An id stays taken and a job retired. Overload is no answer, and a role is for good. */
+  /**
+   * An id stays taken, a job retired and a move's outcome logged. Overload is no answer, and a role
+   * is for good.
+   */
   private static boolean leavesCopiesDangerous(Reply reply) {
     Refusal.Code code = reply.getRefusal().getCode();
     return !reply.hasCreateJob()
+        && !reply.hasMove()
         && !reply.getRetireJob().getRetired()
         && code != Refusal.Code.RESOURCE_EXHAUSTED
         && code != Refusal.Code.PERMISSION_DENIED;

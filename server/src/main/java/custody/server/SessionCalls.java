@@ -10,9 +10,7 @@ import custody.api.Requests;
 import custody.core.Refused;
 import custody.transport.Origin;
 import io.grpc.Status;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +21,16 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
       Status.UNAVAILABLE.withDescription(
           "this stream may carry late copies of answered calls: dial again, and repeat");
 
+  /** A numbered client's call was turned away. So are all behind it, or they would overtake it. */
+  private record Doubt(long stream, long nanos) {}
+
   private final Caller caller;
-  private final Origin origin;
   private final Reign reign;
   private final Consumer<Replies> stream;
   private final Replies.Builder waiting = Replies.newBuilder();
   private final long acceptedAt;
-  private final SequencedMap<Long, Long> askedAgain = new LinkedHashMap<>();
+  private Origin origin;
+  private @Nullable Doubt doubt;
   private int waitingBytes;
   private long unanswered;
   private Runnable onAllAnswered = () -> {};
@@ -63,35 +64,33 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   @Override
   public void onMessage(Requests requests) {
     unanswered += requests.getRequestsCount();
+    Origin from = requests.getClient() == 0 ? origin : originOfNumbered(requests);
     for (Request request : requests.getRequestsList()) {
-      if (requests.getClient() == 0) {
-        serve(request, origin);
+      if (requests.getClient() != 0 && doubt == null) {
+        doubtIfLate(request, from, requests.getStream());
+      }
+      if (doubt == null) {
+        reign.onRequest(caller, request, reign.answeredCalls().watch(request, from, this));
       } else {
-        serveNumbered(request, new Origin(requests.getClient(), origin.sinceNanos(), () -> {}));
+        accept(Refused.unavailable(Calls.ASK_AGAIN).reply().setId(request.getId()).build());
       }
     }
   }
 
-  private void serve(Request request, Origin from) {
-    reign.onRequest(caller, request, reign.answeredCalls().watch(request, from, this));
+  /** A client counts its stream up only once it has heard of the doubt, so it is still there. */
+  private Origin originOfNumbered(Requests requests) {
+    if (doubt != null && requests.getStream() > doubt.stream()) {
+      origin = origin.notBefore(doubt.nanos());
+      doubt = null;
+    }
+    return new Origin(requests.getClient(), origin.sinceNanos(), () -> {});
   }
 
-  /**
-   * Its repeat may have come from another client, as when a command is run again. Only this call is
-   * turned away: the same id, sent again, is newer than that.
-   */
-  private void serveNumbered(Request request, Origin client) {
-    Long askedNanos = askedAgain.isEmpty() ? null : askedAgain.remove(request.getId());
-    Origin from = askedNanos == null ? client : client.notBefore(askedNanos);
-    if (!reign.answeredCalls().mayHaveLateCopy(List.of(request), from)) {
-      serve(request, from);
-      return;
+  /** Its repeat may have come from another client, as when a command is run again. */
+  private void doubtIfLate(Request request, Origin from, long streamNumber) {
+    if (reign.answeredCalls().mayHaveLateCopy(List.of(request), from)) {
+      doubt = new Doubt(streamNumber, System.nanoTime());
     }
-    askedAgain.put(request.getId(), System.nanoTime());
-    if (askedAgain.size() > Limits.REQUESTS_PER_MESSAGE) {
-      askedAgain.pollFirstEntry();
-    }
-    accept(Refused.unavailable(Calls.ASK_AGAIN).reply().setId(request.getId()).build());
   }
 
   @Override

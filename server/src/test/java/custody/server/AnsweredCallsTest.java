@@ -6,6 +6,8 @@ import custody.api.AbortRequest;
 import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
 import custody.api.GetJobRequest;
+import custody.api.MoveReply;
+import custody.api.MoveRequest;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
@@ -30,6 +32,10 @@ class AnsweredCallsTest {
 
   private static Request create(String job) {
     return Request.newBuilder().setCreateJob(CreateJobRequest.newBuilder().setJob(job)).build();
+  }
+
+  private static Request move(String job) {
+    return Request.newBuilder().setMove(MoveRequest.newBuilder().setJob(job)).build();
   }
 
   private void answer(Request request, Origin origin, Reply reply) {
@@ -69,6 +75,15 @@ class AnsweredCallsTest {
 
     assertThat(isDoubted(create("made"), other)).isFalse();
     assertThat(isDoubted(create("refused"), other)).isTrue();
+  }
+
+  @Test
+  void soIsAMoveSinceOnlyItsOutcomesAreLogged() {
+    answer(move("done"), one, Reply.newBuilder().setMove(MoveReply.getDefaultInstance()).build());
+    answer(move("to-an-unknown-zone"), one, REFUSED);
+
+    assertThat(isDoubted(move("done"), other)).isFalse();
+    assertThat(isDoubted(move("to-an-unknown-zone"), other)).isTrue();
   }
 
   @Test

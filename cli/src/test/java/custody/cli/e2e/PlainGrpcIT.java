@@ -26,7 +26,6 @@ import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.api.WorkersGrpc;
 import custody.api.ZoneGrpc;
-import custody.knownbug.KnownBug;
 import io.grpc.Status;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
@@ -34,8 +33,6 @@ import io.grpc.reflection.v1.ServiceResponse;
 import io.grpc.stub.BlockingClientCall;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,27 +197,42 @@ class PlainGrpcIT {
   }
 
   @Test
-  @KnownBug("live-client-doubted-for-ever")
   void aCallDoesNotOvertakeAnEarlierOneThatWasDoubted() throws Exception {
+    var close = Request.newBuilder().setClose(CloseRequest.getDefaultInstance());
+    var header = Requests.newBuilder().setClient(79).setStream(1);
     try (var first = new Holder(CLUSTER, "z02/operator", "z02");
         var other = new Holder(CLUSTER, "z02/operator", "z02")) {
       var session = accepted(first);
       await(other.client.zone("z02").reopen());
       session.write(
-          Requests.newBuilder()
-              .setClient(79)
-              .setStream(1)
+          header
+              .clone()
               .addRequests(Request.newBuilder().setId(1).setReopen(REOPEN))
-              .addRequests(
-                  Request.newBuilder().setId(2).setClose(CloseRequest.getDefaultInstance()))
+              .addRequests(close.setId(2))
               .build());
-      var refused = new HashMap<Long, Boolean>();
-      while (refused.size() < 2) {
-        session.read().getRepliesList().forEach(it -> refused.put(it.getId(), it.hasRefusal()));
+      session.write(header.addRequests(close.setId(3)).build());
+      var replies = new ArrayList<Reply>();
+      while (replies.size() < 3) {
+        replies.addAll(session.read().getRepliesList());
       }
+
+      assertThat(replies).allMatch(Reply::hasRefusal);
+      assertThat(isClosed(other)).isFalse();
+    }
+  }
+
+  @Test
+  void norDoesOneOfTheJavaClient() throws Exception {
+    try (var first = new Holder(CLUSTER, "z02/operator", "z02");
+        var other = new Holder(CLUSTER, "z02/operator", "z02")) {
+      await(first.client.connect("z02"));
       await(other.client.zone("z02").reopen());
 
-      assertThat(refused).isNotEqualTo(Map.of(1L, true, 2L, false));
+      var reopened = first.client.zone("z02").reopen();
+      await(first.client.zone("z02").closeToArrivals());
+      await(reopened);
+
+      assertThat(isClosed(first)).isTrue();
     }
   }
 
@@ -241,7 +253,7 @@ class PlainGrpcIT {
       assertThat(session.read().getReplies(0).getRefusal().getMessage()).contains("late copy");
       assertThat(isClosed(old)).isTrue();
 
-      session.write(reopen.build());
+      session.write(reopen.setStream(2).build());
       assertThat(session.read().getReplies(0).hasReopen()).isTrue();
       // The Java client repeats by itself.
       await(next.client.zone("z02").reopen());

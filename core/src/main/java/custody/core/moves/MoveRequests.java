@@ -12,6 +12,7 @@ import custody.api.MoveReply.Outcome;
 import custody.api.MoveRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
+import custody.api.Request;
 import custody.api.TransferInfo;
 import custody.core.Answer;
 import custody.core.Inputs;
@@ -142,14 +143,18 @@ public final class MoveRequests {
     if (term.state().trust().isZone(request.getTo())) {
       accept(caller, request, answer);
     } else {
-      term.barriers()
-          .after(
-              answer,
-              () -> {
-                term.state().routing().checkZone(request.getTo());
-                accept(caller, request, answer);
-              });
+      // This refusal is not logged, and the zone may join before another copy is judged.
+      openCalls.joinOrStart(
+          "an unknown zone",
+          Request.newBuilder().setMove(request).build(),
+          answer,
+          toAll -> term.barriers().after(toAll, () -> acceptIfKnown(caller, request, toAll)));
     }
+  }
+
+  private void acceptIfKnown(Caller caller, MoveRequest request, Answer answer) {
+    term.state().routing().checkZone(request.getTo());
+    accept(caller, request, answer);
   }
 
   /** Ends the job's move if it is waiting, and otherwise asks its destination for it back. */

@@ -51,6 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final HttpListener listener;
   private final Channel channel;
+  private final Origin origin;
   private final Queue<HttpObject> pipelined = new ArrayDeque<>();
   private @Nullable Shares shares;
   private @Nullable HttpRequest head;
@@ -58,8 +59,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Response refusal;
   private boolean answering;
 
-  /** A caller sends its next request only once it has the last one's answer. */
-  private long answeredNanos = System.nanoTime();
+  /** Set on the replica's loop, when a call may be a late copy. It ends with that call's answer. */
+  private volatile boolean isDoubted;
 
   private @Nullable Thread call;
   private @Nullable Future<?> deadline;
@@ -67,6 +68,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   HttpConnection(HttpListener listener, Channel channel) {
     this.listener = listener;
     this.channel = channel;
+    // A caller may pipeline, so each of its requests may be as old as the connection.
+    this.origin = new Origin(channel.id(), System.nanoTime(), () -> isDoubted = true);
   }
 
   @Override
@@ -173,13 +176,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpRequest request = requireNonNull(head);
     ByteString whole = body;
     SSLSession session = session();
-    var origin = new Origin(channel.id(), answeredNanos, () -> {});
     answering = true;
     stopAwaitingCaller();
     call =
         Thread.startVirtualThread(() -> {
           try {
-            FullHttpResponse answer = answer(request, whole, session, origin).encode();
+            Response response = answer(request, whole, session);
+            FullHttpResponse answer =
+                (isDoubted ? response.with("Connection", "close") : response).encode();
             channel.eventLoop().execute(() -> send(answer));
           } catch (InterruptedException _) {
             // The caller has hung up.
@@ -187,8 +191,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         });
   }
 
-  private Response answer(
-      HttpRequest request, ByteString whole, @Nullable SSLSession session, Origin origin)
+  private Response answer(HttpRequest request, ByteString whole, @Nullable SSLSession session)
       throws InterruptedException {
     try {
       URI uri = new URI(request.uri());
@@ -207,7 +210,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     answering = true;
-    answeredNanos = System.nanoTime();
     call = null;
     refusal = null;
     body = ByteString.EMPTY;
@@ -227,7 +229,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void next() {
-    if (!channel.isActive()) {
+    if (!channel.isActive() || isDoubted) {
       return;
     }
     requireNonNull(shares).answer().release();

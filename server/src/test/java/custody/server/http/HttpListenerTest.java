@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +28,7 @@ class HttpListenerTest {
 
   private final Semaphore waiting = new Semaphore(0);
   private final Semaphore ended = new Semaphore(0);
+  private final List<HttpCall> calls = new CopyOnWriteArrayList<>();
   private final List<Socket> sockets = new ArrayList<>();
 
   @AutoClose
@@ -97,7 +99,36 @@ class HttpListenerTest {
         .containsSubsequence("/first", "/secondbody", "path is malformed", "not HTTP/1.1");
   }
 
+  @Test
+  void anAnswerDoesNotShowThatTheNextCallWasSentAfterIt() throws Exception {
+    Socket socket = send(OTHER, get("/first"));
+    assertThat(statusOf(socket)).isEqualTo(200);
+    // As a proxy may deliver the second of two pipelined calls.
+    socket.getOutputStream().write((get("/second") + "junk\r\n\r\n").getBytes(UTF_8));
+    socket.getInputStream().readAllBytes();
+
+    assertThat(calls).hasSize(2);
+    assertThat(calls.getLast().origin().sinceNanos())
+        .isEqualTo(calls.getFirst().origin().sinceNanos());
+  }
+
+  @Test
+  void aDoubtedCallEndsItsConnectionBeforeTheNextIsTaken() throws Exception {
+    Socket socket = send(OTHER, get("/doubt") + get("/second") + "junk\r\n\r\n");
+
+    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+        .containsIgnoringCase("connection: close")
+        .endsWith("/doubt");
+    assertThat(calls).hasSize(1);
+  }
+
   private Response answer(HttpCall call) throws InterruptedException {
+    if (call.body().isEmpty()) {
+      calls.add(call);
+    }
+    if (call.path().equals("/doubt")) {
+      call.origin().renew().run();
+    }
     if (call.path().equals("/wait")) {
       waiting.release();
       try {
