@@ -91,6 +91,7 @@ final class ZoneMachine implements Machine {
     wiring =
         new ZoneWiring(
             host,
+            loop,
             dialer.directory(),
             streams(),
             siblings,

@@ -15,6 +15,7 @@ import custody.core.term.ZoneHost;
 import custody.transport.Addresses;
 import custody.transport.Directory;
 import java.security.SecureRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ final class ZoneWiring implements ZoneHost {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Host host;
+  private final Executor loop;
   private final Directory directory;
   private final SiteStreams streams;
   private final Siblings siblings;
@@ -35,12 +37,14 @@ final class ZoneWiring implements ZoneHost {
 
   ZoneWiring(
       Host host,
+      Executor loop,
       Directory directory,
       SiteStreams streams,
       Siblings siblings,
       Cosigners cosigners,
       Function<ZoneHost, ZoneLeader> newLeader) {
     this.host = host;
+    this.loop = loop;
     this.directory = directory;
     this.streams = streams;
     this.siblings = siblings;
@@ -79,6 +83,16 @@ final class ZoneWiring implements ZoneHost {
       }
     }
     return sent;
+  }
+
+  @Override
+  public void afterDelivery(String zone, Lane lane, Runnable action) {
+    streams.lane(zone, lane).afterDelivery(() -> loop.execute(action));
+  }
+
+  @Override
+  public void afterDelivery(int shard, Runnable action) {
+    streams.sink(shard).afterDelivery(() -> loop.execute(action));
   }
 
   @Override

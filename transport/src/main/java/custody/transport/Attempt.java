@@ -1,6 +1,7 @@
 package custody.transport;
 
 import static com.google.common.base.Strings.nullToEmpty;
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
@@ -17,6 +18,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.io.InputStream;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -189,6 +191,13 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
       writtenBytes += message.getSerializedSize();
       releaseIfFlushed();
     }
+  }
+
+  /** gRPC keeps order, so there the action need not wait. */
+  void afterDelivery(Runnable action) {
+    Executor later =
+        call == null || isGrpc() ? null : call.getAttributes().get(QuicPeer.AFTER_DELIVERY);
+    requireNonNullElse(later, directExecutor()).execute(action);
   }
 
   void close() {

@@ -171,6 +171,15 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     return true;
   }
 
+  /**
+   * Runs the action once nothing that is sent later can overtake what has been sent until now. It
+   * runs on a network thread, and perhaps never if the stream is replaced first.
+   */
+  public void afterDelivery(Runnable action) {
+    var attempt = current;
+    loop.execute(attempt == null ? action : () -> attempt.afterDelivery(action));
+  }
+
   /** Says where the leader is thought to be. The present stream stays until that one accepts. */
   public void hint(String address) {
     loop.execute(() -> {

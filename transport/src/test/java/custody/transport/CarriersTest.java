@@ -133,6 +133,16 @@ class CarriersTest {
   }
 
   @Test
+  void whatIsSentAfterDeliveryDoesNotOvertakeABigMessage() throws Exception {
+    var stream = overQuic(open(route, NEVER));
+
+    stream.send(request(1, 4 << 20));
+    stream.afterDelivery(() -> stream.send(request(2, 1)));
+
+    assertThat(List.of(next(events), next(events))).containsExactly("1", "2");
+  }
+
+  @Test
   @KnownBug("udp-policer-holds-a-link")
   void aStreamLeavesUdpThatIsPolicedToATrickle() throws Exception {
     var stream = overQuic(open(route, ofMillis(500)));

@@ -10,9 +10,9 @@ import java.util.function.LongSupplier;
  *
  * <p>Calls are lost when their stream is replaced. Lateness alone never makes one lost, since a
  * busy site would get copies that made it busier. For streams that lose single messages there is a
- * slow backstop: once a call has had time to arrive, a fence asks the site to reply when it has
- * answered all that it has. Nothing is ordered, so a wrong guess at that time costs a copy. The
- * first answer still counts, and makes the next guess more patient.
+ * slow backstop: once a call has left the carrier and had time to arrive, a fence asks the site to
+ * reply when it has answered all that it has. Replies and relays keep no order, so a wrong guess at
+ * that time costs a copy. The first answer still counts, and makes the next guess more patient.
  *
  * @param <M> a call
  * @param <A> its answer
@@ -43,11 +43,14 @@ public final class Channel<M extends MessageLite, A> {
   /** An answer this long after the round trip shows that the link or the site is behind. */
   public static final int BEHIND_MS = 1000;
 
-  /** Both return false if the stream dropped the message at once. */
   interface Wire<M> {
+    /** Returns false if the stream dropped it at once. So does {@link #fence}. */
     boolean send(long id, M call);
 
     boolean fence(long id);
+
+    /** Runs the action once later messages can overtake none that has been sent. */
+    void afterDelivery(Runnable action);
   }
 
   /** Exactly one method is called. */
@@ -75,6 +78,12 @@ public final class Channel<M extends MessageLite, A> {
   private long thawedId;
 
   private long fencedMs = Long.MIN_VALUE / 2;
+  private boolean isFenceWaiting;
+
+  /** The calls up to the first id were abandoned, and those up to the second have arrived. */
+  private long abandonedId;
+
+  private long deliveredId;
   private long doubtedId;
   private long doubtedUntilMs = Long.MAX_VALUE;
   private int patience = FIRST_PATIENCE;
@@ -102,6 +111,11 @@ public final class Channel<M extends MessageLite, A> {
   /** Whether what room it has should be left to new calls. */
   boolean isNearlyFull() {
     return bytes >= MAX_BYTES - MAX_BYTES / 16;
+  }
+
+  /** Whether calls that it gave up are still on their way, so that copies would only queue. */
+  boolean carriesAbandoned() {
+    return deliveredId < abandonedId;
   }
 
   public boolean isOpen() {
@@ -188,10 +202,18 @@ public final class Channel<M extends MessageLite, A> {
     patience = FIRST_PATIENCE;
     slackMs = 0;
     replacedId = lastId;
-    abandon();
+    deliveredId = lastId;
+    isFenceWaiting = false;
+    loseUpTo(lastId);
   }
 
+  /** Gives up every call, though the stream stays. */
   void abandon() {
+    if (!calls.isEmpty()) {
+      long id = lastId;
+      abandonedId = id;
+      wire.afterDelivery(() -> deliveredId = Math.max(deliveredId, id));
+    }
     loseUpTo(lastId);
   }
 
@@ -215,8 +237,9 @@ public final class Channel<M extends MessageLite, A> {
         }
         loseUpTo(doubtedId);
       }
-    } else if (nowMs - fencedMs >= 2 * GRACE_MS && isLate(oldest(), nowMs - GRACE_MS)) {
-      fencedMs = nowMs;
+    } else if (!isFenceWaiting
+        && nowMs - fencedMs >= 2 * GRACE_MS
+        && isLate(oldest(), nowMs - GRACE_MS)) {
       long arrived = oldest().id();
       // Big calls cross one after another, so a late one says little of those behind it.
       long queuedMs = 0;
@@ -227,8 +250,19 @@ public final class Channel<M extends MessageLite, A> {
         queuedMs = Math.min(queuedMs + leastCrossingMs(call), MOST_SLACK_MS / 2);
         arrived = call.id();
       }
-      wire.fence(arrived + 1);
+      fenceAfterDelivery(arrived);
     }
+  }
+
+  private void fenceAfterDelivery(long id) {
+    isFenceWaiting = true;
+    wire.afterDelivery(() -> {
+      if (id > replacedId) {
+        isFenceWaiting = false;
+        fencedMs = clockMs.getAsLong();
+        wire.fence(id + 1);
+      }
+    });
   }
 
   private boolean isLate(Call<A> call, long timeMs) {

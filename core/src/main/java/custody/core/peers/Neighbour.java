@@ -73,6 +73,11 @@ public final class Neighbour {
       public boolean fence(long id) {
         return send(id, PeerCall.newBuilder().setFence(Fence.getDefaultInstance()).build());
       }
+
+      @Override
+      public void afterDelivery(Runnable action) {
+        term.host().afterDelivery(zone, lane, action);
+      }
     };
   }
 

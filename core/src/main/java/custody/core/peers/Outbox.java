@@ -96,6 +96,9 @@ public final class Outbox<T, M extends MessageLite, A> {
 
   /** New items and old ones take turns, so that neither can keep the other waiting. */
   private boolean sendNext() {
+    if (channel.get().carriesAbandoned()) {
+      return sendFrom(fresh);
+    }
     if (isAgainsTurn && sendFrom(again)) {
       isAgainsTurn = false;
       return true;

@@ -13,6 +13,7 @@ import custody.core.term.Lane;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,13 +61,14 @@ public final class SinkLink {
     this.neighbours = neighbours;
     this.marks = new MarkKeeper(term, shard);
     this.pulse = new Pulse(term::nowMs, () -> UNREACHABLE_AFTER_MS);
-    this.direct = new Channel<>(0, term::nowMs, wire(this::send));
-    this.relayed = new Channel<>(1, term::nowMs, wire(this::relay));
+    this.direct =
+        new Channel<>(0, term::nowMs, wire(this::send, it -> term.host().afterDelivery(shard, it)));
+    this.relayed = new Channel<>(1, term::nowMs, wire(this::relay, Runnable::run));
     // A new leader tries the sink itself before it troubles a peer.
     pulse.onHeard();
   }
 
-  private Channel.Wire<Request> wire(Predicate<Request.Builder> sender) {
+  private Channel.Wire<Request> wire(Predicate<Request.Builder> sender, Executor delivered) {
     return new Channel.Wire<>() {
       @Override
       public boolean send(long id, Request call) {
@@ -77,6 +79,11 @@ public final class SinkLink {
       public boolean fence(long id) {
         return sender.test(
             Request.newBuilder().setId(id).setAdvance(emptyAdvance().setFence(true)));
+      }
+
+      @Override
+      public void afterDelivery(Runnable action) {
+        delivered.execute(action);
       }
     };
   }

@@ -16,6 +16,16 @@ public interface ZoneHost extends Host {
   /** Returns false if the message was dropped at once. */
   boolean toPeer(String zone, Lane lane, PeerCall call);
 
+  /** Runs the action once later messages on this lane can overtake none that it has taken. */
+  default void afterDelivery(String zone, Lane lane, Runnable action) {
+    action.run();
+  }
+
+  /** The same, for the stream to a shard. Either may drop the action with its stream. */
+  default void afterDelivery(int shard, Runnable action) {
+    action.run();
+  }
+
   /** Leaves a line in the replica's log. */
   void note(String text);
 

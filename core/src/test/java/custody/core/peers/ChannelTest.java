@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Parcel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,7 @@ class ChannelTest {
   private final List<Long> fences = new ArrayList<>();
   private final List<String> heard = new ArrayList<>();
   private long nowMs;
+  private Executor carrier = Runnable::run;
   private final Channel<Parcel, String> channel =
       new Channel<>(
           1,
@@ -29,6 +31,11 @@ class ChannelTest {
             @Override
             public boolean fence(long id) {
               return fences.add(id);
+            }
+
+            @Override
+            public void afterDelivery(Runnable action) {
+              carrier.execute(action);
             }
           });
 
@@ -75,6 +82,34 @@ class ChannelTest {
     pass(1000);
 
     assertThat(heard).containsExactly("small lost");
+  }
+
+  @Test
+  void noFenceOvertakesACallThatTheCarrierStillHolds() {
+    var held = new ArrayList<Runnable>();
+    carrier = held::add;
+    send("queued", 100_000);
+    pass(120_000);
+    assertThat(fences).isEmpty();
+
+    held.forEach(Runnable::run);
+
+    assertThat(fences).containsExactly(sent.getFirst() + 1);
+  }
+
+  @Test
+  void aNewStreamDoesNotWaitForWhatTheOldOneHeld() {
+    carrier = _ -> {};
+    send("old", 100);
+    pass(5000);
+    channel.abandon();
+    channel.onReplaced();
+    carrier = Runnable::run;
+    send("new", 100);
+    pass(5000);
+
+    assertThat(channel.carriesAbandoned()).isFalse();
+    assertThat(fences).isNotEmpty().containsOnly(sent.getLast() + 1);
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class OutboxTest {
   private final Map<Long, String> unanswered = new LinkedHashMap<>();
   private final List<String> sent = new ArrayList<>();
+  private final List<Runnable> awaitingDelivery = new ArrayList<>();
   private final Channel<Parcel, String> channel =
       new Channel<>(
           0,
@@ -29,6 +30,11 @@ class OutboxTest {
             @Override
             public boolean fence(long id) {
               return true;
+            }
+
+            @Override
+            public void afterDelivery(Runnable action) {
+              awaitingDelivery.add(action);
             }
           });
   private final Outbox<String, Parcel, String> outbox =
@@ -70,6 +76,22 @@ class OutboxTest {
       answerOldest(1);
     }
     assertThat(sent).hasSize(201).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void noCopyQueuesBehindItsOriginalHoweverOftenTheSiteFallsSilent() {
+    for (String item : List.of("a", "b", "c")) {
+      outbox.add(item);
+      outbox.flush();
+      channel.abandon();
+      outbox.flush();
+    }
+    assertThat(sent).containsExactly("a", "b", "c");
+
+    awaitingDelivery.forEach(Runnable::run);
+    outbox.flush();
+
+    assertThat(sent).containsExactly("a", "b", "c", "a", "b", "c");
   }
 
   @Test

@@ -39,6 +39,14 @@ public final class CodedLink {
   }
 
   /**
+   * Runs the action once the peer has all that is queued now, or the link is closed. What the
+   * action has sent later therefore overtakes none of that. It must not call this link itself.
+   */
+  public void afterDelivery(Runnable action) {
+    sender.undelivered.await(action);
+  }
+
+  /**
    * Keeps none of the datagram's bytes. Throws IllegalArgumentException if the peer breaks the
    * protocol, and the link is then useless.
    */
@@ -80,6 +88,7 @@ public final class CodedLink {
 
   public void close() {
     crowd.setLeaving(sender, false);
+    sender.undelivered.clear();
     receiver.close();
   }
 

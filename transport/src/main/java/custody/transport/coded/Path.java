@@ -37,6 +37,7 @@ final class Path {
   private long pacedReportedAt = -BLIND_US;
   private int backlogsHere;
   private int backlogsThere;
+  private double burstUs = BURST_US;
   private double freeAt;
   private double freeAtLatest;
 
@@ -71,6 +72,20 @@ final class Path {
     return pacedFlightBytes() > mayFly ? Long.MAX_VALUE : (long) Math.max(freeAt, all.freeAt);
   }
 
+  /**
+   * A sender that has waited for a core makes up for that, as far as the least flight. Otherwise it
+   * would send a datagram or two at each waking, whatever its pace.
+   *
+   * @param lateUs how long ago the pace let its next datagram go, or less than zero
+   */
+  void onWoken(long lateUs, long now) {
+    burstUs =
+        lateUs <= BURST_US
+            ? BURST_US
+            : Math.max(
+                (double) BURST_US, Math.min((double) lateUs, LEAST_FLIGHT_BYTES / rate(now)));
+  }
+
   long nextSequence() {
     return newest.sequence() + 1;
   }
@@ -80,14 +95,13 @@ final class Path {
     newest = new Sent(nextSequence(), now, newest.bytes() + bytes, pacedBytes, crowd());
     flight.add(newest);
     double crossingUs = bytes / rate(now);
-    freeAt = Math.max(freeAt, (double) (now - BURST_US)) + crossingUs;
+    freeAt = Math.max(freeAt, now - burstUs) + crossingUs;
     if (isPaced) {
       all.freeAt =
-          Math.max(all.freeAt, (double) (now - BURST_US))
-              + Math.min(LONGEST_TURN_US, crossingUs / crowd());
+          Math.max(all.freeAt, now - burstUs) + Math.min(LONGEST_TURN_US, crossingUs / crowd());
       freeAtLatest = freeAt + crossingUs * (1 / LEAST_PACED_SHARE - 1);
     }
-    freeAt = Math.min(freeAt, Math.max(freeAtLatest, (double) (now - BURST_US)));
+    freeAt = Math.min(freeAt, Math.max(freeAtLatest, now - burstUs));
   }
 
   /** Returns whether the report covers anything new. */

@@ -33,6 +33,7 @@ final class Sender {
   private record Resting(Piece piece, long until) {}
 
   final Path path;
+  final Undelivered undelivered = new Undelivered();
   boolean waitsForPeer;
 
   private final Crowd crowd;
@@ -50,6 +51,7 @@ final class Sender {
   private long takenWeight;
   private long turn;
   private long heldBackSince = Long.MAX_VALUE;
+  private long pacedUntil = Long.MAX_VALUE;
   private long probeAt = Long.MAX_VALUE;
   private long askingSince = Long.MAX_VALUE;
   private boolean isProbeUnanswered;
@@ -63,7 +65,9 @@ final class Sender {
   }
 
   void add(byte[] bytes, long now) {
-    waiting.add(new Piece(new Piece.Message(bytes, messages++, now), 0), now);
+    var message = new Piece.Message(bytes, messages++, now);
+    undelivered.add(message);
+    waiting.add(new Piece(message, 0), now);
     unsentBytes += bytes.length;
     probeIfSilent(now + FIRST_PROBE_US, now);
   }
@@ -75,7 +79,7 @@ final class Sender {
     }
     long dueAt = sendShards(now);
     crowd.setLeaving(this, hasBacklog(now) && !isSilent(now));
-    if (unsentBytes > 0 && !isAsking()) {
+    if ((unsentBytes > 0 || undelivered.isAwaited()) && !isAsking()) {
       ask(FIRST_PROBE_US, now);
     }
     if (now >= probeAt) {
@@ -92,6 +96,8 @@ final class Sender {
 
   private long sendShards(long now) {
     path.setBacklogsHere(crowd.leaving());
+    path.onWoken(now - pacedUntil, now);
+    pacedUntil = Long.MAX_VALUE;
     while (true) {
       boolean isUrgent = path.hasRoomForUrgent() && waiting.hasUrgent(room(), now);
       Piece piece = isUrgent ? waiting.chosen() : waiting.choose(turn % TURNS == 0, room(), now);
@@ -102,6 +108,7 @@ final class Sender {
       long dueAt = isUrgent ? now : isSilent(now) ? Long.MAX_VALUE : path.nextSendAt();
       if (dueAt > now) {
         heldBackSince = Math.min(heldBackSince, now);
+        pacedUntil = dueAt;
         return dueAt;
       }
       turn += isUrgent ? 0 : 1;
@@ -229,6 +236,7 @@ final class Sender {
       if (listed == report.getShardsHeldCount() || report.getShortPiecesAgo(listed) != ago) {
         piece.confirm();
         blockage.onConfirmed(piece);
+        undelivered.onConfirmed(piece);
         entries.remove();
       } else if (piece.isRoundOver() && piece.lastSequence() <= report.getSequence()) {
         piece.topUp(report.getShardsHeld(listed));

@@ -58,10 +58,14 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
   @Override
   public Attributes getAttributes() {
     Place now = place;
-    var health = now == null ? null : now.connection.wire.health();
-    return health == null
-        ? Attributes.EMPTY
-        : Attributes.newBuilder().set(QuicPeer.HEALTH, health).build();
+    if (now == null) {
+      return Attributes.EMPTY;
+    }
+    Wire wire = now.connection.wire;
+    return Attributes.newBuilder()
+        .set(QuicPeer.HEALTH, wire.health())
+        .set(QuicPeer.AFTER_DELIVERY, wire::afterDelivery)
+        .build();
   }
 
   @Override

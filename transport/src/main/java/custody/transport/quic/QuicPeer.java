@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class QuicPeer extends Channel {
   /** An attribute of a call that has a connection. It need not be the peer's newest. */
   public static final Attributes.Key<CodedLink.Health> HEALTH = Attributes.Key.create("health");
+
+  /** Another such attribute, which runs an action once what the call has sent has arrived. */
+  public static final Attributes.Key<Executor> AFTER_DELIVERY = Attributes.Key.create("delivery");
 
   /** A connection is silent only after a second, so this makes two. */
   private static final long UNANSWERED_PROBE_US = 1_000_000;

@@ -92,6 +92,14 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     });
   }
 
+  /** As {@link CodedLink#afterDelivery}. Any thread may call this. */
+  void afterDelivery(Runnable action) {
+    Udp.LOOP.execute(() -> {
+      link.afterDelivery(action);
+      workSoon();
+    });
+  }
+
   /** Whether little waits to be sent. Any thread may call this. */
   boolean isReady() {
     if (hasRoom()) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,45 @@ class RecoveryTest {
 
     assertThat(batches.percentileMs(50)).isLessThan(1000);
     assertThat(batches.percentileMs(100)).isLessThan(10_000);
+  }
+
+  /** Forty workers send 40 Mbit/s between them, which is well within a crowd's first pace. */
+  @Test
+  void sendersThatWaitForACoreStillGetTheirShare() {
+    long forUs = 30 * SECOND;
+    var hub = new Crowd();
+    var batches = new Flow();
+    for (int peer = 0; peer < 40; peer++) {
+      Wire back = wan.new Wire();
+      back.bufferPackets = Integer.MAX_VALUE;
+      for (long at = 0; at < 10 * forUs; at += 80 * MS) {
+        wan.after(at, () -> back.stalledUntil = wan.now + 80 * MS);
+      }
+      End end = wan.connect(new Crowd(), out, hub, back, 180 * MS);
+      end.wakesLateUs = 80 * MS;
+      end.sendBacklog(batches, 1 << 20);
+      for (long at = wan.random.nextLong(250 * MS); at < forUs; at += 250 * MS) {
+        wan.after(at, () -> end.send(batches, 31_000));
+      }
+    }
+    wan.run(10 * forUs);
+
+    assertThat(batches.percentileMs(100)).isLessThan(20_000);
+  }
+
+  @Test
+  void whatWaitsForDeliveryRunsOnlyOnceEveryEarlierMessageHasArrived() {
+    out.mbit = 2;
+    out.loss = 0.05;
+    End end = wan.connect(new Crowd(), out, new Crowd(), wan.new Wire(), 100 * MS);
+    Flow earlier = end.sendBacklog(new Flow(), 1 << 20);
+    end.send(earlier, 100);
+    var arrivedByThen = new ArrayList<Integer>();
+    end.link.afterDelivery(() -> arrivedByThen.add(earlier.tookUs.size()));
+    end.sendFor(60 * SECOND, 10, () -> 12_000);
+    wan.run(60 * SECOND);
+
+    assertThat(arrivedByThen).containsExactly(earlier.sent);
   }
 
   @ParameterizedTest

@@ -139,6 +139,10 @@ final class Wan {
     boolean reads = true;
     Runnable onMessage = () -> {};
     int timers;
+
+    /** How long it waits for a core when a timer is due. */
+    long wakesLateUs;
+
     private End peer = this;
     private long wakeAt = Long.MAX_VALUE;
 
@@ -208,8 +212,8 @@ final class Wan {
       long dueAt = link.flush(now);
       if (dueAt == Long.MAX_VALUE) {
         wakeAt = dueAt;
-      } else if (dueAt < wakeAt) {
-        wakeAt = Math.max(dueAt, now + MS);
+      } else if (dueAt < wakeAt - wakesLateUs) {
+        wakeAt = Math.max(dueAt, now + MS) + wakesLateUs;
         long mine = wakeAt;
         after(
             wakeAt - now,
