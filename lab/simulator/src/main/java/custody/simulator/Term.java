@@ -14,7 +14,9 @@ import java.util.function.Supplier;
  * may have been deposed, and then it goes on sending and proposing, but commits nothing.
  */
 abstract class Term implements Host {
-  private static final int CLOCK_READS_PER_MS = 32;
+  /** A prime, or work that reads the clock in pairs might never see it move between the two. */
+  private static final int CLOCK_READS_PER_MS = 31;
+
 
   final World world;
   final long number;
