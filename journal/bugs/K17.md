@@ -2,10 +2,20 @@
 
 **Found by:** a reader of the project's records (a model).
 
-**How it showed:** A job that halts its process is held only at the fourth death, and a kind's new jobs wait once 192 of its threads ignore interrupts. Both are real, and both are what the manual promises.
+## Stuck threads
 
-**Cause:** A worker keeps nothing on disk, so a death leaves no word of its cause. The first death makes all jobs suspect, and the second narrows that to 512. The third could be taken as proof, and once was: simulator seed 6477 then blamed a sound job for an unrelated death, which stops a payment until someone retries it. Java has no way to end a thread that ignores interrupts.
+**How it showed:** Once 192 of a kind's threads ignored interrupts, its newly started jobs waited for ever. This was first judged to be as promised. But the advice was to restart the worker, after which every job is newly started and the same steps take the threads again. So the restart could stop the kind's sound jobs too.
 
-**Fix:** None. Fewer deaths would trade a delay for a wrong verdict. More threads only move the limit, and ending the process would start the same steps again, since a restart retries failed jobs. Only a process for each step would remove either limit.
+**Cause:** Java cannot end a thread, and nothing kept those jobs from the next process.
 
-**Test:** `WorkerPoolTest.oneDeathDuringItsLoneTrialDoesNotGetAJobBlamed` shows why the third death is not enough. `StepRunnerTest.whenEveryThreadIsLostTheRestWait` shows the limit on threads.
+**Fix:** When a step finds no thread for that reason, the worker reports the jobs that hold them as ending its process, hands the others back, and exits with 1. The zone holds those jobs until `job retry`, so each restart gets past 192 more. A worker that cannot reach its zone waits for it first, and goes on paying what it can.
+
+**Test:** `WorkerTest.namesTheJobsThatHoldAKindsThreadsAndEnds`, which waited for ever before.
+
+**Cost:** The worker's other jobs change hands once for each 192 such jobs, and wait for the restart if it is their zone's only worker. It needs a service manager, as any worker does.
+
+## Four deaths
+
+A job that halts its process is held only at the fourth death, as the manual says. A worker keeps nothing on disk, so a death leaves no word of its cause. The first makes all its jobs suspect, and the second narrows that to 512. At the third one job was on trial alone, but any death takes some job's trial with it:
+simulator seed 6477 once blamed a sound job so, which stops its payments until someone retries it. Fewer deaths would trade a delay of seconds for that, or would start a dead worker's 50,000 jobs one at a time after every crash.
+`WorkerPoolTest.oneDeathDuringItsLoneTrialDoesNotGetAJobBlamed` shows why the third is not enough.

@@ -11,4 +11,5 @@ Counting every wait from when the request was sent would be simpler, but by our 
 
 **Cost.** A wrong guess costs one write that the sink calls early.
 
-**Not changed.** A Start's wait still counts from when it is read, so a Start that is held up delays that job's first step by as long.
+**The same fault in Starts.** A Start's wait also counted from when it was read. An inventory now carries the worker's clock, and orders echo it, so the worker takes off the time for which they were held up. That can only be guessed too long, which costs an early write.
+`StalledJobsTest.aStartThatIsHeldUpDoesNotDelayItsFirstStep` fails without it.

@@ -6,10 +6,10 @@
 
 **Cause:** The jobs' class loader asked the worker's first, and step threads kept the worker's as their context loader.
 
-**Fix:** `JobLoader` puts the jobs' jars first. Only Custody's own classes, protobuf's core and SLF4J are shared. The worker's other libraries follow, so a jar that leaned on them still works, and they are loaded afresh: taken from the worker's loader, one could be linked against another version of a class than the job that calls it.
+**Fix:** `JobLoader` puts the jobs' jars first. Only Custody's own classes, protobuf and SLF4J are shared. The worker's other libraries follow, so a jar that leaned on them still works, and they are loaded afresh: taken from the worker's loader, one could be linked against another version of a class than the job that calls it.
 
 **Test:** `JobLoaderTest`, two of whose three tests failed before.
 
 **Cost:** A job that was paid with the worker's version of a library, and whose own differs, now fails its replay. The changelog has the upgrade step.
 
-**The tester of the fix (a model):** reran its case, and noted from reading that a job's own `protobuf-java-util` must now suit the worker's protobuf. Another tester found [the same fault between two jars](two-jars-share-a-resource.md).
+**The tester of the fix (a model):** reran its case, and noted from reading that a job's own `protobuf-java-util` would now be linked against the worker's protobuf, of another release. So all of `com.google.protobuf` is shared again, as in 0.3.0: `JobLoaderTest.protobufsUtilitiesAreOfTheSameReleaseAsItsCore` failed before. Another tester found [the same fault between two jars](two-jars-share-a-resource.md).

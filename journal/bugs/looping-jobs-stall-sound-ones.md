@@ -10,4 +10,5 @@
 
 **Test:** `StepRunnerTest.aStepThatHasHadLittleTimeIsNotPutOffThoughHungOnesHoldEveryPlace`, which failed before.
 
-**Cost:** Loops are still failed late: each needs its 10 s of a core, since until then it cannot be told from a sound step. `status` names the worker meanwhile.
+**Cost:** Loops are failed late, and no fix is possible. Until a step has had its 10 s of a core it cannot be told from a sound one that needs 9.9, and failing those is [the worse bug](busy-steps-fail-as-hung.md).
+So whatever the order, the last of 100 loops on two cores is failed after 500 s at the earliest. They pay nothing meanwhile, sound jobs go on, and `status` names the worker.

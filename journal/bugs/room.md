@@ -24,16 +24,16 @@ The review proposed a report at a change of a half. That would let a zone be fil
 ## Cost
 
 After an election, moves out wait for the job's worker to report: up to 5 s if it died with the leader. A zone's offer shrinks while a worker is in doubt. A state that has doubled is stored early, within the usual 2 MiB/s.
-The protocol has new fields, and workers a new level, 3. The stored formats are unchanged.
+The protocol has new fields, and workers a new level, 3.
 
 ## What is left
 
-Sizes are not logged. A zone that loses its leader and a worker together, before that worker's grown states have been stored, knows only their old sizes until they have run again. So does one whose workers report no footprints.
+A zone whose workers report no footprints knows only the stored sizes. Those that are reported [are logged](sizes-die-with-leader-and-worker.md).
 Zones that send at the same moment can still be refused for want of room after sealing, as before.
 
 ## Tested on real processes
 
 The tester of the fix (a model) made three runs of about 1,000 mixed jobs under drains, elections and killed workers, two of them short of room. Every job paid every step once, and no process ended.
-It noted from reading that a size which equalled the stored one was forgotten, though a checkpoint of another size might be on its way. It is now kept. It also noted that a dropped worker's unobeyed Starts count against no budget while its stream stays open, which is still so.
+It noted from reading that a size which equalled the stored one was forgotten, though a checkpoint of another size might be on its way. It is now kept. It also noted that a dropped worker's unobeyed Starts count against no budget while its stream stays open, which [is mended](dead-workers-jobs-exhaust-leader.md).
 
 A run of our own had 528 jobs that grow, shrink, compute or pay 1,000 effects, and a zone with room for only some. After 10 drains, 11 elections and 9 restarts of workers, all 39,642 payments were right, and every job was paying.

@@ -10,4 +10,4 @@
 
 **Test:** `WorkerLimitsTest.aJobThatFallsEverFurtherBehindIsAsLateAsItsScheduleSays`, which failed before.
 
-**What is left:** A worker counts from when it got the job, so it does not report a backlog that it inherited and is working off.
+**What it left:** A worker counts from when it got the job, and may not count at all. So the zone [also asks the sink](stopped-job-unseen.md).

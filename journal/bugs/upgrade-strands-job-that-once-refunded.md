@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**The tester of the fix** (a model) only read it, and left a lead that nobody has run. A job that starts before its fence may be given an old `last_step`. If its first replayed step is such a refund, it fails until `custody job retry`.
+**The tester of the fix** (a model) noted that a job which starts before its fence may be given an old `last_step`, and would then take such a refund for a new step. The test showed that once it was given one.
+The worker now holds every step only to the limits of size, and leaves the rest to the sink.

@@ -3,7 +3,7 @@ package custody.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one step may pay. Workers ask too, so that a bad step is never sent. */
+/** What one step may pay. Workers check the size too, so that a step always fits in a request. */
 public final class Effects {
   private Effects() {}
 

@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** A log entry, with the work on it that needs no state already done, so any thread can do that. */
 public final class Committed {
   /** The newest format of entry that this release can apply. */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
+
+  /** What entries say of themselves, so that 0.3.0 applies them until a zone switches 4 on. */
+  private static final int STATED_FORMAT = 3;
 
   private final Entry entry;
   private @Nullable ByteString bytes;
@@ -91,7 +94,11 @@ public final class Committed {
 
   /** An entry of these commands, in the current format. */
   public static Entry entry(long timeMs, List<Command> commands) {
-    return Entry.newBuilder().setFormat(FORMAT).setTimeMs(timeMs).addAllCommands(commands).build();
+    return Entry.newBuilder()
+        .setFormat(STATED_FORMAT)
+        .setTimeMs(timeMs)
+        .addAllCommands(commands)
+        .build();
   }
 
   /** The bundle's records, or null if its proof does not lead to its certificate's root. */

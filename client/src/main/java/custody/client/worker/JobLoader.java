@@ -15,9 +15,12 @@ import java.util.regex.Pattern;
  * loaded afresh, so that they too link against the jobs' versions.
  */
 final class JobLoader extends URLClassLoader {
-  /** What passes between a worker and its jobs: the interface, states, effects and log lines. */
+  /**
+   * What passes between a worker and its jobs: the interface, states, effects and log lines.
+   * Protobuf's utilities link only against their own release of its core.
+   */
   private static final Pattern SHARED =
-      Pattern.compile("(custody|org\\.slf4j)\\..*|com\\.google\\.protobuf\\.[^.]*");
+      Pattern.compile("(custody|org\\.slf4j|com\\.google\\.protobuf)\\..*");
 
   private static final ClassLoader WORKERS = Job.class.getClassLoader();
 

@@ -39,7 +39,6 @@ public final class Task {
 
   final ByteString fromState;
   private final long fromStep;
-  private final long paidStep;
   private final long toStep;
   private final boolean writesEachStep;
   private final boolean computesTwice;
@@ -58,7 +57,6 @@ public final class Task {
     this.newcomer = !run.hasPaid;
     this.fromState = fromState;
     this.fromStep = fromStep;
-    this.paidStep = run.lastStep;
     this.toStep = Math.max(run.lastStep, run.step + 1);
     this.writesEachStep = run.comparesEachStep;
     this.computesTwice = !run.hasPaid && toStep > run.lastStep;
@@ -87,8 +85,8 @@ public final class Task {
     var writes = new ArrayList<Write>(1);
     try {
       for (int bytes = 0; ; number++) {
-        Step step = checked(job.step(state, number), number);
-        if (computesTwice && !agree(step, checked(job.step(state, number), number))) {
+        Step step = checked(job.step(state, number));
+        if (computesTwice && !agree(step, checked(job.step(state, number)))) {
           throw new BadStep(
               "is not deterministic: two calls with one state gave different results");
         }
@@ -161,14 +159,14 @@ public final class Task {
   }
 
   /**
-   * A step that is replayed need only match the ledger, which an earlier release may have written.
+   * The sink judges the effects themselves. Only it knows for sure whether the step is new, or need
+   * only match what an earlier release paid.
    */
-  private Step checked(Step step, long number) throws BadStep {
+  private static Step checked(Step step) throws BadStep {
     if (step == null) {
       throw new BadStep("returned null: return a Step.Continue or a Step.Finish");
     }
-    String objection =
-        number > paidStep ? Effects.objection(step.effects()) : Effects.excess(step.effects());
+    String objection = Effects.excess(step.effects());
     if (objection != null) {
       throw new BadStep(objection);
     }

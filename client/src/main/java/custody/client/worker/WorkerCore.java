@@ -145,9 +145,10 @@ public final class WorkerCore {
     for (int shard = 0; shard < Math.min(orders.getMarksCount(), sinks.size()); shard++) {
       sinks.get(shard).hear(orders.getMarks(shard));
     }
+    long heldUpMs = orders.hasClockMs() ? nowMs - orders.getClockMs() : 0;
     for (Order order : orders.getOrdersList()) {
       switch (order.getOrderCase()) {
-        case START -> start(order.getStart(), nowMs);
+        case START -> start(order.getStart(), heldUpMs < Alarms.SLOT_MS ? 0 : heldUpMs, nowMs);
         case STOP -> stop(order.getStop());
         case ORDER_NOT_SET -> {}
       }
@@ -171,7 +172,8 @@ public final class WorkerCore {
 
   public void onComputed(Computed computed, long nowMs) {
     Run run = computed.task().run;
-    if (run.phase != Phase.COMPUTING) {
+    if (run.phase != Phase.COMPUTING
+        && !(run.phase == Phase.FAILED && computed instanceof Computed.Fatal)) {
       return;
     }
     switch (computed) {
@@ -265,7 +267,7 @@ public final class WorkerCore {
     return run == null ? 0 : run.epoch;
   }
 
-  private void start(Start start, long nowMs) {
+  private void start(Start start, long heldUpMs, long nowMs) {
     Run earlier = runs.get(start.getJob());
     if (earlier != null) {
       if (earlier.epoch >= start.getEpoch()) {
@@ -285,7 +287,7 @@ public final class WorkerCore {
       fail(
           run, "this worker has no job of kind \"" + run.kind + "\": start it with that job's jar");
     } else {
-      goOn(run, Math.clamp(start.getWaitMs(), 0, LONGEST_FIRST_WAIT_MS), nowMs);
+      goOn(run, Math.clamp(start.getWaitMs() - heldUpMs, 0, LONGEST_FIRST_WAIT_MS), nowMs);
     }
   }
 
@@ -527,7 +529,7 @@ public final class WorkerCore {
     stalls.remove(run);
     room.resize(run, Footprint.of(run.state.size()));
     lateness.clear(run);
-    failedJobs++;
+    failedJobs += run.phase == Phase.FAILED ? 0 : 1;
     run.phase = Phase.FAILED;
     run.problem = Ascii.truncate(problem, Limits.REASON_CHARS, "");
     run.publicProblem = Ascii.truncate(publicProblem, Limits.REASON_CHARS, "");
@@ -566,6 +568,7 @@ public final class WorkerCore {
         .setOverdueMs(status.overdueMs())
         .setUnreachableShards(status.unreachableShards())
         .setUnreachableShardBits(unreachableShardBits(nowMs))
+        .setClockMs(nowMs)
         .setLeaving(leaving)
         .setWorker(worker)
         .setProtocol(PROTOCOL)

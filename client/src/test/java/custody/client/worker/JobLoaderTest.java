@@ -40,6 +40,21 @@ class JobLoaderTest {
   }
 
   @Test
+  void protobufsUtilitiesAreOfTheSameReleaseAsItsCore() throws Exception {
+    write(
+        "Durations.java",
+        """
+        package com.google.protobuf.util;
+        public class Durations {
+          public static long toSeconds(com.google.protobuf.Duration time) { throw new NoSuchMethodError(); }
+        }
+        """);
+    String minute = "com.google.protobuf.Duration.newBuilder().setSeconds(60).build()";
+    assertThat(amountOf("com.google.protobuf.util.Durations.toSeconds(" + minute + ")"))
+        .isEqualTo(60);
+  }
+
+  @Test
   void aStepFindsTheServicesOfItsJars() throws Exception {
     write("Rates.java", "public class Rates implements Runnable { public void run() {} }");
     write("META-INF/services/java.lang.Runnable", "Rates");

@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import custody.api.Effects;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
@@ -84,6 +85,11 @@ final class ModelSink {
       return agrees(paid.write(), write)
           ? taken(Result.REPEATED, paid, write)
           : result(Result.CONFLICT);
+    }
+    String objection = Effects.objection(write.getEffectsList());
+    // A write with no hash stands for one that 0.2.0 paid.
+    if (objection != null && !write.getStateHash().isEmpty()) {
+      return result(Result.INVALID).setProblem(objection);
     }
     long nowMs = clock.getAsLong();
     long dueMs = ledger.isEmpty() ? nowMs : dueAfter(ledger.getLast(), write.getPreviousDelayMs());

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** R13, for a job that has paid 600 steps and starts again from its first state. */
 class ReplayTest {
@@ -75,8 +77,10 @@ class ReplayTest {
     assertFailsWith("step 300 ends the job, but later steps were paid");
   }
 
-  @Test
-  void anEffectThatTheLedgerHasIsReplayedThoughItWouldBeRefusedToday() {
+  /** A job that starts early may be told of fewer steps than the ledger has. */
+  @ParameterizedTest
+  @CsvSource({"0, 601", "600, 600"})
+  void anEffectThatTheLedgerHasIsReplayedThoughItWouldBeRefusedToday(long from, long toldOf) {
     List<Effect> refund = Counter.pay(-5);
     var paid = Write.newBuilder().setJob("j").setEpoch(1).setStep(601).addAllEffects(refund);
     var request = Request.newBuilder().setWrite(WriteRequest.newBuilder().addWrites(paid));
@@ -86,15 +90,16 @@ class ReplayTest {
     changeStep(601, step -> new Step.Continue(refund, step.state(), step.delay()));
     changeStep(603, step -> new Step.Continue(refund, step.state(), step.delay()));
 
-    bench.restart("j", 0);
+    bench.sink.open("j", 9);
+    bench.order(Orders.start("j", 9, from, toldOf));
     bench.runFor(5000);
 
     assertThat(bench.sink.amounts("j")).endsWith(-5L, Counter.sumAfter(602));
     assertThat(bench.reports(FAILED))
-        .extracting(JobReport::getPublicProblem)
+        .extracting(JobReport::getProblem)
         .singleElement()
         .asString()
-        .startsWith("step 603 made an effect with a negative amount");
+        .startsWith("step 603 was refused by the sink: it made an effect with a negative amount");
   }
 
   /** Nothing is paid or handed over meanwhile, so the old code resumes it. */

@@ -57,6 +57,18 @@ record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
         });
   }
 
+  @Override
+  public void askOverdue(Collection<String> all, int byMs) {
+    Multimaps.index(all, sink::of)
+        .asMap()
+        .forEach((link, asked) -> {
+          for (List<String> page : Iterables.partition(asked, Limits.PAGE_ITEMS)) {
+            var heads = GetHeadsRequest.newBuilder().addAllJobs(page).setOverdueByMs(byMs);
+            link.askAside(Request.newBuilder().setGetHeads(heads));
+          }
+        });
+  }
+
   private static void ask(SinkLink link, GetHeadsRequest.Builder page, Consumer<SinkJob> onAnswer) {
     link.ask(
         Request.newBuilder().setGetHeads(page).build(),

@@ -213,6 +213,9 @@ public final class ZoneLeader implements Leader {
 
   public void onSinkReply(int shard, Reply reply) {
     sink.get(shard).onReply(reply);
+    if (reply.getGetHeads().getTimeMs() > 0) {
+      workers.onOverdue(reply.getGetHeads());
+    }
   }
 
   public void onCosignature(long size, Cosignature cosignature) {

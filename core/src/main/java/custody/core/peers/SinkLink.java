@@ -187,6 +187,14 @@ public final class SinkLink {
     }
   }
 
+  /** Sends a read that nothing waits for, so that a slow answer does not hold up moves. */
+  public void askAside(Request.Builder request) {
+    if (isReachable()) {
+      // Neither a channel nor a probe has such an id.
+      send(request.setId(lastProbeId - 2));
+    }
+  }
+
   /** R14: what was asked before may have been answered by a sink that has since been restored. */
   public void onConnected() {
     pulse.onHeard();

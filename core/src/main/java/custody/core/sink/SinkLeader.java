@@ -5,6 +5,7 @@ import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
 import custody.api.Federation;
+import custody.api.HeadsReply;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
@@ -212,11 +213,23 @@ public final class SinkLeader implements Leader {
   }
 
   private void read(Caller caller, Request request, Answer answer) {
-    answer.attempt(() -> turns.read(caller, request, answer, () -> withOwn(state.read(request))));
+    answer.attempt(
+        () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
   }
 
   /** Adds what only the leader knows. */
-  private Reply.Builder withOwn(Reply.Builder reply) {
+  private Reply.Builder withOwn(Request request, Reply.Builder reply) {
+    long overdueByMs = Integer.toUnsignedLong(request.getGetHeads().getOverdueByMs());
+    if (overdueByMs > 0) {
+      boolean pays =
+          calendar.isAgreed()
+              && witnesses.describe().isEmpty()
+              && state.ledger().history().halted().isEmpty();
+      reply.setGetHeads(
+          pays
+              ? Overdue.among(reply.getGetHeads(), overdueByMs, calendar.estimateMs())
+              : HeadsReply.newBuilder());
+    }
     if (reply.hasGetSink()) {
       reply
           .getGetSinkBuilder()

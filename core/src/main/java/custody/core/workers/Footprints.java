@@ -2,16 +2,51 @@ package custody.core.workers;
 
 import custody.api.Footprint;
 import custody.api.Limits;
+import custody.core.Proposals;
+import custody.core.log.Command;
+import custody.core.log.JobSize;
+import custody.core.log.NoteSizes;
+import custody.core.rows.JobRow.Standing;
+import custody.core.zone.Applied;
 import custody.core.zone.Job;
+import custody.core.zone.ZoneState;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The room that each job takes now. A stored state may be a hundred steps old, so its size counts
- * only until a worker, or the zone that sent the job, says otherwise.
+ * only until a worker, or the zone that sent the job, says otherwise. What they say is logged,
+ * since a worker may die with the leader that it told.
  */
 public final class Footprints {
+  private static final int SIZES_PER_COMMAND = 2048;
+
+  private final ZoneState state;
   private final Map<String, Long> heard = new HashMap<>();
+  private final SequencedSet<String> unlogged = new LinkedHashSet<>();
+  private boolean isLogging;
+
+  Footprints(ZoneState state) {
+    this.state = state;
+    state
+        .sizes()
+        .forEach((id, bytes) -> {
+          if (isKept(state.jobs().findActive(id))) {
+            heard.put(id, bytes);
+          } else {
+            unlogged.add(id);
+          }
+        });
+  }
+
+  /** A job that is sealed may come back. */
+  static boolean isKept(@Nullable Job job) {
+    return job != null && (job.standing() == Standing.HELD || job.standing() == Standing.SEALED);
+  }
 
   public long of(Job job) {
     Long bytes = heard.isEmpty() ? null : heard.get(job.id());
@@ -32,17 +67,46 @@ public final class Footprints {
     if (bytes == 0) {
       forget(job);
     } else if (bytes != Footprint.of(job.stateBytes()) || heard.containsKey(job.id())) {
-      heard.put(job.id(), bounded(bytes));
+      set(job, bounded(bytes));
     }
   }
 
   /** A copy of an envelope may come after the job's worker has spoken. */
   public void onArrived(Job job, long bytes) {
-    heard.putIfAbsent(job.id(), bounded(bytes));
+    if (!heard.containsKey(job.id())) {
+      set(job, bounded(bytes));
+    }
   }
 
   void forget(Job job) {
-    heard.remove(job.id());
+    if (heard.remove(job.id()) == null) {
+      return;
+    }
+    if (state.usesFormat4()) {
+      unlogged.add(job.id());
+    } else {
+      unlogged.remove(job.id());
+    }
+  }
+
+  private void set(Job job, long bytes) {
+    if (!Objects.equals(heard.put(job.id(), bytes), bytes)) {
+      unlogged.add(job.id());
+    }
+  }
+
+  /** One command at a time, so that a size which keeps changing is logged once for many changes. */
+  void log(Proposals<Applied> proposals) {
+    if (state.usesFormat4() && !isLogging && !unlogged.isEmpty()) {
+      var sizes = NoteSizes.newBuilder();
+      while (!unlogged.isEmpty() && sizes.getSizesCount() < SIZES_PER_COMMAND) {
+        String id = unlogged.removeFirst();
+        sizes.addSizes(
+            JobSize.newBuilder().setJob(id).setFootprintBytes(heard.getOrDefault(id, 0L)));
+      }
+      isLogging = true;
+      proposals.submit(Command.newBuilder().setNoteSizes(sizes), _ -> isLogging = false);
+    }
   }
 
   private static long bounded(long bytes) {

@@ -16,10 +16,8 @@ import custody.core.zone.Notes;
 import custody.core.zone.ZoneState;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -56,11 +54,12 @@ final class Scheduler {
   /** Jobs to leave alone until a command about them has been applied. */
   private final Set<String> setAside = new HashSet<>();
 
-  /** Quarantined jobs that the log had no place for. They are held for this term only. */
-  private final Map<String, String> unlisted = new HashMap<>();
-
   private long runs;
   private long unobeyedBytes;
+
+  /** The part of that which waits in the streams of workers that have been dropped. */
+  private long abandonedBytes;
+
   private long lookForRoomMs = Long.MIN_VALUE;
   private int withoutRoomAtLastLook;
 
@@ -86,11 +85,11 @@ final class Scheduler {
 
   /** Why no worker may be given the job, if that is so. */
   @Nullable String quarantineOf(String job) {
-    return state.workers().quarantined().getOrDefault(job, unlisted.get(job));
+    return state.workers().quarantined().get(job);
   }
 
   int countQuarantined() {
-    return state.workers().quarantined().size() + unlisted.size();
+    return state.workers().quarantined().size();
   }
 
   int countWithoutWorker() {
@@ -173,11 +172,6 @@ final class Scheduler {
     pool.proposals.submit(
         Command.newBuilder().setQuarantine(Quarantine.newBuilder().setJob(job).setProblem(problem)),
         _ -> {
-          if (problem.isEmpty() || state.workers().quarantined().containsKey(job)) {
-            unlisted.remove(job);
-          } else {
-            unlisted.put(job, problem);
-          }
           onDecided(job);
           onLogged.run();
         });
@@ -203,8 +197,10 @@ final class Scheduler {
 
   void flush() {
     unobeyedBytes = 0;
+    abandonedBytes = 0;
     for (WorkerLink worker : pool.all()) {
-      unobeyedBytes += pool.isLive(worker) ? worker.unobeyedBytes() : 0;
+      unobeyedBytes += worker.unobeyedBytes();
+      abandonedBytes += pool.isLive(worker) ? 0 : worker.unobeyedBytes();
     }
     while (!toReview.isEmpty()) {
       bringInLine(toReview.remove());
@@ -240,7 +236,7 @@ final class Scheduler {
     }
     if (job.standing() != JobRow.Standing.HELD) {
       trials.acquit(id);
-      if (job.standing() != JobRow.Standing.SEALED) {
+      if (!Footprints.isKept(job)) {
         pool.footprints().forget(job);
       }
       if (quarantined && !setAside.contains(id)) {
@@ -310,9 +306,13 @@ final class Scheduler {
     }
   }
 
-  /** A worker may have as much on its way as is still free, so a slow one leaves some for all. */
+  /**
+   * A worker may have as much on its way as is still free, so a slow one leaves some for all. If
+   * dropped workers hold it all, Starts go one at a time.
+   */
   private boolean isBehind(WorkerLink worker, Job job) {
-    return worker.unobeyedBytes() >= UNOBEYED_BYTES - unobeyedBytes
+    return unobeyedBytes > abandonedBytes
+        && worker.unobeyedBytes() >= UNOBEYED_BYTES - unobeyedBytes
         && worker.unobeyedBytes() + job.stateBytes() > LEAST_UNOBEYED_BYTES;
   }
 

@@ -26,4 +26,7 @@ public interface SinkView {
 
   /** Asks what the ledger has of these jobs. Any answer may be lost. */
   void getHeads(Collection<String> jobs, Consumer<SinkJob> onAnswer);
+
+  /** Asks which of these jobs are so late. Any answer comes to {@link Workers#onOverdue}. */
+  void askOverdue(Collection<String> jobs, int byMs);
 }

@@ -9,6 +9,7 @@ import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -76,6 +77,9 @@ final class WorkerLink {
   private int unreachableShards;
   private long unreachableBits;
   private long overdueMs;
+
+  /** Its own clock, at {@link #heardMs}. */
+  private OptionalLong clockMs = OptionalLong.empty();
 
   /** For how long it has had orders and obeyed none, on whatever streams. */
   private long unobeyedMs;
@@ -149,6 +153,8 @@ final class WorkerLink {
     long bits = inventory.getUnreachableShardBits();
     unreachableBits = bits == 0 && unreachableShards > 0 ? -1 : bits;
     overdueMs = inventory.getOverdueMs();
+    clockMs =
+        inventory.hasClockMs() ? OptionalLong.of(inventory.getClockMs()) : OptionalLong.empty();
     load.setRoom(inventory);
   }
 
@@ -218,7 +224,7 @@ final class WorkerLink {
     }
   }
 
-  void flush(long term, LongSupplier nextSequence, SinkView sink) {
+  void flush(long term, LongSupplier nextSequence, SinkView sink, long nowMs) {
     while (stream != null && (inventoryWanted || dismissalWanted || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
@@ -226,6 +232,7 @@ final class WorkerLink {
               .setSequence(nextSequence.getAsLong())
               .setSendInventory(inventoryWanted)
               .setDismissed(dismissed);
+      clockMs.ifPresent(thenMs -> message.setClockMs(thenMs + nowMs - heardMs));
       if (marksWanted) {
         message.addAllMarks(sink.marks());
         marksWanted = false;

@@ -46,7 +46,7 @@ public final class WorkerPool {
   final Proposals<Applied> proposals;
   final Unplaced unplaced = new Unplaced();
 
-  private final Footprints footprints = new Footprints();
+  private final Footprints footprints;
 
   private final int timeoutMs;
   private final Map<String, WorkerLink> links = new TreeMap<>();
@@ -66,6 +66,7 @@ public final class WorkerPool {
     this.host = host;
     this.proposals = proposals;
     this.timeoutMs = timeoutMs;
+    this.footprints = new Footprints(state);
     this.tickedMs = host.monotonicMs();
     this.droppedMs = tickedMs;
     for (WorkerInfo worker : state.workers().all()) {

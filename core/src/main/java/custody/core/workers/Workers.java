@@ -1,6 +1,7 @@
 package custody.core.workers;
 
 import com.google.protobuf.ByteString;
+import custody.api.HeadsReply;
 import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.JobInfo;
@@ -43,6 +44,7 @@ public final class Workers {
   private final Placements placements;
   private final Handovers handovers;
   private final Finishes finishes;
+  private final Arrears arrears;
   private long sequence;
   private boolean hasReviewedAll;
   private long checkpointBytes;
@@ -57,6 +59,7 @@ public final class Workers {
     this.placements = scheduler.placements;
     this.handovers = new Handovers(pool, scheduler, new Shards(sink.marks().size()));
     this.finishes = new Finishes(sink, this::onFinished);
+    this.arrears = new Arrears(pool, sink, this::shouldPay);
   }
 
   /** Call this when the job's row changes, and when the sink confirms a record of it. */
@@ -118,6 +121,19 @@ public final class Workers {
     pool.tick();
     scheduler.tick();
     handovers.tick();
+    arrears.tick();
+  }
+
+  public void onOverdue(HeadsReply late) {
+    arrears.onOverdue(late);
+  }
+
+  /** A job that has failed is reported as that. */
+  private boolean shouldPay(Job job) {
+    Placement placement = placements.get(job);
+    return job.standing() == JobRow.Standing.HELD
+        && scheduler.quarantineOf(job.id()) == null
+        && (placement == null || !placement.hasFailed());
   }
 
   /** Call this after whatever stops or releases runs, and before proposals are flushed. */
@@ -132,8 +148,9 @@ public final class Workers {
     finishes.flush();
     scheduler.flush();
     pool.onPlaced();
+    pool.footprints().log(pool.proposals);
     for (WorkerLink worker : pool.all()) {
-      worker.flush(term, () -> ++sequence, sink);
+      worker.flush(term, () -> ++sequence, sink, pool.host.monotonicMs());
     }
   }
 
@@ -171,6 +188,7 @@ public final class Workers {
           .setRunning(zone.getRunning() + info.getRunning())
           .setFailed(zone.getFailed() + (worker == null ? 0 : worker.failed));
     }
+    arrears.describe(zone);
     // With no worker at all, a new leader has reviewed no job.
     zone.setWithoutWorker(
         state.workers().all().isEmpty()

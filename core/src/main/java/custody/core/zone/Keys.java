@@ -62,6 +62,11 @@ final class Keys {
   /** By shard: Mark. */
   static final char SINK_MARKS = 'M';
 
+  /** By job: JobSize, QuarantinedJob. */
+  static final char SIZES = 'F';
+
+  static final char QUARANTINED = 'Q';
+
   /** The tables that hold states, or the salts with which a small state could be guessed. */
   static final List<Character> WITH_SECRETS = List.of(ACTIVE_JOBS, STATES, STATE_PAGES, PIECES);
 

@@ -1,6 +1,8 @@
 package custody.core.zone;
 
 import custody.api.WorkerInfo;
+import custody.core.Key;
+import custody.core.Store;
 import custody.core.log.Quarantine;
 import custody.core.rows.QuarantinedJob;
 import custody.core.rows.ZoneRow;
@@ -14,23 +16,30 @@ import java.util.TreeMap;
 
 /** The worker processes that the log names as live, and the jobs that it keeps from them. */
 public final class Workforce {
-  private static final int MAX_QUARANTINED = 1000;
+  /** Before format 4, quarantined jobs were listed in the zone's row, and any more were ignored. */
+  private static final int MAX_LISTED = 1000;
 
   private final Map<String, WorkerInfo> live = new TreeMap<>();
   private final Map<String, List<String>> idsByKind = new HashMap<>();
   private final Map<String, String> quarantined = new TreeMap<>();
   private final Map<String, String> quarantinedView = Collections.unmodifiableMap(quarantined);
 
-  Workforce(ZoneRow stored) {
+  private final Map<String, QuarantinedJob> listed = new TreeMap<>();
+  private final Store store;
+
+  Workforce(Store store, ZoneRow stored) {
+    this.store = store;
     stored.getWorkersList().forEach(this::join);
-    stored.getQuarantinedList().forEach(each -> quarantined.put(each.getJob(), each.getProblem()));
+    stored.getQuarantinedList().forEach(each -> listed.put(each.getJob(), each));
+    listed.values().forEach(this::hold);
+    store.forEach(Key.of(Keys.QUARANTINED), QuarantinedJob.parser(), (_, each) -> hold(each));
   }
 
   ZoneRow.Builder writeTo(ZoneRow.Builder row) {
-    row.clearWorkers().addAllWorkers(all()).clearQuarantined();
-    quarantined.forEach((job, problem) ->
-        row.addQuarantined(QuarantinedJob.newBuilder().setJob(job).setProblem(problem)));
-    return row;
+    return row.clearWorkers()
+        .addAllWorkers(all())
+        .clearQuarantined()
+        .addAllQuarantined(listed.values());
   }
 
   public Collection<WorkerInfo> all() {
@@ -66,12 +75,25 @@ public final class Workforce {
     index();
   }
 
-  void quarantine(Quarantine command) {
+  void quarantine(Quarantine command, boolean inOwnRow) {
+    String job = command.getJob();
+    var held = QuarantinedJob.newBuilder().setJob(job).setProblem(command.getProblem()).build();
     if (command.getProblem().isEmpty()) {
-      quarantined.remove(command.getJob());
-    } else if (quarantined.size() < MAX_QUARANTINED) {
-      quarantined.put(command.getJob(), command.getProblem());
+      if (quarantined.remove(job) != null && listed.remove(job) == null) {
+        store.delete(Key.of(Keys.QUARANTINED, job));
+      }
+    } else if (inOwnRow) {
+      listed.remove(job);
+      store.put(Key.of(Keys.QUARANTINED, job), held);
+      hold(held);
+    } else if (listed.size() < MAX_LISTED) {
+      listed.put(job, held);
+      hold(held);
     }
+  }
+
+  private void hold(QuarantinedJob job) {
+    quarantined.put(job.getJob(), job.getProblem());
   }
 
   private void index() {

@@ -71,7 +71,7 @@ public final class ZoneState {
     transfers = new Transfers(jobs);
     history = new History(store);
     Format2Transfers.moveIntoJobs(store, this::adopt);
-    workers = new Workforce(stored);
+    workers = new Workforce(store, stored);
     peers = new Peers(store);
     drains = new Drains(store);
     dates = new Dates(store);
@@ -127,6 +127,10 @@ public final class ZoneState {
 
   public RefusedMoves refusedMoves() {
     return refusedMoves;
+  }
+
+  public Sizes sizes() {
+    return new Sizes(store);
   }
 
   public SinkMarks sinkMarks() {
@@ -188,7 +192,8 @@ public final class ZoneState {
       case SALT -> holder.salt(command.getSalt());
       case RETIRE -> holder.retire(command.getRetire());
       case JOIN_WORKER -> workers.join(command.getJoinWorker());
-      case QUARANTINE -> workers.quarantine(command.getQuarantine());
+      case QUARANTINE -> workers.quarantine(command.getQuarantine(), usesFormat4());
+      case NOTE_SIZES -> sizes().note(command.getNoteSizes());
       case DROP_WORKER -> workers.drop(command.getDropWorker());
       case ADOPT_POLICY -> governance.adopt(command.getAdoptPolicy());
       case USE_FORMAT -> {
@@ -301,6 +306,11 @@ public final class ZoneState {
   /** A leader may write no kind of entry newer than format 3 until this has reached its format. */
   public int format() {
     return row.getFormat();
+  }
+
+  /** Whether it has rows for jobs' sizes, and for any number of quarantined jobs. */
+  public boolean usesFormat4() {
+    return format() >= 4;
   }
 
   public Policy policy() {

@@ -14,6 +14,7 @@ import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.Roster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ final class ZoneView {
 
   ByteString salt(String job) {
     return find(job).salt();
+  }
+
+  List<String> jobsWithSizes() {
+    var jobs = new ArrayList<String>();
+    state.sizes().forEach((job, _) -> jobs.add(job));
+    return jobs;
   }
 
   boolean holds(String job) {

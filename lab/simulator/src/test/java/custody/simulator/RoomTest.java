@@ -39,6 +39,28 @@ final class RoomTest extends Script {
     assertDrainSendsOnlyWhatFits();
   }
 
+  @Test
+  void soDoesANewLeaderWhoseWorkerDiedWithTheLast() {
+    replaceWorker(z2, 10 * GROWN + GROWN / 2);
+    createGrowing(20);
+    worker(z1).kill();
+    z1.replaceLeader();
+    seconds(6);
+    z1.operator.drain(plan().addTo("z2")).await();
+    assertThat(awaitEnd(z1, "all").getLeftJobsList()).hasSizeBetween(11, 12);
+    z1.addWorker();
+  }
+
+  @Test
+  void aSizeLeavesTheLogWithItsJob() {
+    createGrowing(2);
+    until(() -> z1.view().jobsWithSizes().equals(List.of("grown-0", "grown-1")));
+    z1.operator.retire("grown-0").await();
+    z1.operator.move("grown-1", "z2").await();
+    z1.replaceLeader();
+    until(() -> z1.view().jobsWithSizes().isEmpty());
+  }
+
   private void assertDrainSendsOnlyWhatFits() {
     // The states come back too late for the Seals, which take the small ones that are stored.
     worker(z1).setDelay(500);
@@ -145,6 +167,23 @@ final class RoomTest extends Script {
     assertThat(z1.workers().stream().mapToInt(SimulatedWorker::jobCount).sum()).isBetween(16, 26);
     z1.workers().forEach(heir -> heir.setMistake(report -> report));
     until(() -> z1.workers().stream().mapToInt(SimulatedWorker::jobCount).sum() == 49);
+  }
+
+  @Test
+  void startsThatWaitForWorkersThatHaveFrozenStillCount() {
+    List<String> jobs = IntStream.range(0, 30).mapToObj(i -> "big-" + i).toList();
+    jobs.forEach(job -> z1.operator.create(job, "eu", 600_000, 0, 4 << 20).await());
+    worker(z1).kill();
+    for (int heirs = 0; heirs < 4; heirs++) {
+      z1.addWorker();
+      worker(z1).setMistake(RoomTest::obeyingNothing);
+      seconds(6);
+      worker(z1).pause();
+    }
+    assertThat(z1.workers().stream().mapToInt(SimulatedWorker::jobCount).sum()).isBetween(16, 30);
+    z1.addWorker();
+    within(60_000, () -> worker(z1).jobCount() == 31);
+    z1.workers().forEach(heir -> heir.setMistake(report -> report));
   }
 
   private static WorkerReport obeyingNothing(WorkerReport report) {

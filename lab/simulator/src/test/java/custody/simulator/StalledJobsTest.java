@@ -6,9 +6,11 @@ import custody.api.CloseRequest;
 import custody.api.DrainPlan;
 import custody.api.Footprint;
 import custody.api.JobInfo;
+import custody.api.MoveReply;
 import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.RetryJobRequest;
+import custody.api.WorkerReport;
 import custody.api.ZoneInfo;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,7 +79,7 @@ final class StalledJobsTest extends Script {
   }
 
   @Test
-  void moreKillersThanTheLogListsAreAllHeld() {
+  void overAThousandKillersAreAllHeldThroughAnElection() {
     List<String> jobs = createJobs(z1, "eu", 1005, 5000);
     worker(z1).setJob(WorkersTest.job((_, _) -> null));
     worker(z1)
@@ -88,8 +90,9 @@ final class StalledJobsTest extends Script {
         });
     seconds(7);
     worker(z1).kill();
+    z1.replaceLeader();
     z1.addWorker();
-    seconds(7);
+    seconds(9);
     assertThat(worker(z1).jobCount()).isZero();
     assertThat(describe().getFailed()).isEqualTo(1006);
     Stream.concat(Stream.of(JOB), jobs.stream())
@@ -113,6 +116,72 @@ final class StalledJobsTest extends Script {
     late.ignoreOrders(false);
     late.resume();
     within(2000, () -> jobs.stream().allMatch(job -> world.books.steps(job) > 0));
+  }
+
+  @Test
+  void aStartThatIsHeldUpDoesNotDelayItsFirstStep() {
+    String job = createJobs(z1, "eu", 1, 5000).getFirst();
+    long dueMs = world.time.nowMs() + 5000;
+    worker(z2).pause();
+    assertThat(z1.operator.move(job, "z2").outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    seconds(2);
+    worker(z2).resume();
+    awaitPayment(job);
+    assertThat(world.time.nowMs() - dueMs).isLessThan(200);
+  }
+
+  @Test
+  void aJobThatHasStoppedShowsWhateverItsWorkerSays() {
+    createJobs(z1, "eu", 600, 600_000);
+    worker(z1).setMistake(StalledJobsTest::admittingNothing);
+    worker(z1).cutFromSink();
+    seconds(16);
+    assertThat(describe().getWorkers(0).getOverdueJob()).isEqualTo(JOB);
+    assertThat(describe().getWorkers(0).getOverdueMs()).isBetween(10_000L, 16_000L);
+    worker(z1).resume();
+    within(6000, () -> describe().getWorkers(0).getOverdueMs() == 0);
+  }
+
+  @Test
+  void soDoesOneThatNeverPaidBehindAPageOfJobsThatRunAsFastAsTheyCan() {
+    worker(z1).setMistake(StalledJobsTest::admittingNothing);
+    network.delay(packet -> packet.goes("z1", SINK), 400);
+    createJobs(z1, "eu", 300, 1);
+    seconds(15);
+    assertThat(describe().getWorkers(0).getOverdueMs()).isZero();
+    worker(z1).dieOf("stuck", Integer.MAX_VALUE);
+    z1.operator.create("stuck", "eu").await();
+    seconds(18);
+    assertThat(describe().getWorkers(0).getOverdueJob()).isEqualTo("stuck");
+    z1.operator.retire("stuck").await();
+    IntStream.range(0, 300).forEach(i -> z1.operator.retire("z1-eu-" + i));
+    seconds(3);
+  }
+
+  @Test
+  void aBacklogThatAWorkerInheritsShowsUntilItIsPaid() {
+    String job = createJobs(z1, "eu", 1, 500).getFirst();
+    worker(z1).kill();
+    seconds(60);
+    network.delay(packet -> packet.goes("z1", SINK), 200);
+    z1.addWorker();
+    seconds(8);
+    assertThat(describe().getWorkers(0).getOverdueJob()).isEqualTo(job);
+    assertThat(describe().getWorkers(0).getOverdueMs()).isGreaterThan(30_000);
+    seconds(60);
+    assertThat(describe().getWorkers(0).getOverdueMs()).isLessThan(1000);
+  }
+
+  private static WorkerReport admittingNothing(WorkerReport report) {
+    WorkerReport.Builder changed = report.toBuilder();
+    if (report.hasInventory()) {
+      changed
+          .getInventoryBuilder()
+          .clearOverdueMs()
+          .clearUnreachableShards()
+          .clearUnreachableShardBits();
+    }
+    return changed.build();
   }
 
   private ZoneInfo describe() {

@@ -77,8 +77,9 @@ public final class Health {
       if (worker.getOverdueMs() >= OVERDUE_MS && zone.getSinkReachable()) {
         problems.add(
             WORKER_NOT_PAYING.saying(
-                "worker %s has had a step unpaid for %d s. %s",
+                "worker %s has had a step%s unpaid for %d s. %s",
                 worker.getId(),
+                worker.getOverdueJob().isEmpty() ? "" : " of " + worker.getOverdueJob(),
                 worker.getOverdueMs() / 1000,
                 worker.getUsedBytes() > worker.getRoomBytes() && worker.getRoomBytes() > 0
                     ? "Its jobs have outgrown its room: add a worker, or raise its -Xmx"

@@ -187,6 +187,13 @@ class HealthTest {
   }
 
   @Test
+  void aJobThatTheSinkCallsLateIsNamed() {
+    zone.addWorkersBuilder().setId("w").setOverdueMs(12_000).setOverdueJob("loan-7");
+    assertKinds(Kind.WORKER_NOT_PAYING);
+    assertThat(problems().getFirst().text()).contains("a step of loan-7 unpaid for 12 s");
+  }
+
+  @Test
   void aWorkerThatObeysNoOrderFails() {
     zone.addWorkersBuilder().setUnobeyedMs(10_000);
     assertKinds(Kind.WORKER_NOT_PAYING);
