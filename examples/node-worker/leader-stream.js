@@ -19,6 +19,7 @@ export class LeaderStream {
   /** @type {grpc.ClientDuplexStream<Partial<Out>, In> | null} */
   #call = null;
   #patienceBeats = SILENT_BEATS;
+  #lastLeader = '';
   onConnected = () => {};
   /** @type {(message: In) => void} */
   onMessage = () => {};
@@ -59,6 +60,7 @@ export class LeaderStream {
         });
         const status = await this.#serve(
           client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize),
+          address,
         );
         client.close();
         leader = status.metadata.get('custody-leader')[0]?.toString();
@@ -73,9 +75,10 @@ export class LeaderStream {
 
   /**
    * @param {grpc.ClientDuplexStream<Partial<Out>, In>} call
+   * @param {string} address
    * @returns {Promise<grpc.StatusObject>}
    */
-  async #serve(call) {
+  async #serve(call, address) {
     let silentBeats = 0;
     let beats = 0;
     const heartbeats = setInterval(() => {
@@ -91,6 +94,9 @@ export class LeaderStream {
       silentBeats = 0;
       if (this.#call !== call) {
         this.#call = call; // The leader's first heartbeat accepts the stream.
+        // If another leads now, the last one's silence was no big message.
+        if (address !== this.#lastLeader) this.#patienceBeats = SILENT_BEATS;
+        this.#lastLeader = address;
         this.onConnected();
       }
       this.onMessage(message);

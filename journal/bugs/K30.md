@@ -8,6 +8,6 @@
 
 **Fix:** `LinkInfo.unfit` says why a zone's workers could pay for no job. `status` reports `moves_waiting` when a move or a drain waits for such a zone, and the console and the drain's progress line give the reason, or say that the sink is out of reach. The page warns once an answer is 2 s late.
 
-**Test:** `HealthTest.aZoneWithNoWorkerIsNamedOnceADrainWaitsForIt`, and `StalledJobsTest.aDrainWaitsForAZoneWhoseWorkersCannotReachTheSink`.
+**Test:** `HealthTest.aZoneWithNoWorkerIsNamedOnceADrainWaitsForIt`, and `StalledJobsTest.aDrainWaitsForAZoneWhoseWorkersCannotReachTheSink`. `ConsoleAlarmsIT.aDrainSaysWhatItWaitsForAndAPausedConsoleSaysThatItIsLate` reads each new text in a browser, and in the drain's progress line.
 
 **What is left:** An empty zone with no worker is still well while nothing waits for it.

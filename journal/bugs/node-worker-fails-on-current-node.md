@@ -8,4 +8,4 @@
 
 **Fix:** It gives the site's name.
 
-**Test:** `NodeWorkerIT` shows it when Node 25 or later is first on the PATH. On Node 20 it passes either way.
+**Test:** Node 20 warns of what Node 25 refuses, so `NodeWorkerIT.paysAtEachJobsShardInWhateverOrderTheFileListsThem` requires that it gives no such warning. It fails with the fix taken out.

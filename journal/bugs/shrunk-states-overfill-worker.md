@@ -10,4 +10,4 @@
 
 **Test:** `WorkerLimitsTest.aStateIsKeptInSmallArraysOfItsOwn`, which failed before. `StalledJobsTest.aWorkerThatReportsButObeysNothingShows`, `HealthTest.aWorkerThatObeysNoOrderFails` and `WatchdogTest` cover the rest.
 
-**What failed:** `-XX:+ExitOnOutOfMemoryError` was left out: one greedy step, which fails alone today, would kill four workers. The watchdog alone was not enough: on a real process whose step hoarded the whole heap, reporting the breakdown ran out of memory too, and the worker lived on. The process now also halts when one of its own threads dies for want of memory.
+**What failed:** `-XX:+ExitOnOutOfMemoryError` was left out: one greedy step, which fails alone today, would kill four workers. The watchdog alone was not enough: on a real process whose step hoarded the whole heap, reporting the breakdown ran out of memory too, and the worker lived on. The process now also halts when one of its own threads dies for want of memory, which `WorkerProcessIT.aWorkerWhoseHeapStaysFullEndsSoThatItIsStartedAgain` shows.
