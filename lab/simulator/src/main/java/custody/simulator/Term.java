@@ -17,7 +17,6 @@ abstract class Term implements Host {
   /** A prime, or work that reads the clock in pairs might never see it move between the two. */
   private static final int CLOCK_READS_PER_MS = 31;
 
-
   final World world;
   final long number;
   private final SimulatedSite<?> site;
