@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -38,9 +39,11 @@ record OtherZones(
 
   /**
    * Before it. A job that has left the lost zone is stranded too, unless the sink has heard of
-   * that. A zone that does not answer may be lost as well, so it is passed over.
+   * that. A zone that does not answer is passed over, but only if it may be lost as well.
+   *
+   * @param requireLost fails unless the sink, too, would take that zone for lost
    */
-  void requireReady() {
+  void requireReady(Consumer<String> requireLost) {
     var answering = new ArrayList<String>();
     Sites.ask(names(), this::infoOrNothing)
         .forEach((zone, info) -> {
@@ -50,6 +53,7 @@ record OtherZones(
             answering.add(zone);
           }
         });
+    names().stream().filter(not(answering::contains)).forEach(requireLost);
     awaitConfirmed(
         answering,
         _ -> true,

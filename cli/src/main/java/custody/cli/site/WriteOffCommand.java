@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -97,8 +98,8 @@ final class WriteOffCommand implements Runnable {
           zone);
     }
     if (!decided) {
-      awaitSilence(client, lacking);
-      new OtherZones(client, zone).requireReady();
+      awaitSilence(client, lacking, zone);
+      new OtherZones(client, zone).requireReady(other -> requireLost(client, shards, other));
     }
     var request = WriteOffRequest.newBuilder().setZone(zone).setForce(decided).build();
     var _ = ask(client, lacking, shard -> shard.writeOff(request));
@@ -128,9 +129,25 @@ final class WriteOffCommand implements Runnable {
     }
   }
 
+  /** Only this machine may be cut off from it. No job is sealed to one that its shard lacks. */
+  private void requireLost(CustodyClient client, Map<String, SinkInfo> shards, String other) {
+    Set<String> knowing =
+        Maps.filterValues(
+                shards,
+                shard ->
+                    shard.getFederation().getZonesList().stream()
+                        .anyMatch(site -> site.getName().equals(other)))
+            .keySet();
+    if (!knowing.isEmpty()) {
+      System.err.println(
+          other + " does not answer, and may hold jobs that have left " + zone + ".");
+      awaitSilence(client, List.copyOf(knowing), other);
+    }
+  }
+
   /** Its last messages may come late, so it counts as running only if it outlasts the timeout. */
-  private void awaitSilence(CustodyClient client, List<String> shards) {
-    WriteOffReply first = longestWait(client, shards);
+  private void awaitSilence(CustodyClient client, List<String> shards, String silent) {
+    WriteOffReply first = longestWait(client, shards, silent);
     if (first.getWaitMs() == 0) {
       return;
     }
@@ -142,19 +159,19 @@ final class WriteOffCommand implements Runnable {
         Await.poll(
             patience,
             Duration.ofSeconds(1),
-            () -> longestWait(client, shards),
+            () -> longestWait(client, shards, silent),
             left ->
                 left.getWaitMs() == 0
                     || waited.elapsed().plusMillis(left.getWaitMs()).compareTo(patience) > 0);
     if (last.getWaitMs() > 0) {
       throw Failure.failed(
           "%s may be running: %s. Nothing was changed. See `custody status` from another machine",
-          zone, last.getObstacle());
+          silent, last.getObstacle());
     }
   }
 
-  private WriteOffReply longestWait(CustodyClient client, List<String> shards) {
-    var dryRun = WriteOffRequest.newBuilder().setZone(zone).setDryRun(true).build();
+  private WriteOffReply longestWait(CustodyClient client, List<String> shards, String silent) {
+    var dryRun = WriteOffRequest.newBuilder().setZone(silent).setDryRun(true).build();
     return Collections.max(
         ask(client, shards, shard -> shard.writeOff(dryRun)).values(),
         Comparator.comparingLong(WriteOffReply::getWaitMs));

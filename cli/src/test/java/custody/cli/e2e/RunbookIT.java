@@ -87,7 +87,7 @@ class RunbookIT {
         .forEach((loan, zone) -> lend(loan, zone, MANY));
     assertThat(totals.keySet().stream().map(client.directory().shards()::siteOf).distinct())
         .hasSize(2);
-    writeOff("z02", "--timeout=3s", "--federation=" + withoutZ02())
+    writeOff("z02", "--timeout=3s", "--federation=" + without("z02"))
         .exits(1)
         .says("z02 may be running", "Nothing was changed");
 
@@ -97,6 +97,9 @@ class RunbookIT {
     sealToZ02("c", "z03");
     replicas("z01").forEach(processes::kill);
 
+    writeOff("z02", "--timeout=10s", "--federation=" + without("z03"))
+        .exits(1)
+        .says("z03 may be running", "Nothing was changed");
     writeOff("z02", "--timeout=10s").exits(3).says("z01 is left out", "Run this again");
     List<JsonObject> ofZ01 = writeOff("z01", "--timeout=10s").exits(0).jsonLines();
     List<JsonObject> ofZ02 = writeOff("z02").exits(0).jsonLines();
@@ -114,11 +117,11 @@ class RunbookIT {
 
   @Test
   void aJobIsDisputed() {
-    Map.of("moved", "z01", "forked", "z01", "stays", "z01")
-        .forEach((loan, zone) -> lend(loan, zone, 40));
-    // With a record still unconfirmed, the restored zone would dispute its job before sealing it.
-    eventually(() -> assertThat(await(client.zone("z01").info()).getUnconfirmed()).isZero());
+    List.of("moved", "stays", "forked").forEach(loan -> lend(loan, "z01", 40));
     processes.nodes("z01").stream().filter(not(Node::isReplica)).forEach(processes::kill);
+    // A confirmation waits up to a second to be logged. Restored without it, the zone would ask the
+    // sink again, and dispute the job before it could seal a second branch.
+    eventually(() -> assertThat(await(client.zone("z01").info()).getUnconfirmed()).isZero());
     replicas("z01").forEach(processes::kill);
     replicas("z01").forEach(processes::saveDisk);
     replicas("z01").forEach(processes::start);
@@ -194,10 +197,12 @@ class RunbookIT {
     return cluster.run(arguments.toArray());
   }
 
-  /** A federation file by which z02's replicas cannot be asked. */
-  private Path withoutZ02() {
+  /** A federation file by which the zone's replicas cannot be asked. */
+  private Path without(String zone) {
     Federation.Builder federation = client.directory().federation().toBuilder();
-    federation.getZonesBuilder(1).setTlsAuthority(federation.getZones(0).getTlsAuthority());
+    federation.getZonesBuilderList().stream()
+        .filter(site -> site.getName().equals(zone))
+        .forEach(site -> site.setTlsAuthority(federation.getZones(0).getTlsAuthority()));
     FederationFile.write(cluster.file("astray.json"), federation.build());
     return cluster.file("astray.json");
   }

@@ -1,6 +1,7 @@
 package custody.cli.site;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +9,9 @@ import custody.api.LinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** z02 is lost, and z01 has settled every transfer to it. */
@@ -32,14 +35,31 @@ class OtherZonesTest {
 
   @Test
   void nothingIsWrittenOffWhileAnArrivalFromItMayBeUnconfirmed() {
-    assertThatCode(others::requireReady).doesNotThrowAnyException();
+    assertThatCode(() -> others.requireReady(_ -> {})).doesNotThrowAnyException();
     z01.setConfirmedSize(9);
-    assertThatThrownBy(others::requireReady).hasMessageContaining("Nothing was changed");
+    assertThatThrownBy(() -> others.requireReady(_ -> {}))
+        .hasMessageContaining("Nothing was changed");
+  }
+
+  @Test
+  void aZoneThatDoesNotAnswerIsPassedOverOnlyIfItMayBeLostToo() {
+    var judged = new ArrayList<String>();
+    new OtherZones(
+            "z02",
+            List.of("z01", "z03"),
+            zone ->
+                zone.equals("z01")
+                    ? completedFuture(z01.build())
+                    : CompletableFuture.failedFuture(new IllegalStateException("cut off")),
+            Duration.ZERO)
+        .requireReady(judged::add);
+
+    assertThat(judged).containsExactly("z03");
   }
 
   @Test
   void norWhileAZoneThatIsCutFromTheSinkHearsIt() {
     z01.setSinkReachable(false).getLinksBuilder(0).setSilent(false);
-    assertThatThrownBy(others::requireReady).hasMessageContaining("z01 hears it");
+    assertThatThrownBy(() -> others.requireReady(_ -> {})).hasMessageContaining("z01 hears it");
   }
 }
