@@ -7,8 +7,10 @@ import custody.keys.RunningSites.Replica;
 import custody.lineage.LineageException;
 import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
+import java.security.PublicKey;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 
@@ -43,6 +45,7 @@ public record RosterChange(SiteChange change) {
         unasked.add("replica " + replica.number() + " " + why);
       }
     }
+    checkDistinct(keys);
     zone.getRevokedKeysList().forEach(key -> checkRevocable(zone, key, keys));
     revoked.forEach(key -> checkRevocable(zone, key, keys));
     retiredKeys().add(before.keys().stream().filter(key -> !keys.contains(key)).toList());
@@ -98,6 +101,18 @@ public record RosterChange(SiteChange change) {
             new ChangeException(
                 "%s has no key in the roster, and has not named one. Start it, then run this again",
                 owner));
+  }
+
+  private static void checkDistinct(List<String> keys) {
+    var owners = new HashMap<PublicKey, String>();
+    for (String key : keys) {
+      String first = owners.put(VerifierKey.parse(key).publicKey(), ownerOf(key));
+      if (first != null) {
+        throw new ChangeException(
+            "%s and %s have the same key. Give one its own with `custody keys add-signing`, then run this again",
+            first, ownerOf(key));
+      }
+    }
   }
 
   private static void checkRevocable(Site zone, String key, List<String> staying) {

@@ -1,5 +1,7 @@
 package custody.keys;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import custody.keys.token.TokenKey;
 import custody.keys.token.TokenProvider;
 import custody.keys.token.TokenUri;
@@ -10,8 +12,12 @@ import custody.lineage.VerifierKey;
 import custody.transport.Credentials;
 import custody.transport.KeyFiles;
 import custody.transport.Pem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.nio.file.attribute.UserPrincipal;
 import java.security.GeneralSecurityException;
 import java.security.ProviderException;
 import java.util.LinkedHashMap;
@@ -44,7 +50,10 @@ public final class SigningKeys {
   /** Makes one more key on the replica's own disk, and returns its verifier key for a roster. */
   public static String add(Path replicaDirectory) {
     String name = keyName(replicaDirectory);
-    return create(nextFile(replicaDirectory), name).verifierKey();
+    Path file = nextFile(replicaDirectory);
+    String verifierKey = create(file, name).verifierKey();
+    handOver(file, replicaDirectory);
+    return verifierKey;
   }
 
   /** Like {@link #add}, for a key pair that is already in a PKCS#11 token. */
@@ -52,10 +61,28 @@ public final class SigningKeys {
     String name = keyName(replicaDirectory);
     try {
       String verifierKey = VerifierKey.of(name, tokenKey(uri).publicKey()).toString();
-      KeyFiles.createSecret(nextFile(replicaDirectory), verifierKey + "\n" + uri + "\n");
+      Path file = nextFile(replicaDirectory);
+      KeyFiles.createSecret(file, verifierKey + "\n" + uri + "\n");
+      handOver(file, replicaDirectory);
       return verifierKey;
     } catch (ProviderException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  /** A replica does not start with a key that it cannot read, as one that root has made. */
+  private static void handOver(Path file, Path replicaDirectory) {
+    try {
+      UserPrincipal user = Files.getOwner(replicaDirectory);
+      for (Path made : List.of(replicaDirectory.resolve(DIRECTORY), file)) {
+        var view = Files.getFileAttributeView(made, FileOwnerAttributeView.class, NOFOLLOW_LINKS);
+        if (!view.getOwner().equals(user)) {
+          view.setOwner(user);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot give " + file + " to the owner of " + replicaDirectory + ": " + e, e);
     }
   }
 

@@ -6,7 +6,9 @@ import com.google.common.collect.Sets;
 import custody.api.Member;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.lineage.Descriptions;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +39,18 @@ public record SiteChange(Path directory, RunningSites sites) {
         : new RosterChange(this).apply(List.of()).told();
   }
 
+  /** A change that began from a backup would undo those that the site has made since. */
+  public void requireCurrent() {
+    Site own = description();
+    Site present = sites.description(own.getName());
+    if (!own.equals(present)
+        && (own.getVersion() <= present.getVersion() || Descriptions.revives(present, own))) {
+      throw new ChangeException(
+          "%s runs with version %d of its description, and the one in %s does not follow from that. Put back the newest site.json, which `custody status %s --json` shows",
+          own.getName(), present.getVersion(), directory, own.getName());
+    }
+  }
+
   /** Takes replicas out, and applies that. A number that is out already may be half removed. */
   public List<String> remove(Set<Integer> numbers) {
     Site site = description();
@@ -60,14 +74,15 @@ public record SiteChange(Path directory, RunningSites sites) {
           site.getName(), site.getName());
     }
     Site present = sites.description(site.getName());
-    Map<Boolean, List<Integer>> byLeaving =
+    Map<Boolean, List<RunningSites.Replica>> byLeaving =
         sites.askReplicas(present).stream()
             .filter(replica -> replica.obstacle().isEmpty())
-            .map(RunningSites.Replica::number)
-            .collect(partitioningBy(numbers::contains));
-    List<Integer> serving = byLeaving.getOrDefault(true, List.of());
+            .collect(partitioningBy(replica -> numbers.contains(replica.number())));
+    List<Integer> serving =
+        byLeaving.getOrDefault(true, List.of()).stream().map(RunningSites.Replica::number).toList();
     boolean majorityStays =
-        2 * byLeaving.getOrDefault(false, List.of()).size() > present.getReplicasCount();
+        2 * countAble(present, byLeaving.getOrDefault(false, List.of()))
+            > present.getReplicasCount();
     if (serving.isEmpty() || (serving.size() == 1 && majorityStays)) {
       return removeAtOnce(numbers);
     }
@@ -78,6 +93,18 @@ public record SiteChange(Path directory, RunningSites sites) {
       told = removeAtOnce(Set.of(number));
     }
     return told;
+  }
+
+  /** In a zone, only those that can sign with a key of the roster. */
+  private long countAble(Site site, List<RunningSites.Replica> serving) {
+    if (Shards.isSink(site.getName())) {
+      return serving.size();
+    }
+    List<String> keys = sites.roster(site.getName()).keys();
+    return serving.stream()
+        .map(RunningSites.Replica::info)
+        .filter(info -> info != null && !Collections.disjoint(keys, info.getSigningKeysList()))
+        .count();
   }
 
   private List<String> removeAtOnce(Set<Integer> numbers) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.common.io.MoreFiles;
 import custody.api.Caller;
 import custody.api.Member;
 import custody.api.Site;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes to a site's directory, also after one that was cut short. */
@@ -114,6 +116,20 @@ class ChangesTest {
         file,
         KeyFiles.read(file).lines().toList().getFirst() + other.substring(other.indexOf('\n')));
     assertRefused(() -> SigningKeys.load(zone.resolve("replica-1")), "does not match");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void aKeyThatRootAddsBelongsToTheReplicasUser() throws IOException {
+    Path replica = zone.resolve("replica-1");
+    MoreFiles.deleteRecursively(replica.resolve("signing"));
+    Files.setAttribute(replica, "unix:uid", 4321);
+
+    SigningKeys.add(replica);
+
+    assertThat(List.of("signing", "signing/0001.key"))
+        .allSatisfy(
+            it -> assertThat(Files.getAttribute(replica.resolve(it), "unix:uid")).isEqualTo(4321));
   }
 
   private void rotate() {

@@ -12,6 +12,7 @@ import custody.lineage.Descriptions;
 import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
 import custody.transport.Credentials;
+import custody.transport.KeyFiles;
 import custody.transport.Trust;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -126,6 +127,62 @@ class KilledChangesTest {
     assertThat(sites.description("z02").getReplicasList())
         .map(Member::getNumber)
         .containsExactly(3, 4, 5);
+  }
+
+  @Test
+  void besideAReplicaThatCannotSignNoneLeavesBeforeTheNewcomerSigns() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    SiteKeys.addReplicas(sites.zone, List.of("d:1"));
+    Files.delete(sites.zone.resolve("replica-2/signing/0001.key"));
+    String newcomer = SigningKeys.list(sites.zone.resolve("replica-4")).getLast();
+    sites.afterWrite =
+        () -> {
+          if (!sites.roster.keys().contains(newcomer)) {
+            assertThat(sites.description("z01").getReplicasList())
+                .map(Member::getNumber)
+                .contains(1);
+          }
+        };
+
+    sites.run(change -> change.remove(Set.of(1)));
+
+    assertThat(sites.description("z02").getReplicasList())
+        .map(Member::getNumber)
+        .containsExactly(2, 3, 4);
+  }
+
+  @Test
+  void oneKeyForTwoReplicasIsRefusedWithItsCause() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    List<String> lines =
+        KeyFiles.read(sites.zone.resolve("replica-1/signing/0001.key")).lines().toList();
+    var again = VerifierKey.of("z01/replica-2", VerifierKey.parse(lines.getFirst()).publicKey());
+    KeyFiles.writeSecret(
+        sites.zone.resolve("replica-2/signing/0002.key"),
+        again + "\n" + String.join("\n", lines.subList(1, lines.size())));
+
+    assertThatThrownBy(() -> sites.run(change -> new RosterChange(change).apply(List.of())))
+        .isInstanceOf(ChangeException.class)
+        .hasMessageContaining("z01/replica-1 and z01/replica-2 have the same key");
+  }
+
+  @Test
+  void aDirectoryFromABackupTakesBackNoRevocation() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    Path file = sites.zone.resolve(SiteKeys.SITE);
+    String backup = Files.readString(file);
+    String old = sites.roster.keys().getFirst();
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    sites.run(change -> new RosterChange(change).apply(List.of(old)));
+    Files.writeString(file, backup);
+    var change = new SiteChange(sites.zone, sites);
+    assertThatThrownBy(change::requireCurrent).hasMessageContaining("newest site.json");
+
+    // These ask no running site, and take the version past the one in force.
+    SiteKeys.addReplicas(sites.zone, List.of("d:1"));
+    SiteKeys.addReplicas(sites.zone, List.of("e:1"));
+
+    assertThatThrownBy(change::requireCurrent).hasMessageContaining("newest site.json");
   }
 
   @Test

@@ -71,6 +71,12 @@ public final class Descriptions {
         .build();
   }
 
+  /** Whether the later would trust a key or a roster again that the earlier has given up. */
+  public static boolean revives(Site earlier, Site later) {
+    return !later.getRevokedKeysList().containsAll(earlier.getRevokedKeysList())
+        || !later.getRetiredRostersList().containsAll(earlier.getRetiredRostersList());
+  }
+
   private static <T> List<T> lacking(List<T> own, List<T> others) {
     return others.stream().filter(item -> !own.contains(item)).toList();
   }

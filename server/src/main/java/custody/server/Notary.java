@@ -2,6 +2,7 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.RateLimiter;
 import custody.api.Cosignature;
 import custody.core.zone.Cosigning;
 import custody.core.zone.ZoneState;
@@ -42,6 +43,7 @@ final class Notary implements AutoCloseable {
   /** By key, so that a token that hangs holds up no key that replaces it. */
   private final Map<String, Queue> queues = new ConcurrentHashMap<>();
 
+  private final RateLimiter warnings = RateLimiter.create(0.1);
   private final AtomicBoolean reloading = new AtomicBoolean();
   private volatile List<NoteSigner> keys;
   private @Nullable Ask asked;
@@ -119,7 +121,9 @@ final class Notary implements AutoCloseable {
       task.reply().accept(task.cosigning().sign());
       signatures.incrementAndGet();
     } catch (IllegalStateException e) {
-      LOG.warn("Cannot sign: {}", e.getMessage());
+      if (warnings.tryAcquire()) {
+        LOG.warn("Cannot sign: {}", e.getMessage());
+      }
       // A newer file may say where the same key, or its PIN, now is.
       reloadSoon();
     }

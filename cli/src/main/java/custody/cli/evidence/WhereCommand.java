@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,6 +24,14 @@ import picocli.CommandLine.Parameters;
 final class WhereCommand implements Runnable {
   private static final Duration CLOCK_SKEW = Duration.ofMinutes(5);
 
+  /** Every record was written before now, though its zone's clock may have dated it later. */
+  static final class AsMomentOrEnd implements ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) {
+      return text.equals("now") ? Instant.MAX : new Times.AsMoment().convert(text);
+    }
+  }
+
   @Parameters(paramLabel = "JOB", arity = "1..*", description = "The jobs' ids.")
   List<String> jobs = List.of();
 
@@ -30,7 +39,7 @@ final class WhereCommand implements Runnable {
       names = "--at",
       paramLabel = "TIME",
       required = true,
-      converter = Times.AsMoment.class,
+      converter = AsMomentOrEnd.class,
       description = "Like 2027-03-01T14:30Z, 2027-03-01, now, or 90m for that long ago.")
   Instant time = Instant.EPOCH;
 
@@ -39,7 +48,7 @@ final class WhereCommand implements Runnable {
 
   @Override
   public void run() {
-    if (time.isAfter(Instant.now().plus(CLOCK_SKEW))) {
+    if (!time.equals(Instant.MAX) && time.isAfter(Instant.now().plus(CLOCK_SKEW))) {
       throw Failure.badInput("%s is in the future, which no lineage shows. Use --at now", time);
     }
     try (CustodyClient client = connection.open()) {

@@ -68,6 +68,14 @@ public final class Federations {
 
   private static void learn(Path file, Directory directory, Site site) {
     requireSameRoot(file, directory, site);
+    Site known = directory.site(site.getName());
+    if (known != null
+        && known.getVersion() < site.getVersion()
+        && Descriptions.revives(known, site)) {
+      throw Failure.badInput(
+          "version %d of %s trusts keys that version %d revoked or retired, so it was made from an old site.json. Its operator must start again from the newest",
+          site.getVersion(), site.getName(), known.getVersion());
+    }
     directory.learn(site);
     Site kept = Objects.requireNonNull(directory.site(site.getName()));
     if (!kept.getWrittenOff() && !kept.equals(site)) {

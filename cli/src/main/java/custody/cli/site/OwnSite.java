@@ -49,7 +49,9 @@ final class OwnSite {
     Path directory = directory();
     Federations.checkCurrent(connection.home().federationFile(), description());
     try (var sites = new CalledSites(connection, name)) {
-      return steps.apply(new SiteChange(directory, sites));
+      var change = new SiteChange(directory, sites);
+      change.requireCurrent();
+      return steps.apply(change);
     }
   }
 

@@ -103,6 +103,17 @@ class FederationsTest {
   }
 
   @Test
+  void aLaterDescriptionTakesBackNoRevocation() {
+    Site revoking = publish(zone.toBuilder().addRevokedKeys("stolen"));
+    var _ = Federations.add(file, List.of(revoking));
+    Site fromBackup = publish(zone.toBuilder().setVersion(revoking.getVersion()));
+
+    assertThatThrownBy(() -> Federations.add(file, List.of(fromBackup)))
+        .hasMessageContaining("revoked or retired");
+    assertThat(inFile()).isEqualTo(revoking);
+  }
+
+  @Test
   void editsSideBySideAreAllKept() {
     List<Site> zones = IntStream.range(2, 10).mapToObj(i -> create("z0" + i)).toList();
     try (var threads = Executors.newCachedThreadPool()) {

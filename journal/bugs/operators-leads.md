@@ -1,0 +1,16 @@
+# Leads about keys and the operator's commands
+
+**Found by** the tester of operators' tools and the tester of the write-off's fixes (models), mostly by reading. Each test failed before its fix. None has a cost, except where it is named.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After a site's directory and the federation file were restored, a second change signed a version that took back a revocation | Only versions were compared, and each refused change raised the local one | A change first asks the running site, and needs it up before it writes anything. `federation add` refuses a description that revives a key or a roster | `KilledChangesTest.aDirectoryFromABackupTakesBackNoRevocation`, `FederationsTest.aLaterDescriptionTakesBackNoRevocation` |
+| Replacing a replica beside one that could not sign left the zone without a quorum of signers if the newcomer's catch-up outlasted the command | It counted the replicas that serve | It counts those that hold a key of the roster, and otherwise lets the newcomer join first. The zone still cannot sign between the last removal and its roster, so a command killed just then must be run again | `KilledChangesTest.besideAReplicaThatCannotSignNoneLeavesBeforeTheNewcomerSigns` |
+| `keys add-signing`, run as root, made a key that the replica could not read, so it would not start | The file belonged to its maker | It goes to the owner of the replica's directory | `ChangesTest.aKeyThatRootAddsBelongsToTheReplicasUser`, which needs root |
+| One key for two replicas was reported as a bug in Custody | Only the roster's parser looked | The change names both replicas, and the cure | `KilledChangesTest.oneKeyForTwoReplicasIsRefusedWithItsCause` |
+| `lineage where --at now` called a moved job in transit if its receiver's clock was ahead | "Now" was this machine's clock | "Now" takes every record, since all were written before it | `WhereCommandTest` |
+| `transfers` gave an age of 0 under a leader whose clock was behind | It subtracted two wall clocks | It uses the leader's own timer, as `status` does. A leader whose clock is ahead still reclaims early, which is only a request | `OperatingMovesTest.aTransferAgesThoughItsLeadersClockIsBehind` |
+| A replica without its token logged ten lines a second | One for each signature that it was asked for | One in ten seconds | None |
+
+The unit's sandbox makes SoftHSM's directory read-only, so the manual now names `ReadWritePaths`. No unit was run with a token.
+One more lead was [a bug of its own](upgrade-runs-the-old-code.md).
