@@ -44,7 +44,7 @@ The handoff model found no flaw in the design.
 
 ## What they leave out
 
-Messages from a leader that has since restarted, snapshots, membership changes, signing, and an
+Those two leave out messages from a leader that has since restarted, snapshots, membership changes, signing, and an
 operator's vouching. The handoff model has one job, and no Retire, relay or limit on unconfirmed
 records. The simulator runs those on the real code.
 
@@ -67,3 +67,14 @@ Each rule is taken out in turn. The ones that looked needless:
 **Fitting two cores.** The widest searches have 6 to 27 million states each, and need up to 5 GiB. They are
 in `long-cases`. Every rule's counterexample is within the bounds that remain, and the 98 cases take 174 s, or 333 s of CPU,
 on a busy machine.
+
+## Giving up data, and vouching
+
+These rules were added to `suspension.cc` after their code, which had passed scripted tests and the Raft simulation. The model found three faults within minutes:
+[a lost commit](bugs/dropped-log-hides-a-return.md), [a site that no vouch revives](bugs/recalled-log-is-the-longer.md), and [a majority that stalls](bugs/later-survey-raises-the-floor.md).
+The lost commit takes three entries, a rollback and a drop. The full searches had two entries, and a random walk found it in under 100,000 steps, so `cases` now has a walk with every rule in play.
+
+- **The operator is part of the model.** Any true disk may be vouched for at any time. Two are vouched for at once only when a replica is given up, and `WITHOUT=GoneForGood` shows why: if it comes back, one lost disk is enough to give a term two leaders.
+  No rule can close that. To the replica with the lost disk it looks like a dead suspended replica and a wiped survivor, from which a site must recover unaided.
+- **Raising the floor to the end of a dropped log** was needed in no search (`WITHOUT=RaisedFloor`, 352,302 states), since a majority without the replica has a later entry. It costs nothing, and stays.
+- **A condemned log is not modelled.** That rule only withholds floors, which a slow network may do too.

@@ -403,7 +403,7 @@ final class RaftReplica<E> implements Replica {
     }
   }
 
-  private static Set<Member> toMembers(Map<Integer, String> addresses) {
+  static Set<Member> toMembers(Map<Integer, String> addresses) {
     var members = new LinkedHashSet<Member>();
     new TreeMap<>(addresses)
         .forEach((n, at) -> members.add(Member.newBuilder().setNumber(n).setAddress(at).build()));
@@ -451,8 +451,8 @@ final class RaftReplica<E> implements Replica {
     }
 
     @Override
-    public boolean isListed(Member member) {
-      return peers.isListed(member.getNumber(), member.getAddress());
+    public Set<Member> listed() {
+      return toMembers(peers.listed());
     }
 
     @Override
@@ -511,7 +511,7 @@ final class RaftReplica<E> implements Replica {
       if (reason != null && log.last().getIndex() > 0) {
         // Nothing is lost: a majority without this replica stored an entry that comes after them
         // all.
-        threads.fail(new RenewedReplica.Outdated(reason, log.last(), raft.promised()));
+        threads.fail(new RenewedReplica.Outdated(reason, raft.prepareToDrop()));
       } else {
         copier.fetch(source, view.voters.stream().filter(voter -> !voter.equals(self)).toList());
       }

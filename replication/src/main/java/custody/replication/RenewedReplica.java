@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import custody.replication.disk.DataDirectory;
-import custody.replication.disk.Disk;
 import custody.replication.proto.Position;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -33,12 +32,10 @@ final class RenewedReplica implements Replica {
   static final class Outdated extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final Position last;
     private final Position promised;
 
-    Outdated(String reason, Position last, Position promised) {
+    Outdated(String reason, Position promised) {
       super(reason);
-      this.last = last;
       this.promised = promised;
     }
   }
@@ -71,7 +68,7 @@ final class RenewedReplica implements Replica {
     try {
       current.close();
       try (var directory = new DataDirectory(config.directory())) {
-        Disk.dropOutdated(directory, outdated.last);
+        directory.dropOutdated();
       }
       current = open.apply(this::onFailure);
       closed = false;

@@ -15,6 +15,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 
@@ -84,7 +85,7 @@ public record TrustingPeers(
   }
 
   @Override
-  public boolean isListed(int number, String address) {
-    return false;
+  public Map<Integer, String> listed() {
+    return Map.of();
   }
 }

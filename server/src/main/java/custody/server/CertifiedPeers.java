@@ -12,6 +12,7 @@ import custody.transport.Dialer;
 import custody.transport.Listener;
 import io.grpc.ManagedChannel;
 import io.netty.channel.ChannelHandler;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The other replicas of this site, each known by the number in its certificate. */
@@ -41,8 +42,8 @@ record CertifiedPeers(String site, Dialer dialer) implements Peers {
   }
 
   @Override
-  public boolean isListed(int number, String address) {
-    return address.equals(Membership.addresses(described()).get(number));
+  public Map<Integer, String> listed() {
+    return Membership.addresses(described());
   }
 
   @Override

@@ -169,8 +169,8 @@ public final class RevivedSite<S> implements AutoCloseable {
     }
 
     @Override
-    public boolean isListed(int number, String address) {
-      return true;
+    public Map<Integer, String> listed() {
+      return Map.of();
     }
   }
 

@@ -34,7 +34,7 @@ public final class DataDirectory implements AutoCloseable {
       lock.close();
       throw new IOException("another replica is using " + root + "; stop it first");
     }
-    Durable.delete(outdated());
+    finishDrop();
   }
 
   /** Holds the log, the hard state and the rows, so that one rename sets them all aside. */
@@ -89,10 +89,19 @@ public final class DataDirectory implements AutoCloseable {
     Durable.replace(damaged().resolve(REPORT), report.toString().getBytes(UTF_8));
   }
 
-  /** Leaves the replica blank, and keeps nothing. */
-  void dropOutdated() throws IOException {
+  /** Leaves the replica with no log and no rows. It keeps its hard state, even through a crash. */
+  public void dropOutdated() throws IOException {
     Durable.delete(founding());
     Durable.rename(replica(), outdated());
+    finishDrop();
+  }
+
+  private void finishDrop() throws IOException {
+    Path kept = outdated().resolve(state().getFileName());
+    if (Files.exists(kept)) {
+      Durable.createDirectory(replica());
+      Durable.rename(kept, state());
+    }
     Durable.delete(outdated());
   }
 

@@ -46,14 +46,6 @@ public final class Disk implements Store, AutoCloseable {
     return write(file, HardState.newBuilder().setVersion(VERSION).build());
   }
 
-  /** Leaves the replica with no log and no rows. It keeps its term, vote and members. */
-  public static void dropOutdated(DataDirectory directory, Position last) throws IOException {
-    HardState state = load(directory).toBuilder().setDropped(last).build();
-    directory.dropOutdated();
-    Durable.createDirectory(directory.replica());
-    var _ = write(directory.state(), state);
-  }
-
   /** Binds the data to its owner, and to this release's format, which earlier releases refuse. */
   public void claim(String owner) {
     HardState claimed = state.toBuilder().setVersion(VERSION).setOwner(owner).build();

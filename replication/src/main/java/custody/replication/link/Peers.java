@@ -2,6 +2,7 @@ package custody.replication.link;
 
 import io.grpc.ManagedChannel;
 import io.netty.channel.ChannelHandler;
+import java.util.Map;
 
 /** How the host reaches the other replicas, and knows who they are. */
 public interface Peers {
@@ -17,8 +18,8 @@ public interface Peers {
   /** Whether the call that this thread is serving comes from the replica with that number. */
   boolean isCaller(int number);
 
-  /** Whether the newest known description of the site lists the replica. */
-  boolean isListed(int number, String address);
+  /** Each replica's address by its number, in the newest known description of the site. */
+  Map<Integer, String> listed();
 
   /** Whether that description shows the replica to have been removed. */
   boolean isRetired(int number);

@@ -1,6 +1,7 @@
 package custody.replication.raft;
 
 import static com.google.common.collect.Comparators.max;
+import static com.google.common.collect.Comparators.min;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -39,6 +40,10 @@ final class Gate {
   private int surveyTicks;
   private int stuckTicks;
   private boolean vouched;
+
+  /** Whether the survey under way may end without the silent replicas. */
+  private boolean waived;
+
   private boolean open;
 
   Gate(Node node, Runnable onFloor) {
@@ -69,6 +74,7 @@ final class Gate {
   void start() {
     survey = new Survey(node.self, node.standing(), ++round);
     surveyTicks = 0;
+    waived = false;
     ask();
   }
 
@@ -87,6 +93,12 @@ final class Gate {
     if (floor != null && (open || !leaderless)) {
       stuckTicks = 0;
       survey = null;
+    } else if (survey != null && waived) {
+      if (++surveyTicks < RESURVEY_TICKS) {
+        ask();
+      } else {
+        takeOnTrust(survey, survey.floor());
+      }
     } else if (survey != null && !survey.missing().isEmpty()) {
       if (++surveyTicks < STALLED_TICKS) {
         ask();
@@ -144,12 +156,17 @@ final class Gate {
 
   /** Way 3. The operator's word stands in for the silent replicas, not for those that answered. */
   void vouch() {
-    if (!open && condemned.isEmpty()) {
-      vouched = true;
-      take(
-          floor == null && survey != null
-              ? higher(survey.floor(), stalled)
-              : Floor.newBuilder().setFounders(node.founders()).build());
+    if (open || !condemned.isEmpty()) {
+      return;
+    }
+    vouched = true;
+    if (floor == null && survey != null) {
+      takeOnTrust(survey, higher(survey.floor(), stalled));
+    } else {
+      // Whoever gave the floor may be gone, which only a new survey can show.
+      start();
+      waived = true;
+      openIfCaughtUp();
     }
   }
 
@@ -188,13 +205,20 @@ final class Gate {
     return further.toBuilder().setTerm(Math.max(a.getTerm(), b.getTerm())).build();
   }
 
+  /** A silent replica may have what this one stored and then dropped, so the floor covers that. */
+  private void takeOnTrust(Survey ended, Floor heard) {
+    Position least = ended.missing().isEmpty() ? heard.getPosition() : node.standing().getDropped();
+    take(heard.toBuilder().setPosition(max(heard.getPosition(), least, Node.POSITIONS)).build());
+  }
+
   private void take(Floor next) {
     node.learnFounders(next.getFounders());
     if (node.term() <= next.getTerm()) {
       // It may have voted in that term before, so the vote goes to the one who cannot use it.
       node.vote(next.getTerm(), node.self);
     }
-    floor = next.getPosition();
+    // Either covers its promises, and the higher may be an entry that is about to be lost.
+    floor = floor == null ? next.getPosition() : min(floor, next.getPosition(), Node.POSITIONS);
     condemned.clear();
     survey = null;
     stuckTicks = 0;

@@ -2,6 +2,7 @@ package custody.replication.raft;
 
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
+import java.util.Set;
 
 /** What Raft asks of its surroundings. None of it may call back into Raft before returning. */
 public interface Host {
@@ -11,8 +12,8 @@ public interface Host {
   /** Sends a reply, which may be lost, to the start of that member that was last heard from. */
   void reply(Member to, Message message);
 
-  /** Whether the site's own description lists the member. The log may lag behind it. */
-  boolean isListed(Member member);
+  /** Those whom the site's own description lists. The log may lag behind it. */
+  Set<Member> listed();
 
   /** Whether that description shows the member to have been removed, and so never to return. */
   boolean isRetired(Member member);

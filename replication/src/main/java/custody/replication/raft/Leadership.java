@@ -262,7 +262,14 @@ final class Leadership {
     if (feed != null && !leaving && feed.wantFloor()) {
       var fresh = Messages.position(term, node.log.last().getIndex() + 1);
       var floor = Floor.newBuilder().setTerm(term).setPosition(fresh).setFounders(node.founders());
-      orStepDown(library.replicate(new Payload(null)), () -> feed.offer(floor.build()));
+      afterFreshEntry(() -> feed.offer(floor.build()));
+    }
+  }
+
+  /** Appends an empty entry, and runs the action if it is committed in this term. */
+  void afterFreshEntry(Runnable committed) {
+    if (!leaving) {
+      orStepDown(library.replicate(new Payload(null)), committed);
     }
   }
 

@@ -35,15 +35,22 @@ final class MemberWatch {
     }
     leaderlessTicks = leaderless ? leaderlessTicks + 1 : 1;
     if (leaderlessTicks % ASK_EVERY_TICKS == 0) {
-      Sets.union(node.everyone(), reported()).stream()
+      Sets.union(node.everyone(), strangers()).stream()
           .filter(member -> !member.equals(node.self))
           .forEach(node::probe);
     }
   }
 
+  /** Whom to ask besides the members that its log names, all of whom may have been replaced. */
+  Set<Member> strangers() {
+    return leaderlessTicks < ASK_EVERY_TICKS
+        ? reported()
+        : Sets.union(reported(), node.host.listed());
+  }
+
   /** The members that a log ahead of this replica's names. */
-  Set<Member> reported() {
-    return Node.POSITIONS.compare(longest.getLast(), node.log.last()) > 0
+  private Set<Member> reported() {
+    return Node.POSITIONS.compare(Survey.reach(longest), node.log.last()) > 0
         ? Survey.named(longest)
         : Set.of();
   }
@@ -56,7 +63,10 @@ final class MemberWatch {
     boolean hasLostItsVote =
         standing.getSettledIndex() > voterAt && !standing.getVotersList().contains(node.self);
     // A learner, or one whose disk was lost, cannot tell a removal from an addition yet to come.
-    if (hasLostItsVote || (standing.getDismissed() && !node.mayBeVoter())) {
+    // A leader with a shorter log may have missed that addition.
+    boolean isDismissed =
+        standing.getDismissed() && Node.POSITIONS.compare(standing.getLast(), node.log.last()) >= 0;
+    if (hasLostItsVote || isDismissed) {
       node.host.onRemoved(standing.getSettledIndex());
     }
   }

@@ -73,7 +73,7 @@ final class Messages {
               .setLastLogTerm(term(message.getTakeOver()))
               .setLastLogIndex(message.getTakeOver().getIndex())
               .build();
-      case WAITING, COPYING, SURVEY, STANDING, KIND_NOT_SET ->
+      case WAITING, COPYING, SURVEY, INQUIRY, STANDING, KIND_NOT_SET ->
           throw new IllegalArgumentException("not the library's: " + message.getKindCase());
     };
   }
@@ -81,7 +81,7 @@ final class Messages {
   static boolean isAnswer(Message message) {
     return switch (message.getKindCase()) {
       case APPENDED, VOTE, WAITING, COPYING, STANDING -> true;
-      case APPEND, CANVASS, TAKE_OVER, SURVEY, KIND_NOT_SET -> false;
+      case APPEND, CANVASS, TAKE_OVER, SURVEY, INQUIRY, KIND_NOT_SET -> false;
     };
   }
 

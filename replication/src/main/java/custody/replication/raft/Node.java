@@ -1,5 +1,6 @@
 package custody.replication.raft;
 
+import custody.replication.proto.HardState;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
@@ -127,12 +128,6 @@ final class Node {
     return store.state().getSettled().getVotersList().contains(self);
   }
 
-  /** Whether its own disk shows it as a voter, in the settled membership or a later one. */
-  boolean mayBeVoter() {
-    return isSettledVoter()
-        || unsettled().stream().anyMatch(it -> it.getVotersList().contains(self));
-  }
-
   /** The membership in force, which is the newest in the log, committed or not. */
   Membership membership() {
     List<Membership> unsettled = unsettled();
@@ -146,14 +141,19 @@ final class Node {
 
   /** Whether the member must get no entries, and not be asked for its vote. */
   boolean isCutOff(Member member) {
-    return isSuspended(member) && !recall.covers(member);
+    return isApart(member) && !recall.covers(member);
+  }
+
+  /** Whether a suspension, the member's or its own, keeps this replica from counting the member. */
+  boolean isApart(Member member) {
+    return isSuspended(member) || membership().getSuspendedList().contains(self);
   }
 
   /**
    * From when this log holds its suspension until its return is known to be committed. Memberships
    * change one at a time, so each in a log proves that the one before it is committed.
    */
-  boolean isSuspended(Member member) {
+  private boolean isSuspended(Member member) {
     List<Membership> unsettled = unsettled();
     Membership proven = unsettled.size() < 2 ? settled() : unsettled.get(unsettled.size() - 2);
     return membership().getSuspendedList().contains(member)
@@ -173,10 +173,16 @@ final class Node {
     return log.last().getIndex() == 0 && !store.isFounding();
   }
 
+  /** Until the log has passed one that was dropped, that one still says whom a survey needs. */
   Standing standing() {
+    HardState state = store.state();
+    Set<Member> voters = collect(Membership::getVotersList);
+    Set<Member> awaited = collect(Entries::active);
     var standing = Standing.newBuilder();
-    if (store.state().hasDropped()) {
-      standing.setDropped(store.state().getDropped());
+    if (POSITIONS.compare(state.getDropped(), log.last()) > 0) {
+      standing.setDropped(state.getDropped());
+      voters.addAll(state.getDroppedVotersList());
+      awaited.addAll(state.getDroppedAwaitedList());
     }
     return standing
         .setTerm(term())
@@ -185,10 +191,23 @@ final class Node {
         .setCondemned(isCondemned())
         .setVouched(recall.isVouchedFor())
         .setSettledIndex(settled().getIndex())
-        .addAllVoters(collect(Membership::getVotersList))
-        .addAllAwaited(collect(Entries::active))
+        .addAllVoters(voters)
+        .addAllAwaited(awaited)
         .setFounders(founders())
         .build();
+  }
+
+  /** Stores what must outlast the log. */
+  void prepareToDrop() {
+    Standing standing = standing();
+    store.save(
+        store.state().toBuilder()
+            .setDropped(Survey.reach(standing))
+            .clearDroppedVoters()
+            .addAllDroppedVoters(standing.getVotersList())
+            .clearDroppedAwaited()
+            .addAllDroppedAwaited(standing.getAwaitedList())
+            .build());
   }
 
   private Set<Member> collect(Function<Membership, List<Member>> part) {

@@ -67,9 +67,11 @@ public final class Raft {
   }
 
   /**
-   * What {@link #resume} must be given, if the log is dropped in place of {@link Host#copyRows}.
+   * Call before the log is dropped in place of {@link Host#copyRows}. Returns what {@link #resume}
+   * must be given.
    */
-  public Position promised() {
+  public Position prepareToDrop() {
+    node.prepareToDrop();
     return gate.promised();
   }
 
@@ -105,7 +107,7 @@ public final class Raft {
   /** All to whom it may send requests. */
   public Set<Member> contacts() {
     Set<Member> contacts = node.everyone();
-    contacts.addAll(watch.reported());
+    contacts.addAll(watch.strangers());
     contacts.addAll(gate.surveyed());
     Leadership leadership = leadership();
     if (leadership != null) {
@@ -237,7 +239,7 @@ public final class Raft {
   /** Takes a message from the start of a member that drew that id. */
   public void receive(Member from, long startId, Message message) {
     // R16. Anyone may ask for a standing, which is how a removed replica finds out.
-    if (!message.hasSurvey() && !isMember(from)) {
+    if (!message.hasSurvey() && !message.hasInquiry() && !isMember(from)) {
       return;
     }
     Leadership leading = leadership();
@@ -245,12 +247,8 @@ public final class Raft {
       leading.onAnswer(from);
     }
     switch (message.getKindCase()) {
-      case SURVEY -> {
-        var standing = node.standing().toBuilder().setRound(message.getSurvey());
-        standing.setDismissed(
-            leading != null && !node.everyone().contains(from) && node.host.isRetired(from));
-        node.host.reply(from, node.message().setStanding(standing).build());
-      }
+      case SURVEY -> sendStanding(from, message.getSurvey());
+      case INQUIRY -> ifLeading(term(), it -> onInquiry(it, from, message.getInquiry()));
       case STANDING -> {
         watch.onStanding(message.getStanding());
         node.recall.onStanding(from, message.getStanding());
@@ -266,8 +264,31 @@ public final class Raft {
     }
   }
 
+  private void sendStanding(Member to, long round) {
+    var standing = node.standing().toBuilder().setRound(round);
+    standing.setDismissed(leadership() != null && !counts(to) && node.host.isRetired(to));
+    node.host.reply(to, node.message().setStanding(standing).build());
+  }
+
+  /** The asker acknowledges nothing, so a new entry's majority has all that it ever did. */
+  private void onInquiry(Leadership leadership, Member from, long round) {
+    Runnable answer = () -> sendStanding(from, round);
+    if (counts(from)) {
+      leadership.afterFreshEntry(answer);
+    } else {
+      leadership.afterBarrier(answer);
+    }
+  }
+
+  /** By number, since a replica that the description omits does not know its address. */
+  private boolean counts(Member member) {
+    return node.everyone().stream().anyMatch(it -> it.getNumber() == member.getNumber());
+  }
+
   private boolean isMember(Member member) {
-    return voters().contains(member) || contacts().contains(member) || node.host.isListed(member);
+    return voters().contains(member)
+        || contacts().contains(member)
+        || node.host.listed().contains(member);
   }
 
   private void onAppend(Member leader, Message message) {
@@ -307,7 +328,7 @@ public final class Raft {
     return gate.isOpen()
         && !retired
         && newest.getVotersList().contains(node.self)
-        && !newest.getSuspendedList().contains(node.self);
+        && (!newest.getSuspendedList().contains(node.self) || node.recall.covers(node.self));
   }
 
   private void restartEngine() {

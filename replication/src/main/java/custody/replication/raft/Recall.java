@@ -30,17 +30,17 @@ final class Recall {
   }
 
   boolean covers(Member member) {
-    return recalled.contains(member);
+    return member.equals(node.self) ? !recalled.isEmpty() : recalled.contains(member);
   }
 
   void onStanding(Member from, Standing standing) {
-    if (vouched && standing.getVouched() && node.isSuspended(from)) {
+    if (vouched && standing.getVouched() && node.isApart(from)) {
       recalled.add(from);
     }
   }
 
   void tick(@Nullable Member leader) {
-    recalled.removeIf(member -> !node.isSuspended(member));
+    recalled.removeIf(member -> !node.isApart(member));
     if (leader != null && (!leader.equals(node.self) || recalled.isEmpty())) {
       vouched = false;
       recalled.clear();

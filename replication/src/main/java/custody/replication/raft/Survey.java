@@ -1,5 +1,6 @@
 package custody.replication.raft;
 
+import com.google.common.collect.Comparators;
 import custody.replication.proto.Floor;
 import custody.replication.proto.Member;
 import custody.replication.proto.Position;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
  */
 final class Survey {
   static final Comparator<Standing> BY_LOG =
-      Comparator.comparing(Standing::getLast, Node.POSITIONS)
+      Comparator.comparing(Survey::reach, Node.POSITIONS)
           .thenComparingLong(Standing::getSettledIndex);
 
   private record Answer(long start, Standing standing) {}
@@ -46,6 +47,11 @@ final class Survey {
 
   long round() {
     return round;
+  }
+
+  /** Where the log ends that the standing's members are from. */
+  static Position reach(Standing standing) {
+    return Comparators.max(standing.getLast(), standing.getDropped(), Node.POSITIONS);
   }
 
   /** The voters and learners that a standing names. */

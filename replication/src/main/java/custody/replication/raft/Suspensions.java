@@ -37,7 +37,7 @@ final class Suspensions {
   /** The membership to append, if one is due. At most a minority is ever suspended. */
   Optional<Membership.Builder> next(Membership current) {
     for (Member member : current.getSuspendedList()) {
-      if (answeredAt.containsKey(member) && !isSilent(member)) {
+      if (member.equals(node.self) || (answeredAt.containsKey(member) && !isSilent(member))) {
         return Optional.of(without(current, member));
       }
     }

@@ -47,6 +47,16 @@ class DiskTest {
   }
 
   @Test
+  void aCrashWhileOutdatedDataIsDroppedKeepsTheVote() throws IOException {
+    disk.save(disk.state().toBuilder().setTerm(2).build());
+    close();
+    Durable.rename(directory.replica(), root.resolve("outdated"));
+    open(root);
+    assertThat(disk.state().getTerm()).isEqualTo(2);
+    assertThat(root.resolve("outdated")).doesNotExist();
+  }
+
+  @Test
   void aNewSegmentsNameIsSyncedBeforeItTakesEntries() throws IOException {
     disk.log().sync();
     assertThat(FileEvents.during(root, disk.log()::roll)).containsExactly("sync replica/log");

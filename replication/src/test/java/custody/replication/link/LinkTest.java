@@ -14,6 +14,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -106,8 +107,8 @@ class LinkTest implements Mesh.Listener, Peers {
   }
 
   @Override
-  public boolean isListed(int number, String address) {
-    return false;
+  public Map<Integer, String> listed() {
+    return Map.of();
   }
 
   private static Member member(int number) {

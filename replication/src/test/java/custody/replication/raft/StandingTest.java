@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static custody.replication.raft.World.ELECTION_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.knownbug.KnownBug;
 import custody.replication.proto.Append;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
@@ -34,6 +33,91 @@ class StandingTest {
     dropCsData();
     world.copiesFinish = true;
     world.write();
+  }
+
+  @Test
+  void itsFloorIsNotRaisedToAnEntryThatOnlyOneReplicaHas() {
+    leaveCBehind();
+    dropCsData();
+    world.cut = it -> it.message().hasAppend() || it.message().hasCanvass();
+    a.propose();
+    world.pass(LONG);
+    world.crash(a.number);
+    world.copiesFinish = true;
+    world.heal();
+    world.write();
+  }
+
+  /**
+   * A, B and C stored an entry. A is dead, and C was wiped and would be a majority with D and E.
+   */
+  @Test
+  void aRepeatedVouchStillHeedsTheReplicasThatAnswer() {
+    var five = new World(1, 5).calm();
+    Run leader = five.awaitLeader();
+    List<Run> rest = five.followers();
+    int holder = rest.get(0).number;
+    int wiped = rest.get(1).number;
+    Set<Integer> stale = Set.of(rest.get(2).number, rest.get(3).number);
+    five.cut = it -> stale.contains(it.from().number) || stale.contains(it.to().number);
+    five.write();
+    five.crash(leader.number);
+    five.wipe(wiped);
+    five.cut = it -> it.from().number == holder && it.message().hasCanvass();
+    Run back = five.start(wiped);
+    for (int i = 0; i < 3; i++) {
+      five.pass(ELECTION_TICKS);
+      back.raft.vouch();
+    }
+    five.pass(LONG);
+    assertThat(five.hasLeader()).isFalse();
+    five.heal();
+    five.write();
+  }
+
+  @Test
+  void aVouchDoesNotMakeADroppedLogCountAsAWholeOne() {
+    leaveCBehind();
+    dropCsData();
+    world.isolate(c.number);
+    world.crash(c.number);
+    Run back = world.start(c.number);
+    world.pass(ELECTION_TICKS);
+    back.raft.vouch();
+    assertThat(back.raft.waitingFor()).startsWith("its log to catch up");
+    back.raft.vouch();
+    world.pass(LONG);
+    assertThat(back.raft.waitingFor()).startsWith("its log to catch up");
+  }
+
+  @Test
+  void aVouchLetsGoOfAFloorWhoseHolderHasDied() {
+    world.cut = it -> it.message().hasAppend() || it.message().hasCanvass();
+    a.propose();
+    world.crash(c.number);
+    Run back = world.start(c.number);
+    world.pass(LONG);
+    world.crash(a.number);
+    world.heal();
+    world.pass(LONG);
+    assertThat(world.hasLeader()).isFalse();
+    back.raft.vouch();
+    world.write();
+  }
+
+  @Test
+  void aNewcomerThatNeverHeardThatItsPromotionWasCommittedFindsOutItsRemoval() {
+    world.write();
+    Run newcomer = world.start(4);
+    world.cut = it -> it.to().equals(newcomer) && newcomer.disk.membershipsAfter(0).size() == 2;
+    change(World.members(IntStream.of(1, 2, 3, 4)));
+    assertThat(newcomer.raft.membership().getVotersList()).contains(newcomer.self);
+    assertThat(newcomer.raft.voters()).doesNotContain(newcomer.self);
+
+    world.retired = Set.of(newcomer.self);
+    change(World.members(IntStream.of(1, 2, 3)));
+    world.heal();
+    world.await("it finds out", () -> newcomer.knowsItIsRemoved);
   }
 
   @Test
@@ -101,7 +185,6 @@ class StandingTest {
   }
 
   @Test
-  @KnownBug("K23")
   void aRemovedReplicaFindsOutThoughAllThatItKnewHaveGone() {
     world.crash(c.number);
     Set<Member> heirs = World.members(IntStream.of(4, 5, 6));

@@ -154,6 +154,62 @@ class SuspensionTest {
     world.await("it has caught up", () -> back.appliedIndex() == world.committed.size());
   }
 
+  /** Only the log that B dropped, and C's own, showed that C had returned. */
+  @ParameterizedTest(name = "B restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDroppedLogStillShowsThatItHasReturned(boolean restarted) {
+    suspendC();
+    MemoryStore old = a.disk.durablePart();
+    world.heal();
+    world.await("it is back", () -> world.seen.contains("return"));
+    world.isolate(b.number);
+    world.write();
+    a.compact();
+    world.copiesFinish = false;
+    world.drops = _ -> true;
+    world.heal();
+    world.await("B drops its data", () -> world.seen.contains("renewal"));
+
+    world.isolate(c.number);
+    world.replaceDisk(a.number, old);
+    Run back = world.start(a.number);
+    if (restarted) {
+      restart(b);
+    }
+    world.pass(LONG);
+    assertWaitsForC(back);
+    world.copiesFinish = true;
+    world.heal();
+    world.write();
+  }
+
+  /** B leads by the vouches, and loses in a power cut the entry that it had just sent C. */
+  @Test
+  void itLeadsOnceBothAreVouchedForIfItsLogIsTheLonger() {
+    suspendC();
+    world.crash(a.number);
+    world.heal();
+    world.pass(LONG);
+    MemoryStore beforeItsTerm = b.disk.durablePart();
+    world.cut = it -> it.message().hasAppended() && isSuspendedAt(c);
+    b.raft.vouch();
+    c.raft.vouch();
+    world.await("C has B's entry", () -> c.disk.last().getTerm() > beforeItsTerm.last().getTerm());
+    beforeItsTerm.save(b.disk.state());
+    world.replaceDisk(b.number, beforeItsTerm);
+    world.heal();
+    Run kept = world.start(b.number);
+    Run back = restart(c);
+    world.pass(LONG);
+    back.raft.vouch();
+    world.pass(LONG);
+    assertThat(world.hasLeader()).isFalse();
+
+    kept.raft.vouch();
+    world.write();
+    world.await("it is taken back", () -> world.membership().getSuspendedList().isEmpty());
+  }
+
   @Test
   void aVouchLapsesOnceThereIsALeader() {
     suspendC();

@@ -9,6 +9,7 @@ import custody.replication.proto.LogRecord;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
+import custody.replication.proto.Position;
 import custody.replication.proto.Snapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,12 +105,13 @@ final class World {
 
   private void renew(Run old) {
     seen.add("renewal");
+    Position promised = old.raft.prepareToDrop();
     var blank = new MemoryStore(false);
-    blank.save(old.disk.state().toBuilder().setDropped(old.disk.last()).build());
+    blank.save(old.disk.state());
     replaceDisk(old.number, blank);
     var run = new Run(old.number);
     running.put(old.number, run);
-    run.raft.resume(old.raft.promised());
+    run.raft.resume(promised);
   }
 
   void crash(int number) {
@@ -426,8 +428,8 @@ final class World {
     }
 
     @Override
-    public boolean isListed(Member member) {
-      return listed.contains(member);
+    public Set<Member> listed() {
+      return listed;
     }
 
     @Override
