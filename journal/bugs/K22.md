@@ -1,9 +1,19 @@
 # K22
 
-**Found by** a reader of the project's own records (a model), in [catching-up.md](../catching-up.md). **One half is open.**
+**Found by** a reader of the project's own records (a model), in [catching-up.md](../catching-up.md).
 
-**A copy compares from the first row at each attempt.** On a link that breaks more often than one comparison takes, it never gets past that point. `CopyTest.aComparisonGoesOnFromWhereItsLinkBroke` shows it, and is marked as a known bug.
-The cause is that a comparison is good only while its source watches for writes, and that watch ends with the call. Starting each attempt at another key would not help, since one watch must cover every row. A fix must keep the source's side of the copy alive across calls, and send again the answers that were lost. It has not been tried.
+**A copy compared from the first row at each attempt.** On a link that broke more often than one comparison takes, it never got past that point.
+A comparison is good only while its source watches for writes, and that watch ended with the call. Starting each attempt at another key would not help, since one watch must cover every row.
 
-**A replica drops its data with no check that the copy can finish.** That loses nothing: it drops only once a majority without it has stored an entry that comes after all of its own, and the copy keeps links to the same files.
-The harm was that the drop [closed its gate](slow-copy-turns-one-crash-into-outage.md) and [freed no room](copy-fills-disk-with-erased-rows.md), and both are fixed. Keeping the data would keep erased states without limit.
+**Fix.** The source's side of a copy outlives its call by a minute, and keeps the last 16 MiB that it sent. The caller dials again, says how many parts it has, and gets the rest again byte for byte. So the comparison and the fill never see the break, and their rules are unchanged.
+A source of 0.3.0 does not know the call, and the copy then begins again as before.
+
+**Tests.** `CopyTest.aComparisonGoesOnFromWhereItsLinkBroke`. As an expected failure it could never have passed, since its differing span held a row bigger than a connection could carry. It now has a small row there.
+`aCopyEndsWholeThoughItsLinkKeepsBreakingAndWritesGoOn` checks the rows after breaks in the fill.
+
+**Cost.** Up to 16 MiB of heap for each of a source's four copies. If a source dies, its caller tries it for 30 s before it turns to another.
+
+**What remains.** A link that refuses connections for over 30 s, or is silent for over a minute, still costs a new comparison. What was fetched is kept.
+
+**A replica drops its data with no check that the copy can finish.** Its entries are safe: it drops only once a majority without it has stored an entry that comes after all of its own, and the copy keeps links to the same files.
+The harm was that the drop [closed its gate](slow-copy-turns-one-crash-into-outage.md), [freed no room](copy-fills-disk-with-erased-rows.md) and [hid who the members were](dropped-log-hides-a-return.md), and all three are fixed. Keeping the data would keep erased states without limit.

@@ -8,4 +8,6 @@
 
 **Fix.** That fix was undone, since the bug that it cured is the milder. A failed read ends the replica, and its data stays.
 
-**Test.** Only the tester's script shows the lasting fault. `BadSectorTest.aFaultThatHasPassedIsNot` guards the shortest.
+The second fix of that bug asks the other replicas first.
+
+**Tests.** `BadSectorTest.aFaultThatHasPassedCostsNoData` and `aFaultThatAMajoritySharesCostsNoData`.

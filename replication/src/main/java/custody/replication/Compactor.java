@@ -26,7 +26,7 @@ final class Compactor {
   private final AtomicBoolean purging = new AtomicBoolean();
   private long beganNanos;
   private long flushedIndex;
-  private boolean hurried;
+  private long hurryAtIndex = Long.MAX_VALUE;
   private boolean busy;
 
   Compactor(
@@ -51,21 +51,22 @@ final class Compactor {
 
   /** On the Raft thread. */
   void tick() {
-    if (!busy
-        && (hurried
-            || log.newBytes() > retention.logBytes()
+    boolean isDue =
+        log.newBytes() > retention.logBytes()
             || applier.appliedIndex() - flushedIndex > ROUND_ENTRIES
-            || System.nanoTime() - beganNanos > retention.logAge().toNanos())) {
-      beganNanos = System.nanoTime();
+            || System.nanoTime() - beganNanos > retention.logAge().toNanos();
+    boolean isHurried = applier.appliedIndex() >= hurryAtIndex;
+    if (!busy && (isDue || isHurried)) {
+      beganNanos = isDue ? System.nanoTime() : beganNanos;
+      hurryAtIndex = isHurried ? Long.MAX_VALUE : hurryAtIndex;
       busy = true;
-      hurried = false;
       threads.background().execute(this::flush);
     }
   }
 
-  /** Begins a round at the next tick. On the Raft thread. */
-  void hurry() {
-    hurried = true;
+  /** Adds a round, as soon as that entry has been applied. On the Raft thread. */
+  void hurryAt(long index) {
+    hurryAtIndex = index;
   }
 
   private void flush() {

@@ -147,6 +147,12 @@ final class RaftReplica<E> implements Replica {
       }
 
       @Override
+      public StreamObserver<Spans> resume(StreamObserver<Part> parts) {
+        List<Member> caller = caller();
+        return sender.resume((ServerCallStreamObserver<Part>) parts, () -> objectionToCopy(caller));
+      }
+
+      @Override
       public void scrub(ScrubRequest request, StreamObserver<ScrubReply> reply) {
         if (caller().isEmpty()) {
           reply.onError(NOT_A_MEMBER.asException());
@@ -178,6 +184,10 @@ final class RaftReplica<E> implements Replica {
     applier.load();
     step(() -> {
       first.run();
+      if (holdsSecrets && log.last().getIndex() > 0) {
+        // The round that the last start was waiting for may be overdue.
+        compactor.hurryAt(log.last().getIndex());
+      }
       mesh.open();
     });
     threads.repeat(Mesh.TICK, this::tick);
@@ -378,7 +388,7 @@ final class RaftReplica<E> implements Replica {
   private void onAdopted(Snapshot snapshot) {
     step(() -> {
       raft.restore(snapshot);
-      compactor.hurry();
+      compactor.hurryAt(0);
     });
   }
 

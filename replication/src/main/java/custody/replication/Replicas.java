@@ -2,8 +2,13 @@ package custody.replication;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import custody.replication.disk.DataDirectory;
+import custody.replication.link.Peers;
+import custody.replication.proto.Standing;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.function.Consumer;
 
 /** Opens replicas. */
@@ -18,6 +23,22 @@ public final class Replicas {
    */
   public static <E> Replica open(ReplicaConfig config, StateMachine<E> machine) {
     return open(config, machine, config.purge() ? Retention.DEFAULT : Retention.WITHOUT_PURGE);
+  }
+
+  /**
+   * For a replica that its site's description omits, and that must not start. Erases its data if
+   * the leader says that the group has let it go too. Blocks for up to some seconds.
+   */
+  public static boolean eraseIfRemoved(int number, Path data, Peers peers, EventLoop thread)
+      throws IOException {
+    try (var directory = new DataDirectory(data)) {
+      boolean isRemoved =
+          new Inquiry(number, peers.listed(), peers, thread, Standing::getDismissed).isGranted();
+      if (isRemoved) {
+        directory.eraseAll();
+      }
+      return isRemoved;
+    }
   }
 
   static <E> Replica open(ReplicaConfig config, StateMachine<E> machine, Retention retention) {

@@ -3,6 +3,7 @@ package custody.replication;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.replication.disk.CorruptionException;
@@ -11,7 +12,6 @@ import custody.replication.disk.Durable;
 import custody.replication.link.Peers;
 import custody.replication.proto.Changes;
 import custody.replication.proto.Member;
-import custody.replication.proto.Part;
 import custody.replication.proto.ReplicationGrpc;
 import custody.replication.proto.ScrubRequest;
 import custody.replication.proto.Snapshot;
@@ -20,15 +20,12 @@ import custody.replication.rows.Incoming;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -43,7 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RowCopier {
   private static final Logger LOG = LoggerFactory.getLogger(RowCopier.class);
-  private static final Duration STALL = Duration.ofSeconds(30);
   private static final int SPANS_AT_ONCE = 256;
 
   private final Storage storage;
@@ -63,6 +59,9 @@ final class RowCopier {
 
   /** Runs until an attempt has compared all the rows, or has erased what it could not. */
   private final Stopwatch uncompared = Stopwatch.createUnstarted();
+
+  /** Once is enough for a copy: compacting may outlast the source's patience each time. */
+  private boolean isCompact;
 
   private int failures;
   private long fetchedBytes;
@@ -187,10 +186,18 @@ final class RowCopier {
 
   private boolean receive(Member source, Incoming rows) throws IOException {
     try {
-      var call = ReplicationGrpc.newBlockingV2Stub(dial(source)).copy();
+      var call =
+          new CopyCall(
+              () -> {
+                rows.flush();
+                return dial(source);
+              },
+              Comparators.min(CopyCall.STALL, retention.copyAge()));
       compare(call, rows);
       uncompared.reset();
-      return fill(call, rows);
+      boolean isComplete = fill(call, rows);
+      call.end();
+      return isComplete;
     } catch (StatusException
         | TimeoutException
         | InterruptedException
@@ -205,13 +212,13 @@ final class RowCopier {
     }
   }
 
-  private void compare(BlockingClientCall<Spans, Part> call, Incoming rows)
+  private void compare(CopyCall call, Incoming rows)
       throws StatusException,
           TimeoutException,
           InterruptedException,
           InvalidProtocolBufferException {
     for (Spans spans = rows.spansFrom(ByteString.EMPTY, SPANS_AT_ONCE); spans != null; ) {
-      var _ = call.write(spans, STALL.toSeconds(), TimeUnit.SECONDS);
+      call.write(spans);
       ByteString next = nextKey(spans);
       spans = null;
       if (!next.isEmpty()) {
@@ -232,9 +239,8 @@ final class RowCopier {
   }
 
   /** Returns false if it cannot go on until the replica has dropped its own data. */
-  private boolean fill(BlockingClientCall<Spans, Part> call, Incoming rows)
+  private boolean fill(CopyCall call, Incoming rows)
       throws StatusException, TimeoutException, InterruptedException, IOException {
-    boolean isCompact = false;
     Changes changes;
     do {
       if (!isCompact && isShortOfRoom()) {
@@ -252,22 +258,15 @@ final class RowCopier {
     return true;
   }
 
-  private Changes read(BlockingClientCall<Spans, Part> call)
+  private Changes read(CopyCall call)
       throws StatusException,
           TimeoutException,
           InterruptedException,
           InvalidProtocolBufferException {
-    ByteString bytes = ByteString.EMPTY;
-    Part part;
-    do {
-      part = call.read(STALL.toSeconds(), TimeUnit.SECONDS);
-      if (part == null || threads.isStopped()) {
-        throw Status.ABORTED.withDescription("the copy ended early").asException();
-      }
-      bytes = bytes.concat(part.getData());
-    } while (!part.getLast());
-    fetchedBytes += bytes.size();
-    return Changes.parseFrom(bytes);
+    Changes changes = call.read();
+    checkRunning();
+    fetchedBytes += changes.getSerializedSize();
+    return changes;
   }
 
   private void adopt(Incoming rows) throws IOException {
@@ -301,6 +300,7 @@ final class RowCopier {
     closeCopy();
     Durable.delete(directory.incoming());
     fetchedBytes = 0;
+    isCompact = false;
     uncompared.reset();
     busy.set(false);
   }
@@ -309,7 +309,7 @@ final class RowCopier {
     try {
       var _ =
           ReplicationGrpc.newBlockingV2Stub(dial(source))
-              .withDeadlineAfter(STALL)
+              .withDeadlineAfter(CopyCall.STALL)
               .scrub(ScrubRequest.getDefaultInstance());
     } catch (StatusException e) {
       LOG.warn(
@@ -341,6 +341,7 @@ final class RowCopier {
 
   private synchronized ManagedChannel dial(Member source) {
     checkRunning();
+    hangUp();
     channel = peers.dial(source.getNumber(), source.getAddress());
     return channel;
   }

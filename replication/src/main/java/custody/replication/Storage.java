@@ -28,24 +28,31 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
   static Storage open(ReplicaConfig config, StateMachine<?> machine) throws IOException {
     var directory = new DataDirectory(config.directory());
     try {
+      BadSectors.mend(directory, config);
       try {
         return read(directory, config, machine);
       } catch (CorruptionException e) {
-        LOG.error(
-            "{}; moving the data to {} and rebuilding it from the other replicas",
-            e.getMessage(),
-            directory.damaged());
-        directory.setAside(e.toString());
+        setAside(directory, e.toString());
         return read(directory, config, machine);
       }
     } catch (IOException | RuntimeException e) {
+      BadSectors.note(directory, e);
       directory.close();
       throw e;
     }
   }
 
+  static void setAside(DataDirectory directory, String reason) throws IOException {
+    LOG.error(
+        "{}; moving the data to {} and rebuilding it from the other replicas",
+        reason,
+        directory.damaged());
+    directory.setAside(reason);
+  }
+
   /** If the failure shows damage, has the next start set the data aside. */
   void onFailure(Throwable failure) {
+    BadSectors.note(directory, failure);
     try {
       if (Throwables.getCausalChain(failure).stream()
           .anyMatch(CorruptionException.class::isInstance)) {

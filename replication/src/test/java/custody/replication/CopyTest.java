@@ -10,7 +10,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.knownbug.KnownBug;
 import custody.replication.Group.Node;
 import java.io.File;
 import java.io.IOException;
@@ -131,10 +130,13 @@ class CopyTest {
 
   /** Each connection carries one of the comparison's three rounds. */
   @Test
-  @KnownBug("K22")
   void aComparisonGoesOnFromWhereItsLinkBroke() throws IOException {
     try (Group group = new Group(root, 3, Group.BRIEF).startAll()) {
       addMebibytes(group, 33);
+      // So the span that differs holds no big note, which no connection could carry.
+      group.write(1, 2 << 10);
+      group.awaitAgreement();
+      awaitCompacted(group);
       int number = stopAFollower(group);
       group.backUp(number);
       group.start(number);
@@ -151,6 +153,26 @@ class CopyTest {
       BooleanSupplier hasCopy = () -> node.book().loads > 1;
       await("it has tried", () -> hasCopy.getAsBoolean() || group.network.callBytes.get() > enough);
       assertThat(hasCopy.getAsBoolean()).as("it has its copy").isTrue();
+    }
+  }
+
+  @Test
+  void aCopyEndsWholeThoughItsLinkKeepsBreakingAndWritesGoOn() throws IOException {
+    try (Group group = filled()) {
+      int number = stopAFollower(group);
+      group.wipe(number);
+      group.network.bytesPerCall = MIB / 2;
+      group.network.callBytesPerSecond = 4 * MIB;
+      Node node = group.start(number);
+      for (int note = 0; node.book().notes.isEmpty() && note < 100; note++) {
+        group.strike(note);
+        group.write("", 1 << 10);
+        long sent = group.network.callBytes.get();
+        await(
+            "more is sent",
+            () -> group.network.callBytes.get() > sent + MIB / 8 || !node.book().notes.isEmpty());
+      }
+      group.awaitAgreement();
     }
   }
 

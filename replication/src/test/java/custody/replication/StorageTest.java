@@ -156,6 +156,24 @@ class StorageTest {
   }
 
   @Test
+  void restartsPutOffNoErasure(@TempDir Path root) throws IOException {
+    var seldom = new Retention(1 << 20, Duration.ofDays(100), Duration.ofMillis(1));
+    try (var group = new Group(root, 1, seldom).startAll()) {
+      String secret = "Zq8-xK3_vT7";
+      group.write(secret, 100);
+      group.strike(0);
+      group.stop(1);
+      group.start(1);
+      await(
+          "the rows are flushed",
+          () -> contains(root.resolve("replica-1/replica/rows"), Notebook.STRUCK));
+      group.stop(1);
+      group.start(1);
+      await("it is in no file", () -> !contains(root, secret));
+    }
+  }
+
+  @Test
   void deletedRowsLeaveTheDiskWhileAMemberIsAway(@TempDir Path root) throws IOException {
     var eager = new Retention(1 << 10, Duration.ofMillis(200), Duration.ofMillis(200));
     try (var group = new Group(root, 3, eager).startAll()) {

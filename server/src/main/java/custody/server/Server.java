@@ -101,6 +101,7 @@ public final class Server implements AutoCloseable {
     Credentials credentials = Credentials.load(config.directory());
     Caller self = credentials.caller();
     var directory = new Directory(federation, self.site());
+    Leftovers.eraseAndRefuse(config, credentials, directory);
     Member member = find(self, credentials, directory, config.federationFile());
     String site = self.site();
     requireSigned(site, directory, config.federationFile());

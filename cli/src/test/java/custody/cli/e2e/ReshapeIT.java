@@ -26,11 +26,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,16 @@ class ReshapeIT {
 
       cluster.ok("replica", "remove", site, dead.number(), "--timeout", "2m");
       eventually(() -> cluster.ok("status"));
+      if (command.equals("node")) {
+        Path removed = cluster.home().resolve("z01/replica-" + dead.number());
+        assertThat(removed.resolve("data/replica/log")).isNotEmptyDirectory();
+        cluster
+            .run(
+                "node", "--dir", removed, "--federation", cluster.home().resolve("federation.json"))
+            .exits(2)
+            .says("was removed", "now erased");
+        assertThat(removed.resolve("data/replica/log")).isEmptyDirectory();
+      }
 
       // The site now needs the newcomer to commit and to sign.
       processes.kill(Node.replica(site, dead.number() % 3 + 1));
@@ -106,22 +118,28 @@ class ReshapeIT {
 
   @Test
   void aZoneComesBackWithItsDisksAtOtherAddresses() {
-    cluster.ok("job", "create", "a", "--zone", "z01");
-    IntStream.rangeClosed(1, 3).forEach(number -> processes.kill(Node.replica("z01", number)));
-    cluster.ok(
-        "replica",
-        "readdress",
-        "z01",
-        processes.freeAddress(),
-        processes.freeAddress(),
-        processes.freeAddress());
-    IntStream.rangeClosed(1, 3).forEach(number -> cluster.serve("node", "z01/replica-" + number));
+    // It follows the federation file while its calls wait.
+    var client =
+        CustodyClient.open(
+            cluster.home().resolve("federation.json"),
+            Stream.of("z01", "z02", "z03", "sink")
+                .map(site -> cluster.home().resolve(site + "/operator"))
+                .toArray(Path[]::new));
+    try (var traffic = new Traffic(cluster, "busy", client)) {
+      IntStream.rangeClosed(1, 3).forEach(number -> processes.kill(Node.replica("z01", number)));
+      cluster.ok(
+          "replica",
+          "readdress",
+          "z01",
+          processes.freeAddress(),
+          processes.freeAddress(),
+          processes.freeAddress());
+      IntStream.rangeClosed(1, 3).forEach(number -> cluster.serve("node", "z01/replica-" + number));
 
-    cluster.ok("replica", "apply", "z01", "--timeout", "2m");
-    eventually(() -> cluster.ok("status"));
-    cluster.ok("move", "a", "--to", "z02");
-    cluster.ok("move", "a", "--to", "z01");
-    cluster.ok("audit");
+      cluster.ok("replica", "apply", "z01", "--timeout", "2m");
+      eventually(() -> cluster.ok("status"));
+      traffic.awaitMore();
+    }
   }
 
   @Test

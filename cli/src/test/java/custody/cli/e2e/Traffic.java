@@ -37,8 +37,13 @@ final class Traffic implements AutoCloseable {
   private volatile boolean stopping;
 
   Traffic(Cluster cluster, String prefix) {
+    this(cluster, prefix, cluster.client());
+  }
+
+  /** Closes the client at the end. */
+  Traffic(Cluster cluster, String prefix, CustodyClient client) {
     this.cluster = cluster;
-    this.client = cluster.client();
+    this.client = client;
     this.jobs = IntStream.range(0, JOBS).mapToObj(i -> prefix + "-" + i).toList();
     for (int i = 0; i < JOBS; i++) {
       String job = jobs.get(i);

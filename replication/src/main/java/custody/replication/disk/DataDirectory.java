@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.collect.Streams;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -76,6 +77,44 @@ public final class DataDirectory implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** Keeps the text of an I/O error, which names its file. */
+  public void noteFailure(String error) throws IOException {
+    Durable.replace(failure(), error.getBytes(UTF_8));
+  }
+
+  public void forgetFailure() throws IOException {
+    Durable.delete(failure());
+  }
+
+  /** Reads through those of the part's files that the noted error names, and says what fails. */
+  public Optional<String> stillUnreadableIn(Path part) throws IOException {
+    if (!Files.exists(failure())) {
+      return Optional.empty();
+    }
+    String error = new String(Files.readAllBytes(failure()), UTF_8);
+    for (File file : filesIn(part)) {
+      if (error.contains(file.getName())) {
+        // A file that does not even open, such as for its permissions, is no bad sector.
+        try (var channel = FileChannel.open(file.toPath())) {
+          try {
+            readThrough(channel);
+          } catch (IOException e) {
+            return Optional.of("cannot read %s: %s".formatted(file, e.getMessage()));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static void readThrough(FileChannel channel) throws IOException {
+    var buffer = ByteBuffer.allocate(256 << 10);
+    long at = 0;
+    while (channel.read(buffer.clear(), at) > 0) {
+      at += buffer.position();
+    }
+  }
+
   /** Leaves the replica blank, and keeps the latest damaged data with a report on it. */
   public void setAside(String reason) throws IOException {
     Durable.delete(founding());
@@ -137,6 +176,10 @@ public final class DataDirectory implements AutoCloseable {
 
   private Path outdated() {
     return root.resolve("outdated");
+  }
+
+  private Path failure() {
+    return root.resolve("failure");
   }
 
   private Path condemned() {

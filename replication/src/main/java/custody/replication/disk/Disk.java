@@ -89,7 +89,12 @@ public final class Disk implements Store, AutoCloseable {
   }
 
   private static HardState read(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
+    }
     byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - CHECKSUM_BYTES));
     if (body.length == 0 || !Arrays.equals(bytes, withChecksum(body))) {
       throw new CorruptionException(file + " fails its checksum");

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * One file of consecutive log records, named after its first index, and then zeros.
  *
  * <p>A record is a CRC-32C of all that follows it, the body's length, the number of this file's
- * bytes that had been synced when it was written, and the body.
+ * bytes that had been synced when it was written, and the body. The last is followed by a receipt:
+ * a header with no body, written once the sync has ended, which the next batch overwrites.
  */
 @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
 final class Segment {
@@ -95,19 +96,30 @@ final class Segment {
     long synced = end;
     for (LogRecord record : records) {
       ByteString body = encode(record);
-      var header = ByteBuffer.allocate(HEADER_BYTES).putInt(4, body.size()).putLong(8, synced);
-      header.putInt(0, checksum(unsafeWrap(header.array()).concat(body)));
-      write(unsafeWrap(header.array()).concat(body), end);
+      write(frame(body, synced), end);
       offsets.add(end);
       end = end + HEADER_BYTES + body.size();
     }
-    if (end > allocated) {
+    if (end + HEADER_BYTES > allocated) {
       // Zeros ahead of big batches would only double the bytes written.
-      int ahead = end - synced < STRIDE_BYTES / 4 ? STRIDE_BYTES : 0;
+      int ahead = end - synced < STRIDE_BYTES / 4 ? STRIDE_BYTES : HEADER_BYTES;
       write(unsafeWrap(new byte[ahead]), end);
       allocated = end + ahead;
     }
     channel.force(false);
+    writeReceipt();
+  }
+
+  /** It needs no sync: without it, damage to the last batch is only taken for a tear. */
+  private void writeReceipt() throws IOException {
+    write(frame(ByteString.EMPTY, end), end);
+    allocated = Math.max(allocated, end + HEADER_BYTES);
+  }
+
+  private static ByteString frame(ByteString body, long synced) {
+    var header = ByteBuffer.allocate(HEADER_BYTES).putInt(4, body.size()).putLong(8, synced);
+    header.putInt(0, checksum(unsafeWrap(header.array()).concat(body)));
+    return unsafeWrap(header.array()).concat(body);
   }
 
   /** In a finished segment that was not recovered, this first walks the headers up to the entry. */
@@ -145,18 +157,24 @@ final class Segment {
     channel.truncate(end);
     channel.force(true);
     allocated = end;
+    if (end > 0) {
+      writeReceipt();
+    }
   }
 
   /**
-   * Whether a later record shows that the bad one here had been whole: damage, not a tear. Any
-   * number of headers may be damaged too, so one is looked for at every byte.
+   * Whether a later record or a receipt shows that the bad one here had been whole: damage, not a
+   * tear. Any number of headers may be damaged too, so one is looked for at every byte.
    */
   private boolean wasSynced(long bad) throws IOException {
-    for (long at = bad + extentOf(bad); at + HEADER_BYTES < allocated; ) {
+    for (long at = bad + extentOf(bad); at + HEADER_BYTES <= allocated; ) {
       long from = at;
       var window = ByteBuffer.wrap(read(from, (int) Math.min(TRANSFER_BYTES, allocated - from)));
-      while (at + HEADER_BYTES < from + window.limit()) {
+      while (at + HEADER_BYTES <= from + window.limit()) {
         long synced = window.getLong((int) (at - from) + 8);
+        if (synced == at && at > bad && isReceipt(at)) {
+          return true;
+        }
         Framed later = synced > 0 && synced <= at ? readAt(at) : null;
         if (later != null && later.synced > bad) {
           return true;
@@ -165,6 +183,10 @@ final class Segment {
       }
     }
     return false;
+  }
+
+  private boolean isReceipt(long offset) throws IOException {
+    return unsafeWrap(read(offset, HEADER_BYTES)).equals(frame(ByteString.EMPTY, offset));
   }
 
   /**
@@ -213,7 +235,12 @@ final class Segment {
     byte[] bytes = new byte[length];
     for (int done = 0; done < length; ) {
       var next = ByteBuffer.wrap(bytes, done, Math.min(TRANSFER_BYTES, length - done));
-      int count = channel.read(next, offset + done);
+      int count;
+      try {
+        count = channel.read(next, offset + done);
+      } catch (IOException e) {
+        throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
+      }
       if (count < 0) {
         throw new CorruptionException(file + " has been cut short");
       }

@@ -92,6 +92,7 @@ public final class Incoming implements AutoCloseable {
     final Spans.Builder spans = Spans.newBuilder();
     private final int most;
     private Fingerprint span = new Fingerprint();
+    private long bytes;
 
     Cutter(int most) {
       this.most = most;
@@ -107,11 +108,13 @@ public final class Incoming implements AutoCloseable {
 
     void cutAt(ByteString limit) {
       spans.addSpans(span.upTo(limit));
+      bytes += span.bytes();
       span = new Fingerprint();
     }
 
+    /** A big row is a big span, and the source must read them all before it can answer. */
     boolean hasRoom() {
-      return spans.getSpansCount() < most;
+      return spans.getSpansCount() < most && bytes < 2L * most * SPAN_BYTES;
     }
   }
 

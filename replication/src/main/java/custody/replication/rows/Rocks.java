@@ -418,7 +418,7 @@ final class Rocks implements AutoCloseable {
   }
 
   /** A missing file is an I/O error, with the only subcode that the Java binding cannot name. */
-  static boolean showsDamage(Status status) {
+  private static boolean showsDamage(Status status) {
     return status.getCode() == Status.Code.Corruption
         || (status.getCode() == Status.Code.IOError
             && status.getSubCode() == Status.SubCode.Undefined);

@@ -34,9 +34,9 @@ class DiskTest {
   }
 
   @Test
-  void entriesAreWrittenAndThenSynced() throws IOException {
+  void entriesAreWrittenAndThenSyncedAndOnlyThenGetTheirReceipt() throws IOException {
     assertThat(FileEvents.during(root, disk.log()::sync))
-        .containsExactly("write " + SEGMENT, "sync " + SEGMENT);
+        .containsExactly("write " + SEGMENT, "sync " + SEGMENT, "write " + SEGMENT);
   }
 
   @Test
@@ -81,6 +81,6 @@ class DiskTest {
             FileEvents.during(
                 root,
                 () -> disk = new Disk(directory, disk.state(), Position.getDefaultInstance())))
-        .containsExactly("sync replica/log", "sync " + SEGMENT);
+        .containsExactly("sync replica/log", "sync " + SEGMENT, "write " + SEGMENT);
   }
 }

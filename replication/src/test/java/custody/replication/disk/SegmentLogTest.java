@@ -106,23 +106,49 @@ class SegmentLogTest {
     }
   }
 
-  /** Only damage to the last batch looks like a torn tail, which R11 treats as an old disk. */
   @Test
-  void neverReturnsADamagedEntry(@TempDir Path directory) throws IOException {
+  void damageToAnySyncedEntryIsNotTakenForATear(@TempDir Path directory) throws IOException {
+    long[] ends = writeThree(directory);
+    assertEachDamagedByteIsRefused(
+        directory, ends[2], Files.readAllBytes(directory.resolve(FIRST)));
+  }
+
+  @Test
+  void norIsDamageToOneThatAStartFoundAndSynced(@TempDir Path directory) throws IOException {
+    long[] ends = writeThree(directory);
+    try (var file = FileChannel.open(directory.resolve(FIRST), WRITE)) {
+      file.truncate(ends[2]);
+    }
+    new SegmentLog(directory, START).close();
+    assertEachDamagedByteIsRefused(
+        directory, ends[2], Files.readAllBytes(directory.resolve(FIRST)));
+  }
+
+  /** A power cut may keep any of an unsynced batch's sectors, and then no receipt follows it. */
+  @Test
+  void aLastBatchWithAHoleAndNoReceiptIsATear(@TempDir Path directory) throws IOException {
     long[] ends = writeThree(directory);
     byte[] whole = Files.readAllBytes(directory.resolve(FIRST));
-    int refused = 0;
-    for (int at = 0; at < ends[2]; at++) {
+    Arrays.fill(whole, (int) ends[2], whole.length, (byte) 0);
+    for (int at = (int) ends[1]; at < ends[2]; at++) {
       byte[] damaged = whole.clone();
       damaged[at] ^= 0x10;
       Files.write(directory.resolve(FIRST), damaged);
       try (var log = new SegmentLog(directory, START)) {
-        assertThat(log.last().getIndex()).isEqualTo(at / ends[0]);
-      } catch (CorruptionException _) {
-        refused++;
+        assertThat(log.last().getIndex()).isEqualTo(2);
       }
     }
-    assertThat(refused).isEqualTo(ends[1]);
+  }
+
+  private static void assertEachDamagedByteIsRefused(Path directory, long end, byte[] whole)
+      throws IOException {
+    for (int at = 0; at < end; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 0x10;
+      Files.write(directory.resolve(FIRST), damaged);
+      assertThatThrownBy(() -> new SegmentLog(directory, START))
+          .isInstanceOf(CorruptionException.class);
+    }
   }
 
   @Test

@@ -10,6 +10,8 @@ import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.raft.World.Packet;
 import custody.replication.raft.World.Run;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +120,26 @@ class StandingTest {
     change(World.members(IntStream.of(1, 2, 3)));
     world.heal();
     world.await("it finds out", () -> newcomer.knowsItIsRemoved);
+  }
+
+  @Test
+  void anInquiryIsAnsweredOnlyOnceTheOthersHaveCommittedWithoutTheAsker() {
+    var answers = new ArrayList<Message>();
+    Set<Run> silent = new HashSet<>(Set.of(b, c));
+    world.cut =
+        it ->
+            it.message().getStanding().getRound() == 77
+                ? answers.add(it.message())
+                : silent.contains(it.to());
+    Message inquiry = Message.newBuilder().setInquiry(77).build();
+    world.deliver(new Packet(c, b, inquiry));
+    world.deliver(new Packet(c, a, inquiry));
+    world.pass(2);
+    assertThat(answers).isEmpty();
+
+    silent.remove(b);
+    world.await("it is answered", () -> !answers.isEmpty());
+    assertThat(b.disk.synced()).isGreaterThan(c.disk.last().getIndex());
   }
 
   @Test
