@@ -143,6 +143,20 @@ class StandingTest {
   }
 
   @Test
+  void keptCopiesOfTwoNewDirectoriesFoundNothingWhileTheThirdHasItsData() {
+    world.write();
+    world.crash(a.number);
+    for (Run run : List.of(b, c)) {
+      world.replaceDisk(run.number, new MemoryStore(true));
+      world.start(run.number);
+    }
+    world.pass(LONG);
+    assertThat(world.hasLeader()).isFalse();
+    world.start(a.number);
+    world.write();
+  }
+
+  @Test
   void aCondemnedLogDoesNotReplaceOneThatWasPutBack() {
     MemoryStore ofA = a.disk.durablePart();
     MemoryStore ofB = b.disk.durablePart();

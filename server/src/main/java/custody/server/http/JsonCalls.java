@@ -34,17 +34,20 @@ final class JsonCalls {
           CallCase.LIST_JOBS,
           CallCase.LIST_TRANSFERS,
           CallCase.GET_DRAIN,
-          CallCase.GET_RECORDS,
-          CallCase.LIST_RECORDS,
           CallCase.GET_HEADS,
           CallCase.LIST_HEADS,
           CallCase.LIST_PAYMENTS);
+
+  /** Pages too, with turns of their own, since they wait for as long as the zone cannot sign. */
+  private static final Set<CallCase> SIGNED =
+      EnumSet.of(CallCase.GET_RECORDS, CallCase.LIST_RECORDS);
 
   private static final int PAGES_AT_ONCE = 8;
 
   private final Backend backend;
   private final Map<String, Endpoint> endpoints = Endpoint.byPath();
   private final Semaphore pages = new Semaphore(PAGES_AT_ONCE, true);
+  private final Semaphore signedPages = new Semaphore(PAGES_AT_ONCE, true);
 
   JsonCalls(Backend backend) {
     this.backend = backend;
@@ -73,14 +76,17 @@ final class JsonCalls {
     } catch (IllegalArgumentException e) {
       return Response.error(INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
-    if (requests.stream().map(Request::getCallCase).noneMatch(PAGED::contains)) {
+    List<CallCase> kinds = requests.stream().map(Request::getCallCase).toList();
+    boolean isSigned = kinds.stream().anyMatch(SIGNED::contains);
+    if (!isSigned && kinds.stream().noneMatch(PAGED::contains)) {
       return call(caller, call, endpoint, requests);
     }
-    pages.acquire();
+    Semaphore turns = isSigned ? signedPages : pages;
+    turns.acquire();
     try {
       return call(caller, call, endpoint, requests);
     } finally {
-      pages.release();
+      turns.release();
     }
   }
 

@@ -1,5 +1,6 @@
 package custody.server.http;
 
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -233,6 +234,19 @@ class HttpFrontTest implements Backend {
   @Override
   public boolean isHung() {
     return isHung;
+  }
+
+  @Test
+  void callsThatWaitForSignaturesHoldUpNoOtherListing() throws Exception {
+    answer = new CompletableFuture<>();
+    var records = json("/custody.v1.Zone/GetRecords", "{\"job\":\"a\"}".getBytes(UTF_8)).build();
+    for (int i = 0; i < 8; i++) {
+      var _ = operator.sendAsync(records, BodyHandlers.discarding());
+      assertThat(calls.poll(1, TimeUnit.MINUTES)).isNotNull();
+    }
+    var jobs = json("/custody.v1.Zone/ListJobs", "{}".getBytes(UTF_8)).build();
+    var _ = operator.sendAsync(jobs, BodyHandlers.discarding());
+    assertThat(calls.poll(1, TimeUnit.MINUTES)).as("the listing").isNotNull();
   }
 
   @Test
