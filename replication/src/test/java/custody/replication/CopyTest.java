@@ -17,6 +17,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -349,11 +350,13 @@ class CopyTest {
     try (Group group = filled()) {
       int number = stopAFollower(group);
       Path data = group.directory(number);
-      File bad =
-          tables(data, "replica/rows")
-              .filter(table -> table.length() > NOTE_BYTES && table.length() < 2 * MIB)
-              .findFirst()
-              .orElseThrow();
+      // On a slow machine the flushes are so many that a compaction may just have merged them all.
+      while (smallTable(data).isEmpty()) {
+        group.start(number);
+        addMebibytes(group, 1);
+        group.stop(number);
+      }
+      File bad = smallTable(data).orElseThrow();
       long badBytes = bad.length();
       try (var file = new RandomAccessFile(bad, "rw")) {
         file.writeLong(~0L);
@@ -444,6 +447,12 @@ class CopyTest {
     return Files.exists(data.resolve(database))
         ? tables(data, database).mapToLong(File::length).sum()
         : 0;
+  }
+
+  private static Optional<File> smallTable(Path data) {
+    return tables(data, "replica/rows")
+        .filter(table -> table.length() > NOTE_BYTES && table.length() < 2 * MIB)
+        .findFirst();
   }
 
   private static Stream<File> tables(Path data, String database) {

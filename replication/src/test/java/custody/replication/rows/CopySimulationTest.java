@@ -83,6 +83,25 @@ class CopySimulationTest {
     }
   }
 
+  @Test
+  void bigRowsMakeForFewerSpansInARound() throws IOException {
+    try (var directory = new DataDirectory(root.resolve("data"));
+        var own = new RowStore(directory.replica(), CACHE_BYTES);
+        var incoming = new Incoming(directory, own)) {
+      var changes = Changes.newBuilder();
+      for (int row = 0; row < 9; row++) {
+        changes
+            .addRowsBuilder()
+            .setKey(ByteString.copyFromUtf8("b" + row))
+            .setValue(ByteString.copyFrom(new byte[512 << 10]));
+      }
+      incoming.apply(changes.build());
+      Spans spans = incoming.spansFrom(ByteString.EMPTY, 8);
+      assertThat(spans.getSpansCount()).isEqualTo(2);
+      assertThat(spans.getSpans(1).getLimit().toStringUtf8()).isEqualTo("b2");
+    }
+  }
+
   /** Each answer takes one span here, and 16 MiB in use, so this is a site that writes 25 MB/s. */
   @Test
   void aLongComparisonKeepsUpWithABusySource() throws IOException {

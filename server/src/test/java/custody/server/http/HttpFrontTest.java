@@ -1,6 +1,5 @@
 package custody.server.http;
 
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -46,6 +45,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -239,7 +239,7 @@ class HttpFrontTest implements Backend {
   @Test
   void callsThatWaitForSignaturesHoldUpNoOtherListing() throws Exception {
     answer = new CompletableFuture<>();
-    var records = json("/custody.v1.Zone/GetRecords", "{\"job\":\"a\"}".getBytes(UTF_8)).build();
+    var records = json("/custody.v1.Zone/GetRecords", "{\"jobs\":[\"a\"]}".getBytes(UTF_8)).build();
     for (int i = 0; i < 8; i++) {
       var _ = operator.sendAsync(records, BodyHandlers.discarding());
       assertThat(calls.poll(1, TimeUnit.MINUTES)).isNotNull();
