@@ -1,16 +1,21 @@
 package custody.core;
 
 import custody.api.Reply;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Supplier;
 
 /** Holds reads back until the leader is known to be current, so that none is stale. */
 public final class Barriers {
   private static final int MAX_WAITING = 100_000;
 
+  /** A longer turn would leave callers and followers in silence. The rest take the next barrier. */
+  private static final int TURN_MS = 50;
+
+  private static final int STEPS_BETWEEN_CLOCK_READS = 32;
+
   private final Host host;
-  private List<Runnable> waiting = new ArrayList<>();
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
   private boolean held = true;
 
   /** Starts held, so that a new leader can first commit what its configuration says. */
@@ -44,12 +49,17 @@ public final class Barriers {
     if (held || waiting.isEmpty()) {
       return;
     }
-    List<Runnable> batch = waiting;
-    waiting = new ArrayList<>();
+    int covered = waiting.size();
     held = true;
     host.afterBarrier(() -> {
       held = false;
-      batch.forEach(Runnable::run);
+      long turnEndsMs = host.monotonicMs() + TURN_MS;
+      for (int done = 1; done <= covered; done++) {
+        waiting.remove().run();
+        if (done % STEPS_BETWEEN_CLOCK_READS == 0 && host.monotonicMs() >= turnEndsMs) {
+          break;
+        }
+      }
     });
   }
 }

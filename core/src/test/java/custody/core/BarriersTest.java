@@ -43,6 +43,28 @@ class BarriersTest {
   }
 
   @Test
+  void aLongLineTakesSeveralTurnsAndKeepsItsOrder() {
+    var done = new ArrayList<Integer>();
+    barriers.release();
+    for (int i = 0; i < 1000; i++) {
+      int step = i;
+      barriers.after(() -> {
+        host.nowMs++;
+        done.add(step);
+      });
+    }
+    barriers.flush();
+    host.barriers.remove().run();
+    assertThat(done).hasSizeBetween(1, 100);
+
+    barriers.after(() -> done.add(1000));
+    for (barriers.flush(); !host.barriers.isEmpty(); barriers.flush()) {
+      host.barriers.remove().run();
+    }
+    assertThat(done).hasSize(1001).isSorted();
+  }
+
+  @Test
   void theQueueIsBounded() {
     for (int id = 0; id <= 100_000; id++) {
       read(id);
