@@ -88,6 +88,6 @@ public final class PeerRoom {
   }
 
   private static boolean takes(Room room, String kind) {
-    return room.getKindsCount() == 0 || room.getKindsList().contains(kind);
+    return room.getKindsList().contains(kind);
   }
 }

@@ -12,7 +12,11 @@ import java.util.List;
  * wait for or may soon need. It is good for one turn.
  */
 public final class Vacancies {
-  private static final int MAX_LISTED_KINDS = 256;
+  /** Past this, all workers' room is offered as one, so that each kind is named once. */
+  private static final int MAX_GROUPED_KINDS = 256;
+
+  /** Other zones send no job of a kind beyond these. */
+  private static final int MAX_LISTED_KINDS = 10_000;
 
   /** The rest is for states that grow, and for jobs that several zones send at once. */
   private static final int OFFERED_PERCENT = 90;
@@ -56,11 +60,13 @@ public final class Vacancies {
         byKinds.computeIfAbsent(logged.getKindsList(), _ -> new ArrayList<>()).add(worker);
       }
     }
-    boolean listed = byKinds.keySet().stream().mapToInt(List::size).sum() <= MAX_LISTED_KINDS;
+    boolean isGrouped = byKinds.keySet().stream().mapToInt(List::size).sum() <= MAX_GROUPED_KINDS;
+    List<String> all =
+        byKinds.keySet().stream().flatMap(List::stream).distinct().limit(MAX_LISTED_KINDS).toList();
     var freeBytes = new LinkedHashMap<List<String>, Long>();
     byKinds.forEach((kinds, workers) ->
         freeBytes.merge(
-            listed ? kinds : List.of(),
+            isGrouped ? kinds : all,
             pool.state.routing().isFull() ? 0 : spareBytes(workers, kinds, OFFERED_PERCENT),
             Long::sum));
     var rooms = new ArrayList<Room>();

@@ -15,7 +15,10 @@ import custody.api.WorkerReport;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which worker, and which zone, gets a job; and when it changes hands. */
 final class WorkerPoolTest extends Script {
@@ -153,15 +156,25 @@ final class WorkerPoolTest extends Script {
     assertThat(countReassigns()).isZero();
   }
 
-  @Test
-  void noJobIsStoppedForAZoneThatLacksItsKind() {
-    replaceWorker(z2, inventory -> inventory.clearKinds().addKinds("other"));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void noJobIsStoppedForAZoneThatLacksItsKind(int otherKinds) {
+    List<String> kinds = IntStream.range(0, otherKinds).mapToObj(i -> "other-" + i).toList();
+    replaceWorker(z2, inventory -> inventory.clearKinds().addAllKinds(kinds));
     MoveReply reply = z1.operator.move(JOB, "z2").await().getMove();
     assertThat(reply.getDetail()).contains("no worker in z2 has the kind");
     List<String> jobs = createJobs(z1, "eu", 20, 5000);
     awaitEnd(z1, drain(z1));
     assertThat(jobs).allMatch(z3.view()::holds);
     assertThat(z2.view().countHeld()).isZero();
+  }
+
+  @Test
+  void aZoneWithManyKindsTakesAJobOfTheLast() {
+    List<String> kinds = IntStream.range(0, 300).mapToObj(i -> "other-" + i).toList();
+    replaceWorker(z2, it -> it.clearKinds().addAllKinds(kinds).addKinds(PayingJob.KIND));
+
+    moveAndWait(z1, z2);
   }
 
   @Test
