@@ -43,7 +43,7 @@ Those rows were kept for any request, even for a job that never existed, so an o
 | Forget the oldest | A repeat of a forgotten request can seal |
 | Store none for an epoch that the zone has never held | The job can arrive at that epoch, and a stray copy then moves it |
 | So many for each job and epoch | Ids of jobs can be invented too |
-| **Room of 64 MiB, and 128 bytes for each leaf** | Chosen. Past it, a move that cannot be made gets a retryable error and no outcome, so nothing is promised and nothing forgotten. Moves that can be made go on, and make room. An operator's abort is always stored |
+| **Room of 64 MiB, and 128 bytes for each leaf** | Chosen. Past it, a move that cannot be made gets a retryable error and no outcome, so nothing is promised and nothing forgotten. Moves that can be made go on, and make room. An operator's abort is always stored, and so are [ten more a second](bugs/K4.md) |
 
 The log decides, and not the leader, so a deposed leader never says that a move changed nothing.
 

@@ -120,6 +120,7 @@ public final class MoveRequests {
   private final Destinations destinations;
   private final Outcomes outcomes;
   private final OpenCalls openCalls;
+  private final SpareRoom spareRoom;
   private final NavigableMap<Identity, Call> open = new TreeMap<>(Identity.ORDER);
 
   /** By destination, the calls that wait outside its line, for its advert or for the rules. */
@@ -131,6 +132,7 @@ public final class MoveRequests {
     this.moves = moves;
     this.destinations = moves.destinations();
     this.outcomes = new Outcomes(term);
+    this.spareRoom = new SpareRoom(term);
   }
 
   public void move(Caller caller, MoveRequest request, Answer answer) {
@@ -458,20 +460,25 @@ public final class MoveRequests {
   private void refuse(Call call, MoveReply refusal) {
     if (!call.refused) {
       call.refused = true;
-      var command = RefuseMove.newBuilder().setRequest(call.identity.request()).setReply(refusal);
       // An operator has been told that the move is off, so no repeat of it may ever go ahead.
-      command.setIfRoom(!refusal.getDetail().equals(CALLED_OFF));
-      term.proposals()
-          .submit(
-              Command.newBuilder().setRefuseMove(command),
-              applied -> {
-                if (applied.refusal() == null) {
-                  answer(call, refusal);
-                } else {
-                  answer(call, applied.refusal().reply());
-                }
-              });
+      log(call, refusal, /* ifRoom= */ !refusal.getDetail().equals(CALLED_OFF));
     }
+  }
+
+  private void log(Call call, MoveReply refusal, boolean ifRoom) {
+    var command = RefuseMove.newBuilder().setRequest(call.identity.request()).setReply(refusal);
+    term.proposals()
+        .submit(
+            Command.newBuilder().setRefuseMove(command.setIfRoom(ifRoom)),
+            applied -> {
+              if (applied.refusal() == null) {
+                answer(call, refusal);
+              } else if (ifRoom && spareRoom.take()) {
+                log(call, refusal, /* ifRoom= */ false);
+              } else {
+                answer(call, applied.refusal().reply());
+              }
+            });
   }
 
   /** Reads go by the log, so they must not lag behind the word that the job has gone or ended. */

@@ -101,7 +101,7 @@ public final class RefusedMoves {
         throw Refused.unavailable(
             "the move would be refused as %s, but this zone has no room to remember more refusals;"
                     .formatted(reply.getOutcome())
-                + " stop whatever keeps asking for moves that cannot be made");
+                + " try again, and stop whatever keeps asking for moves that cannot be made");
       }
       zone.setRefusalBytes(bytes);
     }

@@ -178,13 +178,7 @@ class RepeatsTest extends Script {
 
   @Test
   void aZoneThatIsFullOfRefusalsGivesNoOutcomeThatItCouldForget() {
-    // One stands in for half a million.
-    var huge = MoveReply.newBuilder().setDetail("x".repeat((64 << 20) - 1000));
-    var refuse = RefuseMove.newBuilder().setReply(huge).setIfRoom(true);
-    List<Command> commands = List.of(Command.newBuilder().setRefuseMove(refuse).build());
-    z1.depose().loop().kill();
-    z1.commit(Committed.entry(1, commands), z1.restart(z1.store().rows()));
-    z1.elect();
+    fillTheRoomForRefusals();
     List<Call> invented =
         Stream.generate(() -> z1.operator.move("nobody", 1, "z2", 0))
             .limit(100)
@@ -202,6 +196,33 @@ class RepeatsTest extends Script {
     assertThat(invented.getLast().await().getRefusal().getMessage()).contains("no room");
     assertThat(aborted.again().outcome()).isEqualTo(MoveReply.Outcome.GAVE_UP);
     moveAndWait(z1, z2);
+  }
+
+  @Test
+  void butItGoesOnGivingOutcomesAtASlowPaceAndKeepsThem() {
+    fillTheRoomForRefusals();
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    List<Call> flood =
+        Stream.generate(() -> z1.operator.move("nobody", 1, "z2", 0)).limit(1000).toList();
+    assertThat(flood).filteredOn(call -> call.await().hasMove()).hasSizeLessThan(100);
+    seconds(1);
+
+    Call forbidden = z1.operator.move(JOB, "z2");
+    assertThat(forbidden.outcome()).isEqualTo(MoveReply.Outcome.FORBIDDEN);
+
+    z2.operator.setPolicy(Policy.newBuilder()).await();
+    z1.replaceLeader();
+    assertThat(forbidden.again().outcome()).isEqualTo(MoveReply.Outcome.FORBIDDEN);
+  }
+
+  private void fillTheRoomForRefusals() {
+    // One stands in for half a million.
+    var huge = MoveReply.newBuilder().setDetail("x".repeat((64 << 20) - 1000));
+    var refuse = RefuseMove.newBuilder().setReply(huge).setIfRoom(true);
+    List<Command> commands = List.of(Command.newBuilder().setRefuseMove(refuse).build());
+    z1.depose().loop().kill();
+    z1.commit(Committed.entry(1, commands), z1.restart(z1.store().rows()));
+    z1.elect();
   }
 
   @Test
