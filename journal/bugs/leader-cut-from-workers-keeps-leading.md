@@ -9,6 +9,9 @@ A new leader that some sites have found gets 10 s for the rest. Workers do not e
 
 **Tests.** `HearingTest.eachKindOfCallerThatNeedsTheLeaderIsHeardApart` failed before the fix. `IllLeaderTest` has the case of the new leader. In the script jobs pay and move during the cuts.
 
-**Cost.** Such a cut now causes an election. A leader that hears one of a zone's workers counts as hearing them all. A leader that only clients cannot reach still leads.
+**Cost.** Such a cut now causes an election. A leader that hears one of a zone's workers counts as hearing them all.
+
+**Not changed: a leader that only clients cannot reach still leads.** Jobs pay and drains go on, and a call fails with `UNAVAILABLE` and names the replica. Counting clients has already cost payments once, as below.
+A rank under workers would cure that case, and not the next: clients are anywhere and mostly idle, so one that is cut off would move the lead, perhaps to where the others cannot follow. Stopping that replica with SIGTERM hands over at once.
 
 **The tester of the fix** (a model) found that it [missed the Node worker](leader-cut-from-node-workers-keeps-leading.md), and that its first version [counted operators, to the workers' harm](operators-blip-hands-sink-to-unreachable-replica.md).

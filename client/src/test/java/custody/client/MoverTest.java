@@ -98,6 +98,16 @@ class MoverTest {
     serve("z02", JobInfo.Status.RUNNING);
   }
 
+  @Test
+  void aZoneIsToldToGiveUpBeforeTheClientStopsListening() {
+    serveAll();
+
+    await(client.move("j", "z01", ""));
+
+    assertThat(sites.lastBatch.get().getRequests(0).getMove().getPatienceMs())
+        .isBetween(1, (int) client.timeout().toMillis() - 1);
+  }
+
   private void writeOff(String zone) {
     Site site = Objects.requireNonNull(sites.directory.site(zone));
     sites.directory.learn(
