@@ -215,7 +215,7 @@ public final class SinkLink {
     pulse.onEcho(probe.sentMs());
     if (reply.hasAdvance()) {
       marks.onShown(probe.hearsay());
-      testimony.onInquiry(reply.getAdvance().getInquiry(), job -> shards.indexOf(job) == shard);
+      hearInquiry(reply);
     }
     if (reply.getAdvance().getView().getVersion() > view.getVersion()) {
       view = reply.getAdvance().getView();
@@ -238,11 +238,20 @@ public final class SinkLink {
   }
 
   public void onRelayed(Reply reply) {
-    if (!isReachable()) {
-      marks.onRelayed(reply);
-      hearCalendar(reply);
-      answer(relayed, new Said(reply, true));
+    if (isReachable()) {
+      return;
     }
+    hearCalendar(reply);
+    if (probes.get(reply.getId()) == null) {
+      marks.onRelayed(reply);
+      answer(relayed, new Said(reply, true));
+    } else {
+      hearInquiry(reply);
+    }
+  }
+
+  private void hearInquiry(Reply reply) {
+    testimony.onInquiry(reply.getAdvance().getInquiry(), job -> shards.indexOf(job) == shard);
   }
 
   private void answer(Channel<Request, Said> channel, Said said) {
@@ -269,6 +278,10 @@ public final class SinkLink {
       List<Mark> hearsay = marks.hearsay();
       probes.put(lastProbeId, new Probe(probedMs, hearsay));
       var probe = emptyAdvance().addAllHearsay(hearsay).setTestimony(testimony.given());
+      if (!isReachable()) {
+        // A relay shows its own mark with the request.
+        var _ = relay(Request.newBuilder().setId(lastProbeId).setAdvance(probe.clone().addHearsay(mark())));
+      }
       probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));
     }

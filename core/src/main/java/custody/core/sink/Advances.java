@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import custody.core.log.ShardNote;
+import custody.api.RecordType;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
@@ -150,6 +152,17 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     } else {
       fits = ledger.recordHash(job.row(), position).equals(record.hash());
     }
-    return fits ? Result.TAKEN : Result.FORKED;
+    if (!fits) {
+      return Result.FORKED;
+    }
+    return position == next && leavesAwaitedZone(job, record) ? Result.BEHIND : Result.TAKEN;
+  }
+
+  /** R14: the zone may know of payments that this shard has lost, which the next would repeat. */
+  private boolean leavesAwaitedZone(Job job, HashedRecord record) {
+    ShardNote note = ledger.note();
+    return note != null
+        && record.record().getType() == RecordType.ADMIT
+        && note.getAwaited().getSendersList().contains(job.zone());
   }
 }

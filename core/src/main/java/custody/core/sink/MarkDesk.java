@@ -13,7 +13,7 @@ import custody.core.log.Command;
 import custody.core.log.JudgeMark;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Checks the mark on each request of a zone or a worker, and puts one on each reply (R14). */
 final class MarkDesk {
@@ -23,7 +23,7 @@ final class MarkDesk {
   private final History history;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
-  private final Predicate<String> mayHaveMarks;
+  private final BiPredicate<String, Request> mayHaveMarks;
   private final Map<String, Long> strangersSeenMs = new TreeMap<>();
   private boolean judging;
 
@@ -33,7 +33,7 @@ final class MarkDesk {
       Proposals<Reply.Builder> proposals,
       Host host,
       ByteString secret,
-      Predicate<String> mayHaveMarks) {
+      BiPredicate<String, Request> mayHaveMarks) {
     this.mayHaveMarks = mayHaveMarks;
     this.history = history;
     this.proposals = proposals;
@@ -82,11 +82,11 @@ final class MarkDesk {
     throw Refused.unavailable("the sink is looking for the caller's mark in its log");
   }
 
-  Answer answer(Caller caller, Mark shown, Answer answer) {
-    return new Answer(answer.id(), reply -> answer.caller().accept(complete(caller, shown, reply)));
+  Answer answer(Caller caller, Request request, Answer answer) {
+    return new Answer(answer.id(), reply -> answer.caller().accept(complete(caller, request, reply)));
   }
 
-  private Reply complete(Caller caller, Mark shown, Reply reply) {
+  private Reply complete(Caller caller, Request request, Reply reply) {
     if (reply.hasGetHeads() && !history.halted().isEmpty()) {
       return reply.toBuilder().setGetHeads(reply.getGetHeads().toBuilder().setHalted(true)).build();
     }
@@ -94,6 +94,7 @@ final class MarkDesk {
       forgetOldStrangers();
       var info = reply.getGetSink().toBuilder().setHalted(history.halted());
       // Any site's auditor could make a mark up, so only that auditor hears of it.
+      Mark shown = request.getMark();
       if (shown.getPosition() != 0 && !history.gave(shown)) {
         info.addStrangers(caller.toString());
       }
@@ -101,7 +102,7 @@ final class MarkDesk {
     }
     // A restored shard's mark must not displace the one that exposes it.
     boolean served = !reply.hasRefusal() && history.halted().isEmpty();
-    return holdsMarks(caller) && served && history.hasBegun() && mayHaveMarks.test(caller.site())
+    return holdsMarks(caller) && served && history.hasBegun() && mayHaveMarks.test(caller.site(), request)
         ? reply.toBuilder().setMark(history.newest()).build()
         : reply;
   }

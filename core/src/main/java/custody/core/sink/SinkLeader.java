@@ -1,5 +1,10 @@
 package custody.core.sink;
 
+import com.google.common.collect.Iterables;
+import custody.api.Mark;
+import custody.core.Allowance;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
@@ -29,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Orders the sink's calls into its log, with advances ahead of queued payments. */
 public final class SinkLeader implements Leader {
   private static final int MAX_HEARSAY = 8;
+  private static final String WAITING = "calls are waiting at the sink";
   private static final String NO_SETTING =
       "its leader lacks the setting ledger. Start every replica with it, or with ledger=none to give the database up";
 
@@ -48,6 +54,11 @@ public final class SinkLeader implements Leader {
   private final ArchiveWatch watch;
   private final Archiver archiver;
 
+  /** R14: advances that came before the first round of the clocks had shown who is awaited. */
+  private final Queue<Runnable> deferred = new ArrayDeque<>();
+
+  private final Allowance<String> deferredBytes = new Allowance<>(32 << 20, WAITING);
+
   /** The secret must be random. It becomes the key of the shard's marks, if there is none yet. */
   public SinkLeader(
       SinkState state,
@@ -63,10 +74,10 @@ public final class SinkLeader implements Leader {
     this.notebook = new Notebook(state.ledger().note(), proposals);
     this.witnesses = new Witnesses(notebook, state, federation, host, secret);
     this.marks =
-        new MarkDesk(state.ledger().history(), proposals, host, secret, witnesses::hasHeard);
+        new MarkDesk(state.ledger().history(), proposals, host, secret, witnesses::mayGiveMark);
     this.leaps = new Leaps(notebook);
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
-    this.writeOffs = new WriteOffDesk(state, proposals, host);
+    this.writeOffs = new WriteOffDesk(state, witnesses, proposals, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.watch = new ArchiveWatch(state.ledger(), files, host);
     this.archiver =
@@ -105,6 +116,9 @@ public final class SinkLeader implements Leader {
         leaps.onReadings(calendar);
       }
       notebook.flush();
+      while (!deferred.isEmpty()) {
+        deferred.remove().run();
+      }
     }
   }
 
@@ -116,7 +130,7 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void onRequest(Caller caller, Request marked, Consumer<Reply> reply) {
-    Answer answer = marks.answer(caller, marked.getMark(), new Answer(marked.getId(), reply));
+    Answer answer = marks.answer(caller, marked, new Answer(marked.getId(), reply));
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);
@@ -150,37 +164,47 @@ public final class SinkLeader implements Leader {
             () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
       } else if (SinkRequests.isProbe(request, this::rosterNote)) {
         answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
-      } else if (proposals.isBacklogged()) {
-        throw Refused.overloaded("calls are waiting at the sink");
+      } else if (request.hasAdvance() && !witnesses.areNamed()) {
+        Answer counted = deferredBytes.take(caller.site(), request.getSerializedSize(), answer);
+        deferred.add(() -> counted.attempt(() -> submit(caller, request, counted)));
       } else {
-        proposals.submit(
-            anchored(SinkRequests.command(caller.site(), request)),
-            applied -> {
-              early.onAdvanced();
-              answer.send(dated(applied));
-            });
+        submit(caller, request, answer);
       }
     });
   }
 
+  private void submit(Caller caller, Request request, Answer answer) {
+    if (proposals.isBacklogged()) {
+      throw Refused.overloaded(WAITING);
+    }
+    proposals.submit(
+        anchored(SinkRequests.command(caller.site(), request)),
+        applied -> {
+          early.onAdvanced();
+          answer.send(dated(applied));
+        });
+  }
+
   private AdvanceReply.Builder probe(Caller caller, AdvanceRequest probe) {
     AdvanceReply.Builder reply = state.advances().emptyReply(probe);
-    if (caller.site().equals(probe.getZone())) {
-      probe.getHearsayList().stream()
-          .limit(MAX_HEARSAY)
-          .forEach(mark -> {
-            var _ = marks.isKnown("a worker or relay of " + probe.getZone(), mark);
-          });
+    boolean direct = caller.site().equals(probe.getZone());
+    String holder = (direct ? "a worker or relay of " : "a relay of ") + probe.getZone();
+    boolean allKnown = true;
+    for (Mark mark : Iterables.limit(probe.getHearsayList(), MAX_HEARSAY)) {
+      allKnown &= marks.isKnown(holder, mark);
+    }
+    if (direct) {
       reply.setInquiry(witnesses.onProbe(probe));
+    } else if (allKnown) {
+      // Otherwise the zone's own mark may be one for which it would be refused.
+      reply.setInquiry(witnesses.onRelayedProbe(probe));
     }
     return reply;
   }
 
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
   private Command.Builder anchored(Command.Builder command) {
-    if (command.getSinkCall().getRequest().hasAdvance()
-        && witnesses.areNamed()
-        && notebook.isOpen()) {
+    if (command.getSinkCall().getRequest().hasAdvance() && notebook.isOpen()) {
       command.getSinkCallBuilder().setAnchorMs(calendar.anchorNowMs()).setLeaptMs(leaps.leaptMs());
     }
     return command;

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.api.Request;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Federation;
@@ -71,15 +72,19 @@ final class Witnesses {
       named = true;
     } else if (readings.size() == replicas || host.monotonicMs() - sinceMs >= STRAGGLER_MS) {
       named = true;
-      Stream<String> zones =
+      List<String> zones =
           Stream.concat(trust.sites().stream(), federation.getZonesList().stream())
               .map(Site::getName)
-              .filter(name -> !Shards.isSink(name));
+              .filter(name -> !Shards.isSink(name))
+              .distinct()
+              .sorted()
+              .toList();
       notebook
           .edit()
           .setAwaited(
               Awaited.newBuilder()
-                  .addAllZones(zones.distinct().sorted().toList())
+                  .addAllZones(zones)
+                  .addAllSenders(zones)
                   .setDatabase(notebook.isOpen() ? notebook.note.getHasDatabase() : feeds));
     }
   }
@@ -117,11 +122,35 @@ final class Witnesses {
     return 0;
   }
 
+  /** The same through a relay, which may lie. So the zone's jobs may leave it, but not pay there. */
+  long onRelayedProbe(AdvanceRequest probe) {
+    if (!named || !awaited().getSendersList().contains(probe.getZone())) {
+      return 0;
+    }
+    if (probe.getTestimony() != inquiry) {
+      return inquiry;
+    }
+    letJobsLeave(probe.getZone());
+    return 0;
+  }
+
+  void letJobsLeave(String zone) {
+    List<String> senders = awaited().getSendersList();
+    if (senders.contains(zone)) {
+      notebook.edit().getAwaitedBuilder().clearSenders().addAllSenders(without(senders, zone));
+    }
+  }
+
   /**
-   * Whether the zone and its workers may be given marks. One that a restored shard gave could have
-   * a higher position than the one that would expose it, and so replace it.
+   * Whether a reply to the zone or its worker may have a mark. One that a restored shard gave could
+   * have a higher position than the one that would expose it, and so replace it. The zone may be
+   * relaying the request for another, which then gets the mark too.
    */
-  boolean hasHeard(String zone) {
+  boolean mayGiveMark(String zone, Request request) {
+    return hasHeard(zone) && !awaited().getSendersList().contains(request.getAdvance().getZone());
+  }
+
+  private boolean hasHeard(String zone) {
     return named && !holdsUpAll() && !awaited().getZonesList().contains(zone);
   }
 
@@ -171,9 +200,13 @@ final class Witnesses {
   private void excuse(String zone) {
     List<String> zones = awaited().getZonesList();
     if (zones.contains(zone)) {
-      List<String> rest = zones.stream().filter(other -> !other.equals(zone)).toList();
-      notebook.edit().getAwaitedBuilder().clearZones().addAllZones(rest);
+      notebook.edit().getAwaitedBuilder().clearZones().addAllZones(without(zones, zone));
+      letJobsLeave(zone);
     }
+  }
+
+  private static List<String> without(List<String> zones, String zone) {
+    return zones.stream().filter(other -> !other.equals(zone)).toList();
   }
 
   private Awaited awaited() {

@@ -26,12 +26,14 @@ final class WriteOffDesk {
 
   private final String shard;
   private final Trust trust;
+  private final Witnesses witnesses;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
   private final long ledSinceMs;
   private final Map<String, Heard> lastHeard = new HashMap<>();
 
-  WriteOffDesk(SinkState state, Proposals<Reply.Builder> proposals, Host host) {
+  WriteOffDesk(SinkState state, Witnesses witnesses, Proposals<Reply.Builder> proposals, Host host) {
+    this.witnesses = witnesses;
     this.shard = state.shard().site();
     this.trust = state.trust();
     this.proposals = proposals;
@@ -63,6 +65,10 @@ final class WriteOffDesk {
             ? WriteOffReply.getDefaultInstance()
             : silenceLeft(zone);
     if (request.getDryRun()) {
+      if (left.getWaitMs() == 0) {
+        // The command next waits for the Admits of the jobs that had left it.
+        witnesses.letJobsLeave(zone);
+      }
       answer.send(Reply.newBuilder().setWriteOff(left));
       return;
     }

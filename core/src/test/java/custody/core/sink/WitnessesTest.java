@@ -96,6 +96,16 @@ final class WitnessesTest {
   }
 
   @Test
+  void norDoesItsRelayUntilItHasAnsweredThroughOne() {
+    long inquiry = coldStart();
+    sink.pass(Witnesses.GRACE_MS);
+    sink.settle();
+    assertThat(probe("relay", 0, Mark.getDefaultInstance()).hasMark()).isFalse();
+    assertThat(probe("relay", inquiry, Mark.getDefaultInstance()).hasMark()).isTrue();
+    assertAwaits(ZONE);
+  }
+
+  @Test
   void theElectionAfterTheLastOldReplicaStopsIsNotCold() {
     sink.rows.rows().remove(Key.of('w'));
     sink = sink.restartedAs(4, 5, 0);

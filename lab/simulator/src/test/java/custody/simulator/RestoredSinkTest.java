@@ -1,5 +1,7 @@
 package custody.simulator;
 
+import custody.api.WriteOffRequest;
+import custody.api.WriteOffReply;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -104,6 +106,77 @@ final class RestoredSinkTest extends Script {
     assertThat(info().getHalted()).contains("z1");
     sink.restore(whole);
     z2.addWorker();
+  }
+
+  @Test
+  void aJobThatLeavesAZoneWhichOnlyRelaysIsNotPaidAgain() {
+    SimulatedSite.Backup old = backUpAndPayWithOnlyZ1Hearing();
+    z1.workers().getFirst().kill();
+    network.cut("z1", SINK);
+    seconds(1);
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old);
+    List.of(z2, z3).forEach(zone -> network.heal(zone.name, SINK));
+    var _ = z1.operator.move(JOB, "z2");
+
+    assertPaysNothingFor(30);
+    assertThat(info().getHalted()).contains("z1");
+    sink.restore(whole);
+    z1.addWorker();
+  }
+
+  @Test
+  void norIsOneThatLeftAZoneWhichThenFellSilent() {
+    SimulatedSite.Backup old = backUpAndPayWithOnlyZ1Hearing();
+    z1.workers().getFirst().kill();
+    network.cut("z1", SINK);
+    var _ = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    List.of(z2, z3).forEach(zone -> network.cut("z1", zone.name));
+    seconds(1);
+    SimulatedSite.Backup whole = sink.backUp();
+
+    List.of(z2, z3).forEach(zone -> network.heal(zone.name, SINK));
+    sink.restore(old);
+
+    assertPaysNothingFor(30);
+    assertThat(info().getAwaiting()).endsWith("from z1");
+    network.heal();
+    until(() -> !info().getHalted().isEmpty());
+    sink.restore(whole);
+    z1.addWorker();
+  }
+
+  @Test
+  void afterAColdStartAZoneThatOnlyRelaysCanBeEmptied() {
+    network.cut("z1", SINK);
+    sink.restore(sink.backUp());
+    seconds(11);
+
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aWriteOffFirstLetsInTheJobsThatHadLeftAnAwaitedZone() {
+    network.cut("z1", SINK);
+    network.cut("z2", SINK);
+    network.cut("z3", SINK);
+    var _ = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z1.workers().getFirst().kill();
+    requireNonNull(z1.leader()).loop().pause();
+    sink.restore(sink.backUp());
+    network.heal();
+
+    seconds(60);
+    assertThat(tryWriteOff().getWaitMs()).isPositive();
+    assertPaysNothingFor(35);
+    assertThat(tryWriteOff().getWaitMs()).isZero();
+    assertPaysIn(z2);
+    requireNonNull(z1.leader()).loop().resume();
+    z1.addWorker();
   }
 
   @Test
@@ -269,6 +342,13 @@ final class RestoredSinkTest extends Script {
     return call(
         new Caller("z3", Caller.Role.PEER, "liar"),
         Request.newBuilder().setMark(mark).setAdvance(advance));
+  }
+
+  private WriteOffReply tryWriteOff() {
+    var dryRun = WriteOffRequest.newBuilder().setZone("z1").setDryRun(true);
+    return call(
+            new Caller(SINK, Caller.Role.OPERATOR, "admin"), Request.newBuilder().setWriteOff(dryRun))
+        .getWriteOff();
   }
 
   private SinkInfo info() {
