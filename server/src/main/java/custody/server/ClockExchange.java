@@ -25,6 +25,7 @@ final class ClockExchange implements Clocks {
   private static final long PROCESS = new SecureRandom().nextLong() | 1;
 
   private final Siblings siblings;
+  private final boolean hasDatabase;
 
   /** For each replica whose clock differs from this one's: since when, or the last warning. */
   private final Map<Integer, Long> apartSinceNanos = new HashMap<>();
@@ -33,7 +34,8 @@ final class ClockExchange implements Clocks {
   private long term;
   private boolean besideOldBuild;
 
-  ClockExchange(Siblings siblings) {
+  ClockExchange(Siblings siblings, boolean hasDatabase) {
+    this.hasDatabase = hasDatabase;
     this.siblings = siblings;
   }
 
@@ -80,6 +82,7 @@ final class ClockExchange implements Clocks {
               .setTimeMs(nowMs)
               .setProcess(PROCESS)
               .setBesideOldBuild(besideOldBuild)
+              .setHasDatabase(hasDatabase)
               .setMonotonicMs(Math.floorDiv(System.nanoTime(), 1_000_000))
               .build());
     } else if (leader != null && reading.getTerm() == term) {

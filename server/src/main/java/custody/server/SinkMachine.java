@@ -47,7 +47,7 @@ public final class SinkMachine implements Machine {
       Siblings siblings) {
     this.forgetsDatabase = NO_DATABASE.equals(databaseUrl);
     this.database = databaseUrl == null || forgetsDatabase ? null : new Connector(databaseUrl);
-    this.clocks = new ClockExchange(siblings);
+    this.clocks = new ClockExchange(siblings, database != null);
     this.archive = new SharedArchive(archive, shard.site(), siblings);
     this.shard = shard;
     this.cacheBytes = cacheBytes;

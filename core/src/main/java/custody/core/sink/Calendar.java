@@ -36,6 +36,7 @@ final class Calendar {
       long timeMs,
       long process,
       boolean besideOldBuild,
+      boolean hasDatabase,
       long monotonicMs,
       long askedMs,
       long heardMs) {
@@ -177,6 +178,7 @@ final class Calendar {
               answer.getTimeMs(),
               answer.getProcess(),
               answer.getBesideOldBuild(),
+              answer.getHasDatabase(),
               answer.getMonotonicMs(),
               roundsAskedMs[(int) (ofRound % REMEMBERED_ROUNDS)],
               host.monotonicMs()));

@@ -138,7 +138,10 @@ final class Payers {
   }
 
   private void decide(Screened screened) {
-    Refused obstacle = witnesses.obstacle(screened.waiting().label().zone());
+    Refused obstacle =
+        leaps.awaitsReplica()
+            ? Refused.unavailable("the sink has restarted, and awaits a silent replica's clock")
+            : witnesses.obstacle(screened.waiting().label().zone());
     if (obstacle != null && screened.screening().mayPay()) {
       answer(screened, obstacle.reply());
       return;

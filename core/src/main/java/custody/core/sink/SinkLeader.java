@@ -75,7 +75,7 @@ public final class SinkLeader implements Leader {
     this.witnesses = new Witnesses(notebook, state, federation, host, secret);
     this.marks =
         new MarkDesk(state.ledger().history(), proposals, host, secret, witnesses::mayGiveMark);
-    this.leaps = new Leaps(notebook);
+    this.leaps = new Leaps(notebook, host);
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
     this.writeOffs = new WriteOffDesk(state, witnesses, proposals, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
@@ -205,7 +205,7 @@ public final class SinkLeader implements Leader {
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
   private Command.Builder anchored(Command.Builder command) {
     if (command.getSinkCall().getRequest().hasAdvance() && notebook.isOpen()) {
-      command.getSinkCallBuilder().setAnchorMs(calendar.anchorNowMs()).setLeaptMs(leaps.leaptMs());
+      command.getSinkCallBuilder().setAnchorMs(leaps.anchorNowMs(calendar)).setLeaptMs(leaps.leaptMs());
     }
     return command;
   }
@@ -268,11 +268,12 @@ public final class SinkLeader implements Leader {
   }
 
   /**
-   * A calendar in doubt may be hours behind, and the zone would let jobs sleep that much longer.
+   * A calendar in doubt may be hours behind, and the zone would let jobs sleep that much longer. So
+   * it would by due times that it stored before the calendar was set back.
    */
   private Reply.Builder dated(Reply.Builder reply) {
     if (reply.hasAdvance() && calendar.isAgreed()) {
-      reply.getAdvanceBuilder().setTimeMs(calendar.estimateMs());
+      reply.getAdvanceBuilder().setTimeMs(calendar.estimateMs() + leaps.setBackMs());
     }
     return reply;
   }

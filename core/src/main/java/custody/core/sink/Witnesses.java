@@ -79,13 +79,16 @@ final class Witnesses {
               .distinct()
               .sorted()
               .toList();
+      // The backup may be older than the database.
+      boolean hasDatabase =
+          needsDatabase() || feeds || readings.stream().anyMatch(Reading::hasDatabase);
       notebook
           .edit()
           .setAwaited(
               Awaited.newBuilder()
                   .addAllZones(zones)
                   .addAllSenders(zones)
-                  .setDatabase(notebook.isOpen() ? notebook.note.getHasDatabase() : feeds));
+                  .setDatabase(hasDatabase));
     }
   }
 
@@ -104,7 +107,11 @@ final class Witnesses {
 
   /** Whether the shard has a database that this leader does not feed. */
   boolean lacksDatabase() {
-    return notebook.note.getHasDatabase() && !feeds && !forgetsDatabase;
+    return needsDatabase() && !feeds && !forgetsDatabase;
+  }
+
+  private boolean needsDatabase() {
+    return notebook.note.getHasDatabase() || awaited().getDatabase();
   }
 
   /**

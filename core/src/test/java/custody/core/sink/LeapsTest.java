@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.api.SinkInfo;
 import static custody.api.Written.Result.EARLY;
 import static custody.api.Written.Result.PAID;
 import static custody.core.sink.PayingSink.DAY_MS;
@@ -26,6 +27,7 @@ final class LeapsTest {
             0,
             new long[] {-DAY_MS, -DAY_MS, 0},
             Set.of(),
+            Set.of(),
             false,
             1,
             2,
@@ -49,6 +51,35 @@ final class LeapsTest {
     sink = sink.restartedAs(4, 2, 3);
 
     assertPaysEachMinute("a", 2);
+  }
+
+  @Test
+  void norIfTwoAreSetAsTheyRestartAndTheThirdAnswersLate() {
+    sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).build());
+    begin("a");
+
+    sink.skewMs[0] = sink.skewMs[1] = DAY_MS;
+    sink.down.add(2);
+    sink = sink.restartedAs(4, 5, 3);
+    sink.pass(1000);
+    sink.settle();
+    assertThat(sink.call(step("a", 2, MINUTE_MS)).hasRefusal()).isTrue();
+    sink.down.clear();
+    sink.pass(1000);
+    sink.settle();
+
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(MINUTE_MS - 2000);
+  }
+
+  @Test
+  void aReplicaThatStaysSilentIsTakenToHaveStopped() {
+    begin("a");
+    sink.pass(DAY_MS);
+    sink.down.add(2);
+    sink = sink.restartedAs(4, 5, 3);
+    sink.pass(Witnesses.GRACE_MS);
+    sink.settle();
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);
   }
 
   @Test
@@ -116,7 +147,7 @@ final class LeapsTest {
   @Test
   void nothingNewIsLoggedWhileAReplicaRunsTheOldBuild() {
     sink =
-        new PayingSink(new MemoryStore(), sink.archived, 0, new long[3], Set.of(), false, 1, 2, 0);
+        new PayingSink(new MemoryStore(), sink.archived, 0, new long[3], Set.of(), Set.of(), false, 1, 2, 0);
     begin("a");
     setClocks(DAY_MS);
     assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);

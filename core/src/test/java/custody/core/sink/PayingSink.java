@@ -44,6 +44,10 @@ final class PayingSink implements Host, Clocks {
   final long[] processes;
 
   final Set<Integer> down = new HashSet<>();
+
+  /** The followers that have the setting ledger. */
+  final Set<Integer> fedBy = new HashSet<>();
+
   final List<Entry> log = new ArrayList<>();
   final MemoryStore rows;
   final Map<ArchiveFile, List<ByteString>> archived;
@@ -66,7 +70,7 @@ final class PayingSink implements Host, Clocks {
   }
 
   PayingSink(MemoryStore rows, Map<ArchiveFile, List<ByteString>> archived, long elapsedMs) {
-    this(rows, archived, elapsedMs, new long[3], Set.of(), false, 1, 2, 3);
+    this(rows, archived, elapsedMs, new long[3], Set.of(), Set.of(), false, 1, 2, 3);
   }
 
   PayingSink(
@@ -75,9 +79,11 @@ final class PayingSink implements Host, Clocks {
       long elapsedMs,
       long[] skewMs,
       Set<Integer> down,
+      Set<Integer> fedBy,
       boolean besideOld,
       long... processes) {
     this.down.addAll(down);
+    this.fedBy.addAll(fedBy);
     this.besideOld = besideOld || Arrays.stream(processes).anyMatch(process -> process == 0);
     this.skewMs = skewMs;
     this.processes = processes;
@@ -108,7 +114,7 @@ final class PayingSink implements Host, Clocks {
     var copy = new MemoryStore();
     copy.rows().putAll(rows.rows());
     return new PayingSink(
-        copy, archived, elapsedMs, skewMs.clone(), down, besideOld, newProcesses.clone());
+        copy, archived, elapsedMs, skewMs.clone(), down, fedBy, besideOld, newProcesses.clone());
   }
 
   static Effect.Builder effect(long amount) {
@@ -237,6 +243,7 @@ final class PayingSink implements Host, Clocks {
               .setRound(round)
               .setTimeMs(nowMs() + skewMs[replica])
               .setProcess(processes[replica])
+              .setHasDatabase(fedBy.contains(replica))
               .setMonotonicMs(elapsedMs + monotonicSkewMs[replica])
               .build();
       if (!down.contains(replica)) {

@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import custody.api.WriteOffRequest;
+import custody.api.GetSinkRequest;
 import static custody.api.Written.Result.PAID;
 import static custody.api.Written.Result.STALE;
 import static custody.core.sink.PayingSink.ZONE;
@@ -78,6 +80,33 @@ final class WitnessesTest {
     sink.leader.feed(() -> 0).onCompared();
     sink.settle();
     assertPays();
+  }
+
+  @Test
+  void andOneThatWasAddedAfterTheBackupIfAnyReplicaHasTheSetting() {
+    sink.fedBy.add(2);
+    probe(ZONE, coldStart(), Mark.getDefaultInstance());
+    assertAwaits("its database");
+  }
+
+  @Test
+  void anOperatorCanGiveUpADatabaseAndWriteOffAZoneThatNeverAnswer() {
+    sink.leader.feed(() -> 0).onCompared();
+    sink.settle();
+    coldStart();
+
+    sink.leader.forgetDatabase();
+    sink.settle();
+    assertAwaits(ZONE);
+    sink.pass(90_000);
+    sink.ask(Request.newBuilder().setWriteOff(WriteOffRequest.newBuilder().setZone(ZONE)));
+    sink.settle();
+
+    sink = sink.restarted();
+    var info = sink.ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
+    sink.settle();
+    assertThat(info.getFirst().getGetSink().getAwaiting()).isEmpty();
+    assertThat(sink.write(step("a", 1, 0)).getResult()).isEqualTo(STALE);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.MoveReply;
-import custody.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** R12. */
@@ -24,7 +23,23 @@ final class ScheduleTest extends Script {
   }
 
   @Test
-  @KnownBug("set-back-clocks-oversleep-a-replay")
+  void soAreThoseOfAJobThatIsCreatedWhileTheClocksAreInDispute() {
+    z2.workers().getFirst().kill();
+    SinkTerm sink = requireNonNull(world.sinks.getFirst().leader());
+    sink.stopRightFollower();
+    sink.setWrongClock(-3_600_000);
+    seconds(10);
+    z2.operator.create("rent", "eu", 10_000, PayingJob.FOR_EVER).await();
+    seconds(20);
+    sink.setWrongClock(0);
+
+    z2.addWorker();
+    seconds(15);
+
+    assertThat(world.books.steps("rent")).isEqualTo(4);
+  }
+
+  @Test
   void aJobThatMovesJustAfterTheClocksAreSetBackPaysOnTime() {
     String job = createJobs(z1, "us", 1, 20_000).getFirst();
     SinkTerm sink = requireNonNull(world.sinks.getFirst().leader());
@@ -37,9 +52,6 @@ final class ScheduleTest extends Script {
 
     long steps = world.books.steps(job);
     seconds(25);
-    long later = world.books.steps(job);
-    // The oversleeping ends, so that the story can settle.
-    seconds(600);
-    assertThat(later).isGreaterThan(steps);
+    assertThat(world.books.steps(job)).isGreaterThan(steps);
   }
 }

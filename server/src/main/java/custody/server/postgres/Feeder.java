@@ -74,6 +74,7 @@ final class Feeder implements AutoCloseable {
         requireOwn(tables, found);
         sql.evict(CONNECTION_NAME);
       }
+      tables.holdForWriting();
       var payments = new ArrayList<Payment>();
       var from = new Cursor(sequence, found.cursor().mark());
       Cursor to = gather(from, payments);

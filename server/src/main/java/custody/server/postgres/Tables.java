@@ -64,7 +64,7 @@ public final class Tables {
    * could end the restore.
    */
   void hold() {
-    sql.execute("LOCK custody.feed, custody.steps, custody.payments IN ROW EXCLUSIVE MODE NOWAIT");
+    lock("ACCESS SHARE");
     List<String> keyless =
         sql.query(
             """
@@ -77,6 +77,15 @@ public final class Tables {
           keyless.getFirst()
               + " has no primary key, as during a restore; finish that, or drop the schema custody");
     }
+  }
+
+  /** Call it before {@link #append}. Tables that refuse it can still be compared. */
+  void holdForWriting() {
+    lock("ROW EXCLUSIVE");
+  }
+
+  private void lock(String mode) {
+    sql.execute("LOCK custody.feed, custody.steps, custody.payments IN " + mode + " MODE NOWAIT");
   }
 
   Ends ends() {

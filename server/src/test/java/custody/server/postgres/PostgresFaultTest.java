@@ -253,6 +253,56 @@ final class PostgresFaultTest {
   }
 
   @Test
+  void soDoesOneFromBeforeItHadADatabaseAndItPaysNothingUntilThatAnswers() {
+    elect("none");
+    pay(1);
+    Map<ByteString, ByteString> backup = Map.copyOf(sink.rows.rows());
+    elect(url);
+    payAndCatchUp(1);
+    calls.term().depose();
+    sink.restore(backup);
+
+    startCold(DATABASES.server.url("absent"));
+    assertThat(calls.writeOnce(z1, step(job, 2)).join().hasRefusal()).isTrue();
+
+    elect(url);
+    awaitProblem(calls, "the sink has halted");
+  }
+
+  @Test
+  void afterAColdStartADatabaseThatCanOnlyBeReadLetsPaymentsGoOn() throws SQLException {
+    payAndCatchUp(1);
+    calls.term().depose();
+    try (Connection indexing = DriverManager.getConnection(url);
+        var statement = indexing.createStatement()) {
+      statement.execute("BEGIN; LOCK custody.payments IN SHARE MODE");
+      startCold(url);
+      awaitProblem(calls, "lock");
+      pay(1);
+    }
+
+    startCold(url + "&targetServerType=any&options=-c%20default_transaction_read_only=on");
+    awaitProblem(calls, "read-only");
+    pay(1);
+    elect(url);
+    payAndCatchUp(0);
+  }
+
+  @Test
+  void afterAColdStartAnEmptyDatabaseStandsInForOneThatIsLost() {
+    payAndCatchUp(2);
+    startCold(DATABASES.server.url("absent"));
+    awaitProblem(calls, "does not exist");
+    assertThat(calls.info().getAwaiting()).endsWith("from its database");
+
+    String empty = DATABASES.create("");
+    startCold(empty);
+    Databases.assertCatchesUp(empty, calls);
+    pay(1);
+    Databases.assertCatchesUp(empty, calls);
+  }
+
+  @Test
   void anotherSinksDatabaseIsLeftAloneAndStopsNoPayment() {
     payAndCatchUp(1);
     assertAnotherSinkDoesNotFeed(url);
@@ -345,6 +395,18 @@ final class PostgresFaultTest {
   private void elect(@Nullable String database) {
     calls.term().depose();
     calls = new Calls(sink.elect(database));
+  }
+
+  /** Both zones answer. */
+  private void startCold(String database) {
+    calls.term().depose();
+    sink.forgetProcesses();
+    elect(database);
+    for (Notary zone : List.of(z1, sink.z2)) {
+      // The first may only bring its roster.
+      calls.advance(zone, zone.advance());
+      calls.advance(zone, zone.advance());
+    }
   }
 
   private void pay(int count) {

@@ -1,5 +1,8 @@
 package custody.server.postgres;
 
+import custody.core.log.ShardNote;
+import custody.core.Key;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A sink whose log commits at once, and whose leaders the test elects. */
 final class TestSink implements AutoCloseable {
+  private static final ByteString NOTE = Key.of('w');
+
   final Notary z1 = new Notary("z01");
   final Notary z2 = new Notary("z02");
   final MemoryStore rows = new MemoryStore();
@@ -55,6 +60,17 @@ final class TestSink implements AutoCloseable {
             () -> {
               rows.rows().clear();
               rows.rows().putAll(backup);
+            },
+            loop)
+        .join();
+  }
+
+  /** The next leader finds that no process has run on this history. */
+  void forgetProcesses() {
+    CompletableFuture.runAsync(
+            () -> {
+              ShardNote note = requireNonNull(rows.get(NOTE, ShardNote.parser()));
+              rows.put(NOTE, note.toBuilder().clearProcesses().build());
             },
             loop)
         .join();
