@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 /** Answers the calls that read a ledger, a page at a time. */
 final class Listings {
   private static final int PAGE_BYTES = 4 << 20;
+  private static final int PAGE_HEAP_BYTES = 16 << 20;
 
   private Listings() {}
 
@@ -64,16 +65,20 @@ final class Listings {
     var page =
         new Predicate<Payment>() {
           int bytes;
+          int heapBytes;
           long last;
 
           @Override
           public boolean test(Payment payment) {
-            if (reply.getPaymentsCount() == limit || bytes > PAGE_BYTES) {
+            if (reply.getPaymentsCount() == limit
+                || bytes > PAGE_BYTES
+                || heapBytes > PAGE_HEAP_BYTES) {
               reply.setNext(last);
               return false;
             }
             reply.addPayments(payment);
             bytes += payment.getSerializedSize();
+            heapBytes += Payments.heapBytes(payment);
             last = request.getJob().isEmpty() ? payment.getSequence() : payment.getStep();
             return true;
           }

@@ -37,12 +37,21 @@ public final class Payments {
   /** Roughly what a payment's objects take beside its bytes. */
   private static final int PARSED_BYTES = 600;
 
+  private static final int PARSED_EFFECT_BYTES = 250;
+
   private final Store store;
   private final Pages pages;
   private final Milestones milestones;
   private final PaymentsRow.Builder extent = PaymentsRow.newBuilder();
   private final HeldRow<PaymentsRow> storedExtent;
-  private final Lru<Long, Payment> atHand = new Lru<>(AT_HAND_BYTES, Payments::footprint);
+
+  /** From the archive. Parsed, one block of small effects would not fit. */
+  private final Lru<Long, ByteString> atHand =
+      new Lru<>(AT_HAND_BYTES, bytes -> PARSED_BYTES + bytes.size());
+
+  /** What slices that ended early had found, so that the next gets further. */
+  private final Lru<Long, Payment> walked = new Lru<>(AT_HAND_BYTES, Payments::heapBytes);
+
   private final List<Payment> walkedInSlice = new ArrayList<>();
   private long rowBytesRead;
   private long sliceEndsAt = Long.MAX_VALUE;
@@ -133,8 +142,13 @@ public final class Payments {
     return found.getFirst();
   }
 
+  /** What it takes of the room for payments at hand. */
   static int footprint(Payment payment) {
     return PARSED_BYTES + payment.getSerializedSize();
+  }
+
+  static int heapBytes(Payment payment) {
+    return footprint(payment) + PARSED_EFFECT_BYTES * payment.getEffectsCount();
   }
 
   /** Runs reads that may throw {@link SliceOver} once their walks along jobs have read enough. */
@@ -153,7 +167,7 @@ public final class Payments {
   }
 
   void keepAtHand(Payment archived) {
-    atHand.put(archived.getSequence(), archived);
+    atHand.put(archived.getSequence(), archived.toByteString());
   }
 
   /** Visits those after a sequence, in order, until the visitor returns false. */
@@ -190,12 +204,12 @@ public final class Payments {
   }
 
   private Payment walkTo(long sequence, long downToStep) {
-    Payment payment = atHand.get(sequence);
+    Payment payment = walked.get(sequence);
     if (payment != null) {
       return payment;
     }
     if (bytesRead() >= sliceEndsAt) {
-      walkedInSlice.forEach(this::keepAtHand);
+      walkedInSlice.forEach(found -> walked.put(found.getSequence(), found));
       throw new SliceOver();
     }
     payment = get(sequence, downToStep);
@@ -208,11 +222,11 @@ public final class Payments {
 
   private Payment get(long sequence, long downToStep) {
     if (sequence <= freed()) {
-      return atHand.get(
-          sequence,
-          _ -> {
-            throw new InArchive(sequence, downToStep);
-          });
+      ByteString archived = atHand.get(sequence);
+      if (archived == null) {
+        throw new InArchive(sequence, downToStep);
+      }
+      return Store.parse(archived, Payment.parser());
     }
     return sequence <= extent.getUnpaged()
         ? Format1Ledger.payment(store, sequence)

@@ -10,6 +10,7 @@ import static custody.core.sink.PayingSink.DAY_MS;
 import static custody.core.sink.PayingSink.START_MS;
 import static custody.core.sink.PayingSink.effect;
 import static custody.core.sink.PayingSink.step;
+import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +59,28 @@ final class ArchiveTest {
     assertThat(payments("j7")).hasSize(150).isEqualTo(own);
     sink = sink.restarted();
     assertThat(payments("")).hasSize(150 * JOBS).isEqualTo(all);
+  }
+
+  /** Parsed, such a payment takes about twenty times its bytes. */
+  @Test
+  void payrollsThatWereReadFromTheArchiveAreKeptAsBytesAndPagedByTheirHeap() {
+    for (int step = 1; step <= 100; step++) {
+      sink.write(step("j0", step, 0).addAllEffects(nCopies(999, PayingSink.effect(1).build())));
+    }
+    archive(Long.MAX_VALUE);
+    var list = Request.newBuilder().setListPayments(ListPaymentsRequest.getDefaultInstance());
+
+    List<Reply> first = sink.ask(list);
+    sink.settle();
+    List<Reply> second = sink.ask(list);
+    sink.settle();
+
+    List<Payment> page = first.getFirst().getListPayments().getPaymentsList();
+    assertThat(second.getFirst().getListPayments().getPayments(0))
+        .isEqualTo(page.getFirst())
+        .isNotSameAs(page.getFirst());
+    assertThat(page).hasSizeBetween(50, 70);
+    assertThat(payments("j0")).hasSize(100).isEqualTo(payments(""));
   }
 
   @Test
