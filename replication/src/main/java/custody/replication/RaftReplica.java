@@ -340,6 +340,7 @@ final class RaftReplica<E> implements Replica {
       heard.remove(site);
       raft.onHeardFrom(site);
     }
+    raft.setEquipment(machine.equipment());
     if (machine.isCondemned()) {
       raft.condemn();
     }

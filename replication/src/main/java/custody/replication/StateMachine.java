@@ -41,6 +41,14 @@ public interface StateMachine<E> {
     return false;
   }
 
+  /**
+   * Higher if this replica's settings let it do more of a leader's work. A leader hands over to a
+   * follower that has more, and is well. Called on any thread.
+   */
+  default int equipment() {
+    return 0;
+  }
+
   /** This replica no longer leads. Called before any entry of a later term is applied. */
   void onDeposed();
 

@@ -227,6 +227,11 @@ final class Seat implements StateMachine<Committed>, Siblings {
   }
 
   @Override
+  public int equipment() {
+    return machine.equipment();
+  }
+
+  @Override
   public boolean isCondemned() {
     return machine.isCondemned();
   }

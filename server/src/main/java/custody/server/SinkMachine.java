@@ -35,6 +35,7 @@ public final class SinkMachine implements Machine {
   private final SharedArchive archive;
   private final @Nullable Connector database;
   private final boolean forgetsDatabase;
+  private final int equipment;
   private @Nullable SinkState state;
   private volatile boolean halted;
 
@@ -49,6 +50,8 @@ public final class SinkMachine implements Machine {
     this.database = databaseUrl == null || forgetsDatabase ? null : new Connector(databaseUrl);
     this.clocks = new ClockExchange(siblings, database != null);
     this.archive = new SharedArchive(archive, shard.site(), siblings);
+    // Without the first, nothing may pay after a cold start. Without the second, only replays wait.
+    this.equipment = (databaseUrl == null ? 0 : 2) + (archive == null ? 0 : 1);
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -105,6 +108,11 @@ public final class SinkMachine implements Machine {
       leader.forgetDatabase();
     }
     return database == null ? leader : new FeedingLeader(leader, database, loop);
+  }
+
+  @Override
+  public int equipment() {
+    return equipment;
   }
 
   @Override

@@ -283,6 +283,7 @@ final class Engine {
   }
 
   private void send(Member to, Message.Builder message) {
+    message.setCondemned(node.isCondemned());
     if (message.hasAppended()) {
       answer(to, message);
     } else if (elections.maySend(message.build())) {

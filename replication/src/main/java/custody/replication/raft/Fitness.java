@@ -54,6 +54,7 @@ final class Fitness {
   private double lostOnLeaving;
   private double stalledByOffice;
   private boolean wantsTurn;
+  private int equipment;
 
   void onStall(double ticks) {
     stallTicks += ticks;
@@ -72,6 +73,14 @@ final class Fitness {
   void onCpu(double workingShare, double waitingShare) {
     workingNow = workingShare;
     waitingNow = waitingShare;
+  }
+
+  void setEquipment(int equipment) {
+    this.equipment = equipment;
+  }
+
+  int equipment() {
+    return equipment;
   }
 
   void askForTurn() {
@@ -173,6 +182,7 @@ final class Fitness {
             .setWaitPercent((int) (100 * (slowdown() - 1)))
             .addAllHeard(unreported)
             .setMissed(missed.size())
+            .setEquipment(equipment)
             .setWantsTurn(wantsTurn && now >= WARM_TICKS)
             .build();
     unreported.clear();

@@ -126,6 +126,8 @@ final class Heirs {
     boolean isSettled = now >= shared * SETTLING_TICKS;
     Set<String> unheard = heir.provenSites(shared);
     int gain = unheard.size() - heir.condition.getMissed();
+    int equipment = heir.condition.getEquipment() - own.equipment();
+    boolean isWell = gain >= 0 && Fitness.MARGIN * heir.stalled() < Fitness.SLOW;
     String reason;
     if (gain > 0
         && heir.stalled() < Fitness.SLOW
@@ -133,10 +135,9 @@ final class Heirs {
       reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";
     } else if (gain >= 0 && lost >= Fitness.SLOW && Fitness.MARGIN * heir.stalled() <= lost) {
       reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost));
-    } else if (gain >= 0
-        && heir.condition.getWantsTurn()
-        && isSettled
-        && Fitness.MARGIN * heir.stalled() < Fitness.SLOW) {
+    } else if (isWell && equipment > 0) {
+      reason = "it has a setting that this replica lacks";
+    } else if (isWell && equipment == 0 && heir.condition.getWantsTurn() && isSettled) {
       reason = "that spreads the leaders over the machines";
     } else {
       return Optional.empty();

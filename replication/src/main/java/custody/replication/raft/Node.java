@@ -72,7 +72,7 @@ final class Node {
   }
 
   Message.Builder message() {
-    return Message.newBuilder().setTerm(term());
+    return Message.newBuilder().setTerm(term()).setCondemned(isCondemned());
   }
 
   /** Asks for the member's standing. No survey has round 0, so the gate ignores the answer. */

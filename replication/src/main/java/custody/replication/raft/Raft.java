@@ -167,6 +167,11 @@ public final class Raft {
     node.fitness.onCpu(working, waiting);
   }
 
+  /** A leader hands over to a follower that has more of it, and is well. */
+  public void setEquipment(int equipment) {
+    node.fitness.setEquipment(equipment);
+  }
+
   /** Has the leader hand over to this replica, once, when both are settled. */
   public void askForTurn() {
     node.fitness.askForTurn();
@@ -242,6 +247,9 @@ public final class Raft {
     if (!message.hasSurvey() && !message.hasInquiry() && !isMember(from)) {
       return;
     }
+    if (message.getCondemned() && shuns(from, message)) {
+      return;
+    }
     Leadership leading = leadership();
     if (leading != null && Messages.isAnswer(message)) {
       leading.onAnswer(from);
@@ -283,6 +291,17 @@ public final class Raft {
   /** By number, since a replica that the description omits does not know its address. */
   private boolean counts(Member member) {
     return node.everyone().stream().anyMatch(it -> it.getNumber() == member.getNumber());
+  }
+
+  /**
+   * R14: a condemned log would win by its term, so a replica that may have the true data takes no
+   * part in Raft with its holder. It goes on following one, since it then has that log already.
+   */
+  private boolean shuns(Member condemned, Message message) {
+    boolean follows =
+        message.hasAppend() && message.getTerm() == term() && condemned.equals(leader());
+    boolean surveys = message.hasSurvey() || message.hasStanding();
+    return !node.isCondemned() && !node.isBlank() && !follows && !surveys;
   }
 
   private boolean isMember(Member member) {

@@ -265,6 +265,32 @@ class IllLeaderTest {
     assertThat(elections()).isEqualTo(2);
   }
 
+  @Test
+  void aLeaderThatLacksASettingHandsOverAndGetsNoTurn() {
+    Run equipped = world.followers().getLast();
+    equipped.raft.setEquipment(1);
+    world.pass(SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(equipped);
+
+    world.followers().forEach(run -> run.raft.askForTurn());
+    world.pass(600 * SECOND);
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
+  void butNotBackToOneThatCouldNotHearASite() {
+    first.raft.setEquipment(1);
+    world.runs().forEach(run -> run.hears = SITES);
+    world.pass(30 * SECOND);
+    first.hears = Set.of("z01");
+    world.pass(280 * SECOND);
+    assertThat(elections()).isEqualTo(1);
+
+    first.hears = SITES;
+    world.pass(5 * SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(first);
+  }
+
   private long elections() {
     return world.runs().stream().mapToLong(run -> run.raft.term()).max().orElseThrow() - firstTerm;
   }

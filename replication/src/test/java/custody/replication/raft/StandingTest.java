@@ -181,6 +181,53 @@ class StandingTest {
         .startsWith("replica " + c.number + " to start with an empty data directory");
   }
 
+  @Test
+  void norDoesOneThatWasAwayWhileTheOthersWereVouchedFor() {
+    MemoryStore ofA = a.disk.durablePart();
+    MemoryStore ofB = b.disk.durablePart();
+    Position last = ofA.last();
+    condemnInALaterTerm();
+    world.crash(c.number);
+    world.forgetAfter(last);
+    world.replaceDisk(a.number, ofA);
+    world.replaceDisk(b.number, ofB);
+    world.start(a.number);
+    world.start(b.number);
+    world.pass(LONG);
+    world.runs().forEach(run -> run.raft.vouch());
+    Run leader = world.awaitLeader();
+    long term = leader.raft.term();
+
+    world.start(c.number);
+    world.pass(LONG);
+
+    assertThat(world.awaitLeader()).isEqualTo(leader);
+    assertThat(leader.raft.term()).isEqualTo(term);
+  }
+
+  @Test
+  void norALeadersWhoseStandingIsSlowToCome() {
+    MemoryStore ofA = a.disk.durablePart();
+    Position last = ofA.last();
+    condemnInALaterTerm();
+
+    world.replaceDisk(a.number, ofA);
+    world.cut = it -> it.message().hasStanding();
+    world.start(a.number);
+    world.pass(LONG);
+
+    assertThat(world.disk(a.number).last()).isEqualTo(last);
+  }
+
+  private void condemnInALaterTerm() {
+    for (int i = 0; i < 3; i++) {
+      world.runs().forEach(run -> world.crash(run.number));
+      List.of(a, b, c).forEach(run -> world.start(run.number));
+      world.awaitLeader();
+    }
+    world.runs().forEach(run -> run.raft.condemn());
+  }
+
   /** D and E missed an entry that A, B and C stored, and would be a majority with C. */
   @Test
   void itStillRefusesACandidateThatLacksWhatItHadStored() {

@@ -168,6 +168,12 @@ final class World {
     return runs().stream().filter(run -> !run.equals(leader)).toList();
   }
 
+  /** The history after this position is given up, as when true data is put back. */
+  void forgetAfter(Position last) {
+    committed.subList((int) last.getIndex(), committed.size()).clear();
+    leaders.keySet().removeIf(term -> term > last.getTerm());
+  }
+
   void isolate(int number) {
     cut = packet -> packet.from.number == number || packet.to.number == number;
   }

@@ -55,6 +55,11 @@ public final class MigratingSink implements Machine {
   }
 
   @Override
+  public int equipment() {
+    return sink.equipment();
+  }
+
+  @Override
   public boolean isCondemned() {
     return sink.isCondemned();
   }
