@@ -8,7 +8,7 @@
 
 ## Fix
 
-After a cold start, a shard pays nothing until its witnesses have spoken. [The manual](../../docs/sink.md#a-restored-sink-halts) has the rule, and `lab/models/witnesses.cc` breaks without any one of its eight parts.
+After a cold start, a shard pays nothing until its witnesses have spoken. [The manual](../../docs/sink.md#a-restored-sink-halts) has the rule, and `lab/models/witnesses.cc` breaks without any one of its eleven parts.
 
 | Question | Chosen | Turned down |
 | --- | --- | --- |
@@ -37,3 +37,7 @@ A snapshot of running machines brings back the processes too, and so is taken fo
 `ShardsIT` had a dead zone's worker pay after a cold start, which this rule forbids. It now lets the shard hear that zone once before it is lost.
 
 **The tester of the fix** (a model) found [a hole](restored-sinks-mark-hides-a-workers.md) and [a needless wait](last-rolling-upgrade-is-a-cold-start.md).
+
+Later ones found [unmarked confirmations](waiting-sink-confirms-without-marks.md), [a database that was not awaited](restored-sink-skips-a-later-database.md), [a zone that could not answer](unsigned-record-stops-zone-after-cold-start.md) and [a drain into an awaited zone](drain-sends-jobs-to-awaited-zone.md). The model found that [a move escaped the wait](restored-sink-repays-a-drained-job.md).
+
+The model takes a worker's report to be no older than the restart. One that spends longer on its link than the whole restore takes, while the zone keeps the worker, would lack the newest mark. That was not tried.

@@ -10,4 +10,6 @@ Comparing the replicas' settings with each other was turned down: it misses a re
 
 **Test.** `PostgresFaultTest.aLeaderWithoutTheSettingSaysSoAndArchivesNothingUntilTheDatabaseIsGivenUp`.
 
-**Cost.** Dropping the setting no longer retires a database. Such a leader still does not feed it until it is restarted.
+**Cost.** Dropping the setting no longer retires a database. Adding a setting to one replica costs an election.
+
+**The feed goes on.** At first such a leader only reported. Now each replica tells its leader how much it is equipped for, with the rest of its condition, and the leader hands over to a follower that has more and is well. A follower that gave the lead up for being slow or deaf is not well, so the two rules do not trade it back and forth. The same goes for `archive`. `IllLeaderTest.aLeaderThatLacksASettingHandsOverAndGetsNoTurn` and `butNotBackToOneThatCouldNotHearASite` failed before.

@@ -24,3 +24,5 @@ When all processes are new and the calendar is before the last time that the sha
 A job takes 8 bytes more of the sink's cache, so `JobTableTest` keeps 46 where it asked for 50.
 
 **The tester of the fix** (a model) found two ways to oversleep: [clocks briefly behind](clocks-briefly-behind-stop-jobs.md), and [clocks set back](set-back-clocks-oversleep-a-replay.md).
+
+Its lead, [a replica that answers late](late-replica-hides-a-leap.md), was real too.

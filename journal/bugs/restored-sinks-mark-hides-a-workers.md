@@ -9,3 +9,7 @@
 **Test.** `WitnessesTest.anAwaitedZoneGetsNoMarkThatCouldHideItsWorkers`.
 
 **Cost.** Records that are taken during that wait are covered by a mark only once it ends.
+
+**The model** now gives marks positions, and fails without this rule (`WITHOUT=NoEarlyMark`). It found the same hole one step away: a relay that had answered got a mark for a zone that had not, and passed it on, where it replaced an earlier relay's (`WITHOUT=NoRelayedMark`, `WitnessesTest.norDoesItsRelay…`).
+
+**Later testers** (models) found that the cost above was [a bug](waiting-sink-confirms-without-marks.md). Marks are now withheld only from a zone that has not answered, and so are confirmations.

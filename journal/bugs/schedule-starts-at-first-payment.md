@@ -6,7 +6,7 @@
 
 **Fix.** The leader logs the time with each advance, and a Create begins its job's schedule then. Advances do not wait for a round of the clocks, since moves would: each reading is brought forward by its greatest possible age, so the time errs late by a round trip among the replicas. The first step never waits for it. 0.3.0 logged no time with an advance, so its logs replay as before and its jobs keep their schedules.
 
-If the clocks are in dispute or have not yet been read in this term, the schedule begins at the first payment, as before. The zone's own time is not used, since it may be a day out.
+A new leader holds advances until it has read the clocks. In a dispute it goes by a clock that has kept step with its own monotonic clock, plus the 3 s by which that may have drifted (`ScheduleTest.soAreThoseOfAJobThatIsCreatedWhileTheClocksAreInDispute`). If there is none, the sink does not know the time, and the schedule begins at the first payment. The zone's own time is not used, since it may be a day out.
 
 **Test.** `ScheduleTest`. The simulator, the drill and the outside check had all counted from the first payment, and now count from the creation.
 

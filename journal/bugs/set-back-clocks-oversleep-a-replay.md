@@ -6,4 +6,6 @@
 
 **Fix, for the replay.** The wait after a job's last step comes from the job's present due time. `LeapsTest.aReplayAfterClocksAreSetBackWaitsOnlyForItsStep` shows it.
 
-**Open, for the move.** A job that starts from a state that was stored while the clocks were ahead replays nothing, and sleeps by the zone's stale due time, for 10 minutes at most. It is then paid all that is overdue. No fix was tried. `ScheduleTest.aJobThatMovesJustAfterTheClocksAreSetBackPaysOnTime` shows it, and is marked as a known bug.
+**Fix, for the move.** A job that starts from a stored state replays nothing, and sleeps by the zone's due time. The shard now notes the most that its calendar has leapt, and gives zones a time that is ahead by as much as it has since been set back. So a wait can only be too short, and the first write then hears the right one. `ScheduleTest.aJobThatMovesJustAfterTheClocksAreSetBackPaysOnTime` failed before.
+
+**Cost.** Once the clocks have been set back, a job that starts within that long of its next step makes one early write, for ever after.

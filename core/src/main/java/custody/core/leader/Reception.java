@@ -98,7 +98,7 @@ final class Reception {
             .setShardsReachable(sink.reachable())
             .addAllRooms(vacancies.offer())
             .setRoomInDoubt(vacancies.areInDoubt())
-            .setShardsUnpayable(term.pool().unpayableShards());
+            .setShardsUnpayable(term.pool().unpayableShards() | sink.awaiting());
     if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
       pong.setAdvert(term.state().advert());
     }

@@ -223,11 +223,13 @@ public final class Advancer {
     boolean onReply(SinkLink.Said said) {
       take(said, !lacksSeals);
       boolean done = true;
-      boolean judged = said.reply().hasAdvance() && !said.relayed() && !lacksSeals;
+      boolean judged = said.reply().hasAdvance() && !lacksSeals;
+      boolean isNewest = certificate.getSize() == term.certifier().mostCertified();
       for (Due due : jobs) {
         List<Unconfirmed> left = term.jobs().unconfirmed(due.job());
         done &= left.isEmpty() || !Archive.covers(certificate, left.getFirst());
-        if (left.isEmpty() || (judged && Archive.covers(certificate, left.getLast()))) {
+        if (left.isEmpty()
+            || (judged && (isNewest || Archive.covers(certificate, left.getLast())))) {
           sink.onOffered(due.job());
         }
       }

@@ -50,6 +50,7 @@ public final class SinkLink {
   private @Nullable Neighbour relay;
   private Consumer<Said> late = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
+  private boolean awaited;
   private long calendarMs;
   private long calendarHeardMs;
 
@@ -132,6 +133,11 @@ public final class SinkLink {
   /** Whether it has been heard, and did not list the zone among those that can pay. */
   public boolean lacks(String zone) {
     return view.getVersion() > 0 && !view.getZonesList().contains(zone);
+  }
+
+  /** R14: whether it pays none of this zone's jobs until it has heard from the zone in person. */
+  boolean awaitsThisZone() {
+    return awaited && !isReachable();
   }
 
   /** Whether it answers, and lets this zone's jobs pay. */
@@ -251,6 +257,7 @@ public final class SinkLink {
   }
 
   private void hearInquiry(Reply reply) {
+    awaited = reply.hasAdvance() ? reply.getAdvance().getInquiry() != 0 : awaited;
     testimony.onInquiry(reply.getAdvance().getInquiry(), job -> shards.indexOf(job) == shard);
   }
 
@@ -280,7 +287,11 @@ public final class SinkLink {
       var probe = emptyAdvance().addAllHearsay(hearsay).setTestimony(testimony.given());
       if (!isReachable()) {
         // A relay shows its own mark with the request.
-        var _ = relay(Request.newBuilder().setId(lastProbeId).setAdvance(probe.clone().addHearsay(mark())));
+        var _ =
+            relay(
+                Request.newBuilder()
+                    .setId(lastProbeId)
+                    .setAdvance(probe.clone().addHearsay(mark())));
       }
       probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));

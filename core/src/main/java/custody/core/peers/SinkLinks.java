@@ -60,6 +60,14 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     return all.stream().filter(SinkLink::serves).mapToLong(link -> 1L << link.shard()).sum();
   }
 
+  /** A bit for each shard that has restarted, and pays no job here while it is cut off. */
+  public long awaiting() {
+    return all.stream()
+        .filter(SinkLink::awaitsThisZone)
+        .mapToLong(link -> 1L << link.shard())
+        .sum();
+  }
+
   /** To the farthest shard. */
   public int leastRoundTripMs() {
     int longest = 0;

@@ -2,6 +2,7 @@ package custody.core.peers;
 
 import custody.core.term.Term;
 import custody.core.zone.Job;
+import custody.core.zone.Unconfirmed;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -38,15 +39,24 @@ final class Testimony {
     term.state().workers().all().forEach(worker -> unheardWorkers.add(worker.getId()));
     unoffered.clear();
     term.state().jobs().activeJobs().stream()
-        .filter(job -> !job.unconfirmed().isEmpty() && isOfShard.test(job.id()))
+        .filter(job ->
+            isOfShard.test(job.id())
+                && job.unconfirmed().stream().anyMatch(this::mayHaveEndedEpoch))
         .forEach(unoffered::add);
+  }
+
+  /** Nothing leaves the zone without a certificate, and a Create ends no epoch. */
+  private boolean mayHaveEndedEpoch(Unconfirmed record) {
+    return record.isOwn()
+        && record.position() > 0
+        && record.index() < term.certifier().mostCertified();
   }
 
   void onHeard(String worker) {
     unheardWorkers.remove(worker);
   }
 
-  /** The shard has answered a call that had all of the job's records. */
+  /** The shard has answered a call that had all of the job's certified records. */
   void onOffered(Job job) {
     unoffered.remove(job);
   }

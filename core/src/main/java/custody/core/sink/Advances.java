@@ -1,18 +1,18 @@
 package custody.core.sink;
 
-import custody.core.log.ShardNote;
-import custody.api.RecordType;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Advanced.Result;
 import custody.api.Bundle;
+import custody.api.RecordType;
 import custody.api.ShardView;
 import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.core.Committed;
 import custody.core.Trust;
+import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;

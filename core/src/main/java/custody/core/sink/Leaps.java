@@ -1,8 +1,8 @@
 package custody.core.sink;
 
-import custody.core.Host;
 import static custody.core.sink.Clocks.TOLERANCE_MS;
 
+import custody.core.Host;
 import custody.core.log.ShardNote;
 import custody.core.sink.Calendar.Reading;
 import java.util.Collection;
@@ -133,8 +133,7 @@ final class Leaps {
     long originMs = steadyMs + reading.heardMs() - reading.monotonicMs();
     if (process != null
         && reading.heardMs() - reading.askedMs() <= PROMPT_MS
-        && (!process.hasOriginMs()
-            || Math.abs(originMs - process.getOriginMs()) > DRIFT_MS)) {
+        && (!process.hasOriginMs() || Math.abs(originMs - process.getOriginMs()) > DRIFT_MS)) {
       notebook.edit();
       process.setOriginMs(originMs);
     }

@@ -83,7 +83,8 @@ final class MarkDesk {
   }
 
   Answer answer(Caller caller, Request request, Answer answer) {
-    return new Answer(answer.id(), reply -> answer.caller().accept(complete(caller, request, reply)));
+    return new Answer(
+        answer.id(), reply -> answer.caller().accept(complete(caller, request, reply)));
   }
 
   private Reply complete(Caller caller, Request request, Reply reply) {
@@ -102,7 +103,10 @@ final class MarkDesk {
     }
     // A restored shard's mark must not displace the one that exposes it.
     boolean served = !reply.hasRefusal() && history.halted().isEmpty();
-    return holdsMarks(caller) && served && history.hasBegun() && mayHaveMarks.test(caller.site(), request)
+    return holdsMarks(caller)
+            && served
+            && history.hasBegun()
+            && mayHaveMarks.test(caller.site(), request)
         ? reply.toBuilder().setMark(history.newest()).build()
         : reply;
   }

@@ -142,7 +142,7 @@ final class Payers {
         leaps.awaitsReplica()
             ? Refused.unavailable("the sink has restarted, and awaits a silent replica's clock")
             : witnesses.obstacle(screened.waiting().label().zone());
-    if (obstacle != null && screened.screening().mayPay()) {
+    if (obstacle != null && screened.screening().mayConfirm()) {
       answer(screened, obstacle.reply());
       return;
     }

@@ -98,9 +98,11 @@ final class Screening {
     return calendar.reachedMs() > 0 && (round == 0 || calendar.isOver(round));
   }
 
-  /** Whether logging it could pay a step. An epoch that has ended never opens again. */
-  boolean mayPay() {
-    return items.stream().anyMatch(item -> item.answer == null && !item.isStale);
+  /** Whether it could pay a step, or confirm one. An epoch that has ended never opens again. */
+  boolean mayConfirm() {
+    return items.stream()
+        .anyMatch(item ->
+            item.answer == null ? !item.isStale : item.answer.getResult() == Result.REPEATED);
   }
 
   /** Once it is ready: what to log, or null if every write has its answer. */

@@ -1,21 +1,19 @@
 package custody.core.sink;
 
 import com.google.common.collect.Iterables;
-import custody.api.Mark;
-import custody.core.Allowance;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.HeadsReply;
+import custody.api.Mark;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Committed;
@@ -27,6 +25,8 @@ import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.queries.Turns;
 import custody.lineage.Roster;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,9 @@ public final class SinkLeader implements Leader {
   private final ArchiveWatch watch;
   private final Archiver archiver;
 
-  /** R14: advances that came before the first round of the clocks had shown who is awaited. */
+  /**
+   * R14: calls of zones that came before the first round of the clocks had shown who is awaited.
+   */
   private final Queue<Runnable> deferred = new ArrayDeque<>();
 
   private final Allowance<String> deferredBytes = new Allowance<>(32 << 20, WAITING);
@@ -164,7 +166,7 @@ public final class SinkLeader implements Leader {
             () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
       } else if (SinkRequests.isProbe(request, this::rosterNote)) {
         answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
-      } else if (request.hasAdvance() && !witnesses.areNamed()) {
+      } else if (!request.hasSetSite() && !witnesses.areNamed()) {
         Answer counted = deferredBytes.take(caller.site(), request.getSerializedSize(), answer);
         deferred.add(() -> counted.attempt(() -> submit(caller, request, counted)));
       } else {
@@ -177,10 +179,17 @@ public final class SinkLeader implements Leader {
     if (proposals.isBacklogged()) {
       throw Refused.overloaded(WAITING);
     }
+    if (request.hasReserve() && !witnesses.mayGiveMark(caller.site(), request)) {
+      throw witnesses.refusal();
+    }
     proposals.submit(
         anchored(SinkRequests.command(caller.site(), request)),
         applied -> {
           early.onAdvanced();
+          if (applied.hasAdvance() && !witnesses.mayGiveMark(caller.site(), request)) {
+            // R14: its records end their epochs, and are confirmed when it sends them again.
+            applied.getAdvanceBuilder().clearJobs().clearHeads();
+          }
           answer.send(dated(applied));
         });
   }
@@ -205,7 +214,10 @@ public final class SinkLeader implements Leader {
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
   private Command.Builder anchored(Command.Builder command) {
     if (command.getSinkCall().getRequest().hasAdvance() && notebook.isOpen()) {
-      command.getSinkCallBuilder().setAnchorMs(leaps.anchorNowMs(calendar)).setLeaptMs(leaps.leaptMs());
+      command
+          .getSinkCallBuilder()
+          .setAnchorMs(leaps.anchorNowMs(calendar))
+          .setLeaptMs(leaps.leaptMs());
     }
     return command;
   }

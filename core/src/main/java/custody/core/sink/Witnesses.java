@@ -1,9 +1,9 @@
 package custody.core.sink;
 
-import custody.api.Request;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Federation;
+import custody.api.Request;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.core.Host;
@@ -68,14 +68,17 @@ final class Witnesses {
     boolean upgrading =
         !notebook.isOpen()
             && readings.stream().anyMatch(it -> it.isOfOldBuild() || it.besideOldBuild());
-    if (known > replicas / 2 || upgrading || ledger.totals().getJobs() == 0) {
+    boolean hasJobs = ledger.totals().getJobs() > 0;
+    boolean founding = !notebook.isOpen() && !hasJobs;
+    if (known > replicas / 2 || upgrading || founding) {
       named = true;
     } else if (readings.size() == replicas || host.monotonicMs() - sinceMs >= STRAGGLER_MS) {
       named = true;
       List<String> zones =
           Stream.concat(trust.sites().stream(), federation.getZonesList().stream())
               .map(Site::getName)
-              .filter(name -> !Shards.isSink(name))
+              // A job that the shard lacks pays only once its zone has shown its mark.
+              .filter(name -> hasJobs && !Shards.isSink(name))
               .distinct()
               .sorted()
               .toList();
@@ -129,16 +132,17 @@ final class Witnesses {
     return 0;
   }
 
-  /** The same through a relay, which may lie. So the zone's jobs may leave it, but not pay there. */
+  /**
+   * The same through a relay, which may lie. So the zone's jobs may leave it, but not pay there.
+   */
   long onRelayedProbe(AdvanceRequest probe) {
-    if (!named || !awaited().getSendersList().contains(probe.getZone())) {
+    if (!named || !awaited().getZonesList().contains(probe.getZone())) {
       return 0;
     }
-    if (probe.getTestimony() != inquiry) {
-      return inquiry;
+    if (probe.getTestimony() == inquiry) {
+      letJobsLeave(probe.getZone());
     }
-    letJobsLeave(probe.getZone());
-    return 0;
+    return inquiry;
   }
 
   void letJobsLeave(String zone) {
@@ -149,21 +153,23 @@ final class Witnesses {
   }
 
   /**
-   * Whether a reply to the zone or its worker may have a mark. One that a restored shard gave could
-   * have a higher position than the one that would expose it, and so replace it. The zone may be
-   * relaying the request for another, which then gets the mark too.
+   * Whether a reply to the zone or its worker may have a mark, and so may confirm anything. A mark
+   * that a restored shard gave could be higher than the one that would expose it, and replace it.
+   * The zone may be relaying the request for another, which then gets the mark too.
    */
   boolean mayGiveMark(String zone, Request request) {
-    return hasHeard(zone) && !awaited().getSendersList().contains(request.getAdvance().getZone());
-  }
-
-  private boolean hasHeard(String zone) {
-    return named && !holdsUpAll() && !awaited().getZonesList().contains(zone);
+    return named
+        && !awaited().getZonesList().contains(zone)
+        && !awaited().getSendersList().contains(request.getAdvance().getZone());
   }
 
   /** Why the zone's workers cannot be paid yet, or null if they can. */
   @Nullable Refused obstacle(String zone) {
-    return hasHeard(zone) ? null : Refused.unavailable("the sink " + describe());
+    return named && !holdsUpAll() && !awaited().getZonesList().contains(zone) ? null : refusal();
+  }
+
+  Refused refusal() {
+    return Refused.unavailable("the sink " + describe());
   }
 
   /** For the operator, worded to follow "the sink", or empty. */

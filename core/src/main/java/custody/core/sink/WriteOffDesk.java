@@ -32,7 +32,8 @@ final class WriteOffDesk {
   private final long ledSinceMs;
   private final Map<String, Heard> lastHeard = new HashMap<>();
 
-  WriteOffDesk(SinkState state, Witnesses witnesses, Proposals<Reply.Builder> proposals, Host host) {
+  WriteOffDesk(
+      SinkState state, Witnesses witnesses, Proposals<Reply.Builder> proposals, Host host) {
     this.witnesses = witnesses;
     this.shard = state.shard().site();
     this.trust = state.trust();

@@ -1,12 +1,12 @@
 package custody.core.sink;
 
-import custody.api.SinkInfo;
 import static custody.api.Written.Result.EARLY;
 import static custody.api.Written.Result.PAID;
 import static custody.core.sink.PayingSink.DAY_MS;
 import static custody.core.sink.PayingSink.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.SinkInfo;
 import custody.core.MemoryStore;
 import java.util.Arrays;
 import java.util.Set;
@@ -147,7 +147,8 @@ final class LeapsTest {
   @Test
   void nothingNewIsLoggedWhileAReplicaRunsTheOldBuild() {
     sink =
-        new PayingSink(new MemoryStore(), sink.archived, 0, new long[3], Set.of(), Set.of(), false, 1, 2, 0);
+        new PayingSink(
+            new MemoryStore(), sink.archived, 0, new long[3], Set.of(), Set.of(), false, 1, 2, 0);
     begin("a");
     setClocks(DAY_MS);
     assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);

@@ -1,7 +1,5 @@
 package custody.core.sink;
 
-import custody.api.WriteOffRequest;
-import custody.api.GetSinkRequest;
 import static custody.api.Written.Result.PAID;
 import static custody.api.Written.Result.STALE;
 import static custody.core.sink.PayingSink.ZONE;
@@ -10,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
+import custody.api.GetSinkRequest;
 import custody.api.Mark;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
 import custody.api.Site;
+import custody.api.WriteOffRequest;
 import custody.core.Key;
 import custody.core.rows.TrustRow;
 import custody.lineage.Ed25519;
@@ -87,6 +87,21 @@ final class WitnessesTest {
     sink.fedBy.add(2);
     probe(ZONE, coldStart(), Mark.getDefaultInstance());
     assertAwaits("its database");
+  }
+
+  @Test
+  void andOneOfAShardThatHadNoJobAtTheBackup() {
+    sink.ledger.putTotals(SinkInfo.getDefaultInstance());
+    sink.fedBy.add(2);
+    coldStart();
+    assertAwaits("its database");
+  }
+
+  @Test
+  void aRepeatIsNotConfirmedWithoutAMark() {
+    assertPays();
+    coldStart();
+    assertAwaits(ZONE);
   }
 
   @Test

@@ -37,6 +37,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   private final Rules rules = new Rules();
   private ZoneState state;
   private long committedSize;
+  private boolean canSign = true;
   private long salts;
   private boolean omitsNextSalt;
 
@@ -86,7 +87,14 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     deliver(term -> term.leader().onPeerAnswer(from, answer));
   }
 
+  void setCanSign(boolean can) {
+    canSign = can;
+  }
+
   Optional<Cosignature> cosign(int replica, long size) {
+    if (!canSign) {
+      return Optional.empty();
+    }
     NoteSigner key = keys.signer(view().roster().version(), replica);
     Cosigning cosigning = Cosigning.of(state, size, List.of(key));
     Promise.SIGNED_IS_COMMITTED.require(

@@ -1,18 +1,19 @@
 package custody.simulator;
 
-import custody.api.WriteOffRequest;
-import custody.api.WriteOffReply;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
+import custody.api.DrainPlan;
 import custody.api.GetSinkRequest;
 import custody.api.Mark;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
+import custody.api.WriteOffReply;
+import custody.api.WriteOffRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -177,6 +178,71 @@ final class RestoredSinkTest extends Script {
     assertPaysIn(z2);
     requireNonNull(z1.leader()).loop().resume();
     z1.addWorker();
+  }
+
+  @Test
+  void whatItConfirmsWhileItAwaitsAnotherZoneHasAMark() {
+    network.cut("z3", SINK);
+    List.of(z1, z2).forEach(zone -> network.cut("z3", zone.name));
+    sink.restore(sink.backUp());
+    SimulatedSite.Backup old = sink.backUp();
+    moveAndWait(z1, z2);
+    seconds(2);
+    assertThat(info().getAwaiting()).contains("pays nothing");
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old);
+
+    within(5000, () -> !info().getHalted().isEmpty());
+    sink.restore(whole);
+  }
+
+  @Test
+  void itConfirmsNothingToAZoneThatItAwaits() {
+    Network.Tap testimony =
+        network.hold(
+            it -> it.body() instanceof Request request && request.getAdvance().getTestimony() != 0);
+    sink.restore(sink.backUp());
+
+    Call retirement = z1.operator.retire(JOB);
+    Call creation = z1.operator.create("new", "eu");
+    seconds(5);
+    assertThat(retirement.isAnswered() || creation.isAnswered()).isFalse();
+
+    testimony.remove();
+    retirement.await();
+    creation.await();
+  }
+
+  @Test
+  void recordsThatAZoneCouldNotSignDoNotKeepItFromAnswering() {
+    String ending = createJobs(z1, "eu", 1, 1000).getFirst();
+    z1.setCanSign(false);
+    var _ = z1.operator.create("new", "eu");
+    seconds(1);
+    z1.replaceLeader();
+    var _ = z1.operator.retire(ending);
+    seconds(10);
+
+    sink.restore(sink.backUp());
+
+    assertPaysIn(z1);
+    z1.setCanSign(true);
+  }
+
+  @Test
+  void aDrainSendsNoJobToAZoneThatIsAwaitedInPerson() {
+    network.cut("z3", SINK);
+    sink.restore(sink.backUp());
+    seconds(12);
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z3")).await();
+    seconds(10);
+    assertPaysIn(z1);
+
+    network.heal();
+    awaitEnd(z1, "all");
+    assertPaysIn(z3);
   }
 
   @Test
@@ -347,7 +413,8 @@ final class RestoredSinkTest extends Script {
   private WriteOffReply tryWriteOff() {
     var dryRun = WriteOffRequest.newBuilder().setZone("z1").setDryRun(true);
     return call(
-            new Caller(SINK, Caller.Role.OPERATOR, "admin"), Request.newBuilder().setWriteOff(dryRun))
+            new Caller(SINK, Caller.Role.OPERATOR, "admin"),
+            Request.newBuilder().setWriteOff(dryRun))
         .getWriteOff();
   }
 

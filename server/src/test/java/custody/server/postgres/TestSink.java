@@ -1,7 +1,5 @@
 package custody.server.postgres;
 
-import custody.core.log.ShardNote;
-import custody.core.Key;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,9 +11,11 @@ import custody.api.Request;
 import custody.api.Site;
 import custody.core.Committed;
 import custody.core.Host;
+import custody.core.Key;
 import custody.core.Leader;
 import custody.core.MemoryStore;
 import custody.core.log.Entry;
+import custody.core.log.ShardNote;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.server.NoSiblings;
