@@ -15,7 +15,7 @@
 
 When all processes are new and the calendar is before the last time that the shard noted, that counts as a leap back.
 
-**What remains.** Clocks that move forward while every replica is stopped cannot be told from an outage, after which overdue steps must be paid.
+**What remains.** Clocks that move forward while every replica's machine [reboots](K13.md) cannot be told from an outage, after which overdue steps must be paid.
 
 **Tests.** `LeapsTest`.
 

@@ -19,8 +19,9 @@ RULE(RecordsFirst);   // and first brings the records that the shard has not con
 RULE(Database);       // nothing is paid until the database has been compared
 RULE(Grace);          // nor, for a while, until every other zone has testified
 RULE(GraceEnds);      // but only for a while
-RULE(NoEarlyMark);    // a zone and its workers get no mark while they would not be paid
+RULE(NoEarlyMark);    // a zone and its workers get no mark until it has testified in person
 RULE(NoRelayedMark);  // nor does a relay get one for a zone that has not testified
+RULE(OnlyWithMark);   // a reply that has no mark confirms no record
 RULE(HoldsArrivals);  // no Admit is taken until its sender has testified, if only through a relay
 
 CASE(PaysWithAZoneDead);
@@ -51,6 +52,7 @@ struct State {
   Zone zone[2];
   u8 heir;       // the worker of the second epoch, once A has logged its record
   u8 confirmed;  // A will not send that record again
+  u8 offered;    // the shard has answered A about it since the restart
   u8 open;       // at the shard: whose epoch can pay
   u8 paid, paidBefore;
   u8 databaseNewer, databaseCompared;
@@ -69,10 +71,18 @@ bool mayPay(const State& s, int z) {
           (!Grace || s.graceOver || s.zone[1 - z].testified == kInPerson));
 }
 
+bool getsMark(const State& s, int z) {
+  return !s.restarted || !NoEarlyMark || s.zone[z].testified == kInPerson;
+}
+
+bool getsRelayedMark(const State& s) {
+  return getsMark(s, B) && (!s.restarted || !NoRelayedMark || s.zone[A].testified);
+}
+
 // The mark on a reply to the zone or one of its workers.
 u8 markFor(const State& s, int z) {
   if (!s.restarted) return decided(s) ? kAfterBackup : kInBackup;
-  return s.restored && (mayPay(s, z) || !NoEarlyMark) ? kAfterRestore : kInBackup;
+  return s.restored && getsMark(s, z) ? kAfterRestore : kInBackup;
 }
 
 void call(State& s, int z) {
@@ -83,8 +93,7 @@ void call(State& s, int z) {
 
 void relay(State& s) {
   show(s, s.zone[B].own);
-  bool withheld = s.restarted && NoRelayedMark && !s.zone[A].testified;
-  if (RelaysMarks && !withheld) hear(s.zone[A].ofRelays, markFor(s, B));
+  if (RelaysMarks && getsRelayedMark(s)) hear(s.zone[A].ofRelays, markFor(s, B));
   s.zone[A].newer |= decided(s);
 }
 
@@ -148,7 +157,7 @@ void zone(const State& s, int z, Actions<State>& go) {
   go.fault({"zone %c calls the shard", 'A' + z}, [&](State& t) { call(t, z); });
   bool mayRelay = z == A && !s.deadB;
   if (mayRelay) go.fault({"B relays a call, and the reply"}, relay);
-  bool ready = s.restarted && !(RecordsFirst && z == A && s.heir && !s.confirmed);
+  bool ready = s.restarted && !(RecordsFirst && z == A && s.heir && !s.confirmed && !s.offered);
   for (int w = 0; w < kWorkers; w++)
     ready &= !AsksWorkers || zoneOf(w) != z || s.worker[w].reported || s.worker[w].dropped;
   if (!ready) return;
@@ -163,17 +172,24 @@ void take(State& s) {
   s.open = held ? kNobody : s.heir;
 }
 
+// Another restore would lose a confirmed record unnoticed, if no mark covered it.
+void answer(State& s, bool hasMark) {
+  s.offered = s.restarted;
+  s.confirmed = hasMark || !OnlyWithMark;
+  promise("ConfirmedIsMarked", hasMark || !s.confirmed);
+}
+
 void record(const State& s, Actions<State>& go) {
   for (int heir = 1; heir < kWorkers && !s.heir; heir++)
     go.fault({"A gives the job to worker %d", heir}, [&](State& t) { t.heir = heir; });
   if (!s.heir) return;
   if (!s.confirmed)
-    go.act({"A brings the record"}, [&](State& t) { take(t), t.confirmed = 1, call(t, A); });
+    go.act({"A brings the record"}, [&](State& t) { take(t), answer(t, getsMark(s, A)), call(t, A); });
   if (s.deadB) return;
   go.fault({"B brings the record, and A hears nothing"}, take);
   if (!s.confirmed)
     go.fault({"B relays the record, and the reply"},
-             [&](State& t) { take(t), t.confirmed = 1, relay(t); });
+             [&](State& t) { take(t), answer(t, getsRelayedMark(s)), relay(t); });
 }
 
 void actions(const State& s, Actions<State>& go) {
@@ -203,6 +219,7 @@ void actions(const State& s, Actions<State>& go) {
 void tidy(State& s) {
   promise("NoFalseHalt", !s.halted || s.restored);
   if (s.halted || (s.restored && s.paid)) s = State{.restarted = 1, .restored = 1, .halted = 1};
+  if (s.confirmed) s.offered = 0;
   bool lostNothing = s.restarted && !s.paidBefore;
   if (lostNothing) s.restored = s.databaseNewer = 0;
   for (int w = 0; w < kWorkers; w++) {

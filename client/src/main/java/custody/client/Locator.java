@@ -5,6 +5,7 @@ import static custody.client.CustodyClient.await;
 import com.google.common.collect.Comparators;
 import custody.api.GetHeadsRequest;
 import custody.api.Head;
+import custody.api.HeadsReply;
 import custody.api.JobInfo;
 import custody.api.RecordType;
 import custody.api.Request;
@@ -48,17 +49,24 @@ final class Locator {
     return follow(job, atSink.hasHead() ? atSink.getHead().getZone() : atSink.getReservedBy());
   }
 
-  /** Null if the job's shard does not answer soon. Throws if it has never heard of the job. */
+  /**
+   * Null if the job's shard does not answer soon, or has halted and so may be out of date. Throws
+   * if it has never heard of the job.
+   */
   @Nullable SinkJob askSink(String job) {
     var request = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(job));
-    List<SinkJob> heads;
+    HeadsReply reply;
     try {
       var patience = Comparators.min(client.timeout(), SINK_PATIENCE);
       String shard = client.directory().shards().siteOf(job);
-      heads = await(client.call(shard, request.build(), patience)).getGetHeads().getJobsList();
+      reply = await(client.call(shard, request.build(), patience)).getGetHeads();
     } catch (CustodyException e) {
       return null;
     }
+    if (reply.getHalted()) {
+      return null;
+    }
+    List<SinkJob> heads = reply.getJobsList();
     if (heads.isEmpty()
         || heads.getFirst().getReleased()
         || (heads.getFirst().getReservedBy().isEmpty() && !heads.getFirst().hasHead())) {

@@ -189,6 +189,16 @@ class MoverTest {
   }
 
   @Test
+  void norCanAHaltedOne() {
+    var heads = HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j")).setHalted(true);
+    sites.serve("sink", _ -> Reply.newBuilder().setGetHeads(heads));
+    serve("z01", JobInfo.Status.DEPARTED);
+    serve("z02", JobInfo.Status.RUNNING);
+
+    assertThat(client.locate("j").join().getZone()).isEqualTo("z02");
+  }
+
+  @Test
   void aJobInAZoneThatTheFileLacksIsNoBadArgument() {
     atSink = head("z09", 3).build();
     serveSink();

@@ -1,9 +1,15 @@
 package custody.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import custody.core.log.ClockReading;
 import custody.core.log.SinkMessage;
 import custody.core.sink.Clocks;
 import custody.core.sink.SinkLeader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,6 +29,7 @@ final class ClockExchange implements Clocks {
   private static final Duration WARN_AFTER = Duration.ofSeconds(30);
 
   private static final long PROCESS = new SecureRandom().nextLong() | 1;
+  private static final long BOOT = readBoot();
 
   private final Siblings siblings;
   private final boolean hasDatabase;
@@ -60,6 +67,23 @@ final class ClockExchange implements Clocks {
   }
 
   @Override
+  public long boot() {
+    return BOOT;
+  }
+
+  /** On Linux, {@link System#nanoTime} counts from the boot, plus a container's own offset. */
+  private static long readBoot() {
+    Path offsets = Path.of("/proc/self/timens_offsets");
+    try {
+      String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+      String clock = Files.exists(offsets) ? boot + Files.readString(offsets) : boot;
+      return Hashing.sha256().hashString(clock, UTF_8).asLong();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  @Override
   public boolean hasRunBesideOldBuild() {
     return besideOldBuild;
   }
@@ -81,6 +105,7 @@ final class ClockExchange implements Clocks {
           reading.toBuilder()
               .setTimeMs(nowMs)
               .setProcess(PROCESS)
+              .setBoot(BOOT)
               .setBesideOldBuild(besideOldBuild)
               .setHasDatabase(hasDatabase)
               .setMonotonicMs(Math.floorDiv(System.nanoTime(), 1_000_000))

@@ -58,6 +58,7 @@ class RestoredSinkIT {
       eventually(() -> cluster.run("status", "sink").says("has halted"));
       cluster.ok("payments", "--csv").says("job");
       cluster.run("lineage", "where", "job", "--at=now").exits(3).says("has halted");
+      cluster.run("payments", "newer").exits(3).says("has halted");
       cluster.run("verify", "job.jsonl", "--ask-sink").exits(3).says("has halted");
 
       sink.subList(0, 2).forEach(processes::wipe);

@@ -35,6 +35,7 @@ final class Calendar {
       long round,
       long timeMs,
       long process,
+      long boot,
       boolean besideOldBuild,
       boolean hasDatabase,
       long monotonicMs,
@@ -177,6 +178,7 @@ final class Calendar {
               ofRound,
               answer.getTimeMs(),
               answer.getProcess(),
+              answer.getBoot(),
               answer.getBesideOldBuild(),
               answer.getHasDatabase(),
               answer.getMonotonicMs(),
@@ -201,6 +203,7 @@ final class Calendar {
               .setRound(round)
               .setTimeMs(host.wallMs())
               .setProcess(clocks.process())
+              .setBoot(clocks.boot())
               .setBesideOldBuild(clocks.hasRunBesideOldBuild())
               .setMonotonicMs(host.monotonicMs())
               .build());

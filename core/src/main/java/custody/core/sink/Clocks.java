@@ -13,6 +13,11 @@ public interface Clocks {
   /** A number, not 0, that the leader's process drew when it started. */
   long process();
 
+  /** The same for every process that reads the leader's monotonic clock, or 0 if unknown. */
+  default long boot() {
+    return 0;
+  }
+
   /** Whether the leader's process has heard from a replica of 0.3.0. */
   default boolean hasRunBesideOldBuild() {
     return false;

@@ -50,7 +50,14 @@ final class Notebook {
     open |= readings.size() == replicas && readings.stream().noneMatch(Reading::isOfOldBuild);
     for (Reading reading : readings) {
       if (open && !reading.isOfOldBuild() && process(reading.process()) == null) {
-        edit().addProcessesBuilder().setId(reading.process());
+        // A monotonic clock outlasts its processes, and so shows a leap while all were stopped.
+        ShardNote.Process ofSameBoot =
+            note.getProcessesList().reversed().stream()
+                .filter(it -> reading.boot() != 0 && it.getBoot() == reading.boot())
+                .findFirst()
+                .orElse(ShardNote.Process.getDefaultInstance());
+        edit()
+            .addProcesses(ofSameBoot.toBuilder().setId(reading.process()).setBoot(reading.boot()));
       }
     }
     if (note.getProcessesCount() > MAX_PROCESSES) {

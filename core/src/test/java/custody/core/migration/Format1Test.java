@@ -17,6 +17,7 @@ import custody.core.log.CreateJob;
 import custody.core.log.Entry;
 import custody.core.zone.Changes;
 import custody.core.zone.ZoneState;
+import custody.knownbug.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -92,6 +93,17 @@ class Format1Test {
       })
   void aRuleThatIsNowRefusedStillAllowsWhatItAllowed(String rule) {
     setStay(rule);
+    create("job");
+
+    assertThat(zone.jobs().activeIds()).containsExactly("job");
+  }
+
+  /** RE2J folds the letters into one class, so 0.2.0 compiled this to about 900 instructions. */
+  @Test
+  @KnownBug("K14")
+  void soDoesOneThatLooksFarCostlierThanItIs() {
+    String letters = String.join("|", "abcdefghijklmnopqrstuvwxyz0123456789".split("", 36));
+    setStay("kind.matches('loan|(?:" + letters + "){900}')");
     create("job");
 
     assertThat(zone.jobs().activeIds()).containsExactly("job");

@@ -72,6 +72,18 @@ final class LeapsTest {
   }
 
   @Test
+  void norIfAllAreSetWhileStoppedAndOneMachineHasNotRebooted() {
+    sink = sink.restartedAs(100, 200, 300);
+    begin("a");
+
+    sink.pass(20_000);
+    Arrays.fill(sink.skewMs, DAY_MS);
+    sink = sink.restartedAs(400, 201, 500);
+
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(40_000);
+  }
+
+  @Test
   void aReplicaThatStaysSilentIsTakenToHaveStopped() {
     begin("a");
     sink.pass(DAY_MS);

@@ -40,7 +40,7 @@ final class PayingSink implements Host, Clocks {
   final long[] skewMs;
   final long[] monotonicSkewMs = new long[3];
 
-  /** 0 stands for a process of 0.3.0. */
+  /** 0 stands for a process of 0.3.0. Those of one hundred, from 100 on, share a boot. */
   final long[] processes;
 
   final Set<Integer> down = new HashSet<>();
@@ -236,6 +236,11 @@ final class PayingSink implements Host, Clocks {
   }
 
   @Override
+  public long boot() {
+    return process() / 100;
+  }
+
+  @Override
   public void ask(long round) {
     for (int replica : List.of(1, 2)) {
       ClockReading answer =
@@ -243,6 +248,7 @@ final class PayingSink implements Host, Clocks {
               .setRound(round)
               .setTimeMs(nowMs() + skewMs[replica])
               .setProcess(processes[replica])
+              .setBoot(processes[replica] / 100)
               .setHasDatabase(fedBy.contains(replica))
               .setMonotonicMs(elapsedMs + monotonicSkewMs[replica])
               .build();

@@ -232,7 +232,11 @@ final class RestoredSinkTest extends Script {
 
   @Test
   void aDrainSendsNoJobToAZoneThatIsAwaitedInPerson() {
-    network.cut("z3", SINK);
+    Network.Tap replicasCalls =
+        network.hold(it ->
+            it.from().equals("z3")
+                && it.to().equals(SINK)
+                && !(it.body() instanceof Request request && request.hasWrite()));
     sink.restore(sink.backUp());
     seconds(12);
 
@@ -240,7 +244,7 @@ final class RestoredSinkTest extends Script {
     seconds(10);
     assertPaysIn(z1);
 
-    network.heal();
+    replicasCalls.remove();
     awaitEnd(z1, "all");
     assertPaysIn(z3);
   }

@@ -27,6 +27,8 @@ public record Problem(Kind kind, Severity severity, String text) {
     WORKER_NOT_PAYING(Severity.FAILING),
     JOBS_FAILED(Severity.FAILING),
     TRANSFER_STUCK(Severity.FAILING),
+    ARCHIVE_UNREADABLE(Severity.FAILING),
+    CLOCKS_DISAGREE(Severity.FAILING),
     REPLICA_DOWN(Severity.WARNING),
     REPLICA_WAITING(Severity.WARNING),
     SIGNER_LOST(Severity.WARNING),
@@ -37,8 +39,6 @@ public record Problem(Kind kind, Severity severity, String text) {
     DISK_LOW(Severity.WARNING),
     CERTIFICATE_EXPIRING(Severity.WARNING),
     DATABASE_BEHIND(Severity.WARNING),
-    ARCHIVE_UNREADABLE(Severity.WARNING),
-    CLOCKS_DISAGREE(Severity.WARNING),
     JOBS_OUT_OF_PLACE(Severity.WARNING),
     CHANGE_UNFINISHED(Severity.WARNING);
 
