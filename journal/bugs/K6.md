@@ -9,8 +9,8 @@ With the receiver's Admit, that made "done". Nothing was paid on that branch.
 
 **Cause.** Any answer that showed the epoch ended counted as its fence.
 
-**Fix.** An epoch is fenced only once the sink has also taken the zone's own records of that epoch, and so this very Seal. The client hears `DISPUTED`.
-Looking for the same mistake showed a worse one: such a zone said that it had retired a job that went on paying elsewhere. Retirements and a job's status now go by the same rule. A drain's count is made as the log is applied, and was not changed, so by reading a restored zone's drain can still list such a job as moved.
+**Fix.** An epoch is fenced only once the sink has taken this very Seal, or a record after it. The client hears `DISPUTED`.
+Looking for the same mistake showed a worse one: such a zone said that it had retired a job that went on paying elsewhere. The first fix checked in each place that read the sink's answer, and [missed two](restored-zones-drain-says-moved.md). The answer is now cut down once, before it is logged.
 
 **Test.** `ContainmentTest.nobodyHearsDoneOfASecondBranch`, which heard `DONE` before the fix, and `norThatAJobIsRetiredWhichPaysElsewhere`, which heard "retired".
 

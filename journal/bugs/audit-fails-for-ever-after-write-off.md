@@ -6,7 +6,8 @@
 
 **Cause.** `Trail` knew a fork only by both of its records, and the true one was only in the lost zone.
 
-**Fix.** The hash that the sink's branch cites stands for the missing record. Another record by the same writer in its place is a false branch.
+**Fix.** The hash that the sink's branch cites stands for the missing record. `lineage show` marks another record in its place as a false branch.
+The audit first went by that too, and now goes by [who the disputing zone says began the branch](dispute-outlives-write-off.md).
 
 **Test.** `AuditorTest.aRecordInThePlaceOfTheSinksHeadIsAFalseBranch`, which failed before the fix. No tester has tried to break the fix yet.
 

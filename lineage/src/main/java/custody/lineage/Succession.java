@@ -94,7 +94,11 @@ public final class Succession {
   }
 
   public static long endedEpoch(ChainEnd head) {
-    return opensEpoch(head.type()) ? head.epoch() - 1 : head.epoch();
+    return endedEpoch(head.type(), head.epoch());
+  }
+
+  public static long endedEpoch(RecordType type, long epoch) {
+    return opensEpoch(type) ? epoch - 1 : epoch;
   }
 
   /** The only zone that may write the record after this head. */

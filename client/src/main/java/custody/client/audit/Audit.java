@@ -85,12 +85,7 @@ final class Audit {
   private Checked check(Page whole) {
     Page page = onlyZone == null ? whole : whole.only(jobsKnownTo(onlyZone, whole));
     Map<String, Trail> trails = new LineageFetcher(inquiry).trace(page.heads());
-    var holderFindings = new ArrayList<>(new HolderCheck(inquiry).run(page));
-    // A zone keeps such a job as disputed for ever, though the fault has been dealt with.
-    holderFindings.removeIf(finding -> {
-      Trail trail = trails.get(finding.subject());
-      return trail != null && trail.isForkedByLostZone(inquiry);
-    });
+    List<Finding> holderFindings = new HolderCheck(inquiry).run(page);
     return new Checked(
         whole.heads().size(),
         trails.values().stream().map(trail -> trail.judge(inquiry)).toList(),

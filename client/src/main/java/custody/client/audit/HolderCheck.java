@@ -93,11 +93,14 @@ final class HolderCheck {
   }
 
   /** Why a zone that was asked after the sink cannot honestly have given this answer, or null. */
-  private static @Nullable String contradiction(SinkJob job, JobInfo info) {
+  private @Nullable String contradiction(SinkJob job, JobInfo info) {
     Head head = job.getHead();
     String zone = info.getZone();
     if (info.getStatus() == JobInfo.Status.DISPUTED) {
-      return zone + " has it as disputed: the sink took another branch of its chain";
+      // A zone keeps such a job as disputed for ever, though the fault has been dealt with.
+      return inquiry.isWrittenOff(info.getForkedBy())
+          ? null
+          : zone + " has it as disputed: the sink took another branch of its chain";
     }
     if (Succession.opensEpoch(head.getType())
         && head.getZone().equals(zone)

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What has been found of one job's chain, traced back from the sink's head by its hashes. */
@@ -39,12 +40,6 @@ final class Trail {
   private record Wanted(ByteString hash, long position, String writer) {}
 
   private record Fork(CustodyRecord one, CustodyRecord other) {
-    /** The zone that signed two records for one place in the chain. */
-    String culprit() {
-      Wanted earlier = one.getPrevious().equals(other.getPrevious()) ? null : before(one);
-      return earlier == null ? one.getZone() : earlier.writer();
-    }
-
     @Override
     public String toString() {
       return "fork: record %d is both a %s by %s and a %s by %s"
@@ -119,25 +114,6 @@ final class Trail {
     return falseEvidence != null || forkIn(records()) != null;
   }
 
-  /** Whether a zone that has since been written off gave the job a second branch. */
-  boolean isForkedByLostZone(Inquiry inquiry) {
-    Fork fork = forkIn(records());
-    String culprit = fork != null ? fork.culprit() : rivalOfWanted();
-    return falseEvidence == null && culprit != null && inquiry.isWrittenOff(culprit);
-  }
-
-  /** The missing record's writer, if it signed another in its place. The true one may be lost. */
-  private @Nullable String rivalOfWanted() {
-    Wanted missing = wanted;
-    return missing != null
-            && found.values().stream()
-                .map(CertifiedRecord::record)
-                .anyMatch(it ->
-                    it.getPosition() == missing.position() && it.getZone().equals(missing.writer()))
-        ? missing.writer()
-        : null;
-  }
-
   Lineage judge(Inquiry inquiry) {
     List<CertifiedRecord> records = records();
     Fork fork = forkIn(records);
@@ -145,11 +121,10 @@ final class Trail {
     if (falseEvidence != null) {
       return lineage(Status.BROKEN, falseEvidence, records);
     } else if (fork != null) {
-      return inquiry.isWrittenOff(fork.culprit())
+      String culprit = culpritOf(fork);
+      return inquiry.isWrittenOff(culprit)
           ? lineage(
-              Status.INCOMPLETE,
-              fork.culprit() + " gave it a second branch, and is written off",
-              records)
+              Status.INCOMPLETE, culprit + " gave it a second branch, and is written off", records)
           : lineage(Status.BROKEN, fork.toString(), records);
     } else if (!withheld.isEmpty()) {
       String problem =
@@ -165,6 +140,27 @@ final class Trail {
     return fault == null
         ? lineage(Status.VERIFIED, "", records)
         : lineage(Status.BROKEN, fault, records);
+  }
+
+  /** The zone that signed two records for one place, which may be before all that were found. */
+  private String culpritOf(Fork fork) {
+    if (fork.one().getPrevious().equals(fork.other().getPrevious())) {
+      return fork.one().getZone();
+    }
+    // The earlier gap may be in the part that both branches share.
+    return Stream.of(fork.one(), fork.other())
+        .flatMap(record -> Stream.ofNullable(firstMissingBefore(record)))
+        .max(Comparator.comparingLong(Wanted::position))
+        .map(Wanted::writer)
+        .orElse(fork.one().getZone());
+  }
+
+  private @Nullable Wanted firstMissingBefore(CustodyRecord record) {
+    Wanted earlier = before(record);
+    while (earlier != null && found.containsKey(earlier.hash())) {
+      earlier = before(found.get(earlier.hash()).record());
+    }
+    return earlier;
   }
 
   private Lineage lineage(Status status, String problem, List<CertifiedRecord> records) {

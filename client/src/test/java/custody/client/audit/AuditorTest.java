@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.Cosignature;
@@ -11,6 +12,7 @@ import custody.api.CustodyRecord;
 import custody.api.Federation;
 import custody.api.Head;
 import custody.api.HeadsReply;
+import custody.api.JobInfo;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.SinkJob;
@@ -18,6 +20,7 @@ import custody.api.Site;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
 import custody.lineage.NoteSigner;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
@@ -92,13 +95,81 @@ class AuditorTest {
 
     var lineage = new Lineage("a", Lineage.Status.INCOMPLETE, "", retired, List.of(found), "");
     assertThat(lineage.falseRecords()).containsExactly(found);
+  }
 
-    var trail = new Trail(SinkJob.newBuilder().setJob("a").setHead(retired).build());
-    trail.add(found, "z02");
-    var lost = FEDERATION.toBuilder();
+  private static Federation withoutZ01() {
+    var lost = FEDERATION.toBuilder().addZones(Site.newBuilder().setName("z03"));
     lost.getZonesBuilder(0).setWrittenOff(true);
-    assertThat(trail.isForkedByLostZone(inquiry(lost.build()))).isTrue();
-    assertThat(trail.isForkedByLostZone(inquiry(FEDERATION))).isFalse();
+    return lost.build();
+  }
+
+  /** It needs none of the lost zone's records, whose keys may have been revoked. */
+  @Test
+  void aDisputeIsNoFaultOnceTheZoneThatBeganItIsWrittenOff() {
+    assertThat(findingsOfDisputeBegunBy("z01")).isEmpty();
+    assertThat(findingsOfDisputeBegunBy("z03")).hasSize(1);
+  }
+
+  private static List<Finding> findingsOfDisputeBegunBy(String zone) {
+    HeadsReply heads = heads(1, "a").build();
+    JobInfo disputed =
+        JobInfo.newBuilder()
+            .setJob("a")
+            .setZone("z03")
+            .setStatus(JobInfo.Status.DISPUTED)
+            .setForkedBy(zone)
+            .build();
+    var inquiry =
+        new Inquiry(
+            (_, request) ->
+                completedFuture(
+                    request.hasGetJob()
+                        ? Reply.newBuilder().setGetJob(disputed).build()
+                        : Reply.newBuilder().setGetHeads(heads).build()),
+            withoutZ01(),
+            new Rosters(withoutZ01()),
+            Duration.ofMinutes(1));
+    return new HolderCheck(inquiry).run(new Census.Page(heads.getJobsList(), List.of(disputed)));
+  }
+
+  /** z01 wrote one more record on the true branch, and none of its own can be had. */
+  @Test
+  void aForkIsTracedBackToTheZoneThatBeganIt() {
+    HashedRecord falseAdmit = record("z03", RecordType.ADMIT, "z01", 2, hash("false seal"));
+    HashedRecord onwards = record("z03", RecordType.SEAL, "z04", 3, falseAdmit.hash());
+    HashedRecord trueAdmit = record("z02", RecordType.ADMIT, "z01", 3, hash("true seal"));
+    var head = Head.newBuilder().setJob("a").setZone("z02").setPosition(3);
+
+    // Which of a fork's records comes first depends on their hashes.
+    for (int timeMs = 0; timeMs < 8; timeMs++) {
+      HashedRecord admit =
+          HashedRecord.of(trueAdmit.record().toBuilder().setTimeMs(timeMs).build());
+      var trail = new Trail(SinkJob.newBuilder().setHead(head.setHash(admit.hash())).build());
+      Stream.of(falseAdmit, onwards, admit)
+          .forEach(found -> trail.add(certified(found), found.record().getZone()));
+
+      assertThat(trail.judge(inquiry(withoutZ01())).problem()).startsWith("z01 gave it a second");
+      assertThat(trail.judge(inquiry(FEDERATION)).status()).isEqualTo(Lineage.Status.BROKEN);
+    }
+  }
+
+  private static ByteString hash(String text) {
+    return Hashes.sha256(ByteString.copyFromUtf8(text));
+  }
+
+  private static HashedRecord record(
+      String zone, RecordType type, String peer, long position, ByteString previous) {
+    return HashedRecord.of(
+        CustodyRecord.newBuilder()
+            .setFormat(1)
+            .setJob("a")
+            .setZone(zone)
+            .setType(type)
+            .setPeer(peer)
+            .setEpoch(2)
+            .setPosition(position)
+            .setPrevious(previous)
+            .build());
   }
 
   private static Inquiry inquiry(Federation federation) {
@@ -110,21 +181,22 @@ class AuditorTest {
   }
 
   private static CertifiedRecord certified(HashedRecord only) {
+    String zone = only.record().getZone();
     KeyPair pair = Ed25519.generate();
-    var key = new NoteSigner("z01", pair.getPrivate(), pair.getPublic());
-    String roster = Roster.issue("z01", 1, List.of(key.verifierKey()), key);
+    var key = new NoteSigner(zone, pair.getPrivate(), pair.getPublic());
+    String roster = Roster.issue(zone, 1, List.of(key.verifierKey()), key);
     var certificate =
         Certificate.newBuilder()
-            .setZone("z01")
+            .setZone(zone)
             .setRosterVersion(1)
             .setSize(1)
             .setRoot(only.hash())
             .addSignatures(
-                Cosignature.newBuilder().setSignature(key.signCheckpoint("z01", 1, only.hash())));
+                Cosignature.newBuilder().setSignature(key.signCheckpoint(zone, 1, only.hash())));
     var bundle =
         Bundle.newBuilder().setCertificate(certificate).addIndexes(0).addRecords(only.bytes());
     return CertifiedRecord.allOf(
-            OpenBundle.open(bundle.build()), Roster.open(roster, "z01", key.verifierKey()))
+            OpenBundle.open(bundle.build()), Roster.open(roster, zone, key.verifierKey()))
         .getFirst();
   }
 

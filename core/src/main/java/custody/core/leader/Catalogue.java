@@ -22,6 +22,7 @@ import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
+import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.Labels;
@@ -51,7 +52,8 @@ record Catalogue(
             .setWorker(row.getWorker());
     // R6: a job has neither left nor retired until the sink has ended its epoch.
     // What only this leader has heard does not count, since the next would take it back.
-    boolean ended = term.state().jobs().find(job).endedEpoch() >= head.getEpoch();
+    Job logged = term.state().jobs().find(job);
+    boolean ended = logged.endedEpoch() >= head.getEpoch();
     return (switch (row.getStanding()) {
           case HELD -> workers.describe(row, info, ownSite);
           case SEALED -> info.setStatus(Status.SEALED).setDestination(head.getPeer());
@@ -63,7 +65,9 @@ record Catalogue(
                   ? info.setStatus(Status.RETIRED)
                   : info.setStatus(Status.WAITING).setProblem("retiring; waiting for the sink");
           case DISPUTED ->
-              info.setStatus(Status.DISPUTED).setProblem(Outcomes.disputed().getDetail());
+              info.setStatus(Status.DISPUTED)
+                  .setProblem(Outcomes.disputed().getDetail())
+                  .setForkedBy(writeOffs.forkedBy(logged));
           case STRANDED ->
               info.setStatus(Status.STRANDED).setProblem(Outcomes.stranded().getDetail());
           case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED);
@@ -83,7 +87,7 @@ record Catalogue(
         .setJob(seal.getJob())
         .setEpoch(seal.getEpoch())
         .setTo(seal.getPeer())
-        .setAgeMs(ageMs(transfer))
+        .setAgeMs(moves.ageMs(transfer))
         .setReason(term.state().archive().record(transfer.leaf()).getReason())
         .setWaitingFor(moves.awaited(transfer))
         .build();
@@ -181,9 +185,5 @@ record Catalogue(
     if (peer.hasAlarm()) {
       info.addAlarms(peer.getAlarm());
     }
-  }
-
-  private long ageMs(Transfer transfer) {
-    return Math.max(0, term.host().wallMs() - transfer.sealedMs());
   }
 }

@@ -1,11 +1,13 @@
 package custody.core.leader;
 
+import custody.api.RecordType;
 import custody.api.Site;
 import custody.core.log.Command;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
+import custody.core.zone.Job;
 import custody.core.zone.Jobs;
 import custody.lineage.Descriptions;
 import java.util.HashSet;
@@ -37,8 +39,18 @@ final class WriteOffs {
       return jobs.countDisputed();
     }
     return jobs.activeJobs().stream()
-        .filter(job -> job.standing() == Standing.DISPUTED && !isInForce(job.head().getPeer()))
+        .filter(job -> job.standing() == Standing.DISPUTED && !isInForce(forkedBy(job)))
         .count();
+  }
+
+  /** Who began a disputed job's branch. If the row does not say, it is whoever sent it here. */
+  String forkedBy(Job job) {
+    if (!job.forkedBy().isEmpty() || !job.hasStay()) {
+      return job.forkedBy();
+    }
+    return job.type() == RecordType.ADMIT
+        ? job.head().getPeer()
+        : term.state().archive().record(job.arrival()).getPeer();
   }
 
   void tick() {

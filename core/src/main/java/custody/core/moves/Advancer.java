@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.Certificate;
+import custody.api.CustodyRecord;
 import custody.api.Limits;
 import custody.api.Request;
 import custody.api.Shards;
@@ -21,6 +22,7 @@ import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import custody.core.zone.Transfers;
 import custody.core.zone.Unconfirmed;
+import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -250,7 +252,7 @@ public final class Advancer {
       if (job == null) {
         continue;
       }
-      Advanced answer = said.relayed() ? asHearsay(heard, job) : heard;
+      Advanced answer = ofOwnBranch(said.relayed() ? asHearsay(heard, job) : heard, job);
       if (answer.getResult() == Advanced.Result.TAKEN && !isAheadOfItsHolder(answer, job)) {
         believed.addJobs(answer);
         taken.add(
@@ -352,6 +354,32 @@ public final class Advancer {
         .clearLastStep()
         .setEndedEpoch(Math.min(answer.getEndedEpoch(), job.epoch()))
         .build();
+  }
+
+  /**
+   * R6: an epoch counts as ended only by a record that this zone has and the sink has taken. A zone
+   * that was restored from a backup hears of ends that it has forgotten, and may seal those again.
+   */
+  private Advanced ofOwnBranch(Advanced answer, Job job) {
+    if (answer.getResult() == Advanced.Result.STRANDED) {
+      return answer;
+    }
+    var own = answer.toBuilder().clearEndedEpoch().clearWriter();
+    for (Unconfirmed sent : job.unconfirmed()) {
+      if (sent.hash().equals(answer.getHash())) {
+        own.setWriter(term.state().name());
+        long ended = Succession.endedEpoch(job.type(), job.epoch());
+        if (!sent.hash().equals(job.hash())) {
+          CustodyRecord record = term.state().archive().record(sent.place());
+          own.setWriter(record.getZone());
+          ended = Succession.endedEpoch(record.getType(), record.getEpoch());
+        }
+        if (answer.getResult() == Advanced.Result.TAKEN) {
+          own.setEndedEpoch(Math.min(ended, answer.getEndedEpoch()));
+        }
+      }
+    }
+    return (term.state().usesFormat4() ? own : own.clearWriter()).build();
   }
 
   private void log(Command.Builder command, List<JobView.Taken> taken, List<Job> refused) {

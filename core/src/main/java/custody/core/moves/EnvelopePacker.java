@@ -2,6 +2,7 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import custody.api.Certificate;
 import custody.api.Envelopes;
 import custody.api.Footprint;
@@ -109,9 +110,13 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
         || (isSmall && bytes + move.run().bytes() <= Run.MAX_BYTES);
   }
 
-  /** R10: the records before the Seal that the sink has yet to confirm travel with it. */
+  /**
+   * R10: the records before the Seal that the sink has yet to confirm travel with it. So do those
+   * that it has refused, or it would wait for ever for them before it judged the verdict.
+   */
   private void addUnconfirmed(Move move, Certificate certificate, Places earlier) {
-    for (Unconfirmed record : term.jobs().unconfirmed(move.job)) {
+    for (Unconfirmed record :
+        Iterables.concat(transfer(move).refusedBefore(), term.jobs().unconfirmed(move.job))) {
       if (record.position() < transfer(move).position() && Archive.covers(certificate, record)) {
         earlier.add(record);
       }

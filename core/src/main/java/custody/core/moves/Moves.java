@@ -202,6 +202,12 @@ public final class Moves {
     return move != null && move.verdict == RecordType.ADMIT;
   }
 
+  /** Of an unsettled transfer. Within a term, no setting of a clock changes it. */
+  public long ageMs(Transfer transfer) {
+    Move move = carrying(transfer.seal());
+    return move == null ? 0 : term.nowMs() - move.run().enteredMs(Run.Phase.SIGNING);
+  }
+
   /** What an unsettled transfer waits for. */
   public String awaited(Transfer transfer) {
     Move move = carrying(transfer.seal());
@@ -364,7 +370,7 @@ public final class Moves {
   /** The sink has taken some of the job's records. */
   public void onTaken(Job job, long endedEpoch, long nowMs) {
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
-      if (!move.fenced && endedEpoch >= move.epoch && outcomes.isFenced(job, move.epoch)) {
+      if (!move.fenced && endedEpoch >= move.epoch) {
         move.fenced = true;
         move.fencedMs = nowMs;
         if (!endIfDone(move, nowMs) && move.transfer == null) {

@@ -44,17 +44,8 @@ public record Outcomes(Term term) {
     };
   }
 
-  /**
-   * Whether the sink has ended the epoch by this zone's Seal. A zone that was restored from a
-   * backup may hear that it has ended, though by a Seal that the zone has forgotten.
-   */
   boolean isFenced(Job job, long epoch) {
-    if (term.jobs().endedEpoch(job) < epoch) {
-      return false;
-    }
-    return term.jobs().unconfirmed(job).stream()
-        .noneMatch(
-            it -> it.isOwn() && term.state().archive().record(it.index()).getEpoch() <= epoch);
+    return term.jobs().endedEpoch(job) >= epoch;
   }
 
   /** The record by which this zone ended an epoch that it held, if it has. */

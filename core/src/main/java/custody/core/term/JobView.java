@@ -113,13 +113,8 @@ public final class JobView {
     }
   }
 
-  /**
-   * R6: whether the sink has ended the epoch of the job's last record here, by that record. A zone
-   * that was restored from a backup may hear that it has ended by one that the zone has forgotten.
-   */
+  /** R6: whether the sink has ended the epoch of the job's last record here. */
   public static boolean hasEnded(JobRow row) {
-    return row.getEndedEpoch() >= row.getHead().getEpoch()
-        && (row.getUnconfirmedCount() == 0
-            || row.getUnconfirmed(0).getPosition() > row.getHead().getPosition());
+    return row.getEndedEpoch() >= row.getHead().getEpoch();
   }
 }

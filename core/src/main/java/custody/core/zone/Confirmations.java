@@ -63,17 +63,43 @@ public final class Confirmations {
         job.unconfirmed = Few.without(records, 0, about + 1);
         // Only its holder extends a chain, so this zone has lost records that it once wrote.
         if (job.standing == Standing.HELD && answer.getHeadPosition() > headPosition) {
-          job.standing = Standing.DISPUTED;
+          dispute(job, answer);
           job.unconfirmed = List.of();
         }
       }
       case FORKED -> {
         job.unconfirmed = Few.without(records, about, records.size());
         if (headPosition >= answer.getPosition()) {
-          job.standing = Standing.DISPUTED;
+          dispute(job, answer);
+        }
+        // Only format 4 has a writer, and earlier entries keep their meaning.
+        if (!answer.getWriter().isEmpty()) {
+          onRefused(job, records.subList(about, records.size()));
         }
       }
       case BEHIND, STRANDED, RESULT_UNSPECIFIED, UNRECOGNIZED -> {}
+    }
+  }
+
+  private static void dispute(Job job, Advanced answer) {
+    job.standing = Standing.DISPUTED;
+    job.forkedBy = answer.getWriter();
+  }
+
+  /** A refused Seal is no drain's move, even once the true branch has come and ended its epoch. */
+  private static void onRefused(Job job, List<Unconfirmed> branch) {
+    for (int i = 0; i < branch.size(); i++) {
+      Unconfirmed record = branch.get(i);
+      if (record.isOwn()) {
+        job.uncounted =
+            job.uncounted.stream().filter(it -> it.getLeaf() != record.index()).toList();
+      }
+      for (Transfer transfer : job.transfers) {
+        if (transfer.hash.equals(record.hash())) {
+          transfer.drain = "";
+          transfer.refusedBefore = List.copyOf(branch.subList(0, i));
+        }
+      }
     }
   }
 

@@ -38,6 +38,7 @@ public final class Job {
   final String id;
   Standing standing = Standing.STRANGER;
   String worker = "";
+  String forkedBy = "";
   List<Unconfirmed> unconfirmed = List.of();
   List<Transfer> transfers = List.of();
   List<UncountedMove> uncounted = List.of();
@@ -235,6 +236,11 @@ public final class Job {
 
   public String worker() {
     return worker;
+  }
+
+  /** If it is disputed: the zone that began its branch. Formats before 4 did not note it. */
+  public String forkedBy() {
+    return forkedBy;
   }
 
   public List<Unconfirmed> unconfirmed() {

@@ -28,6 +28,7 @@ final class JobRows {
       job.setStay(row.getStay());
     }
     job.worker = row.getWorker();
+    job.forkedBy = row.getForkedBy();
     for (UnconfirmedRow stored : row.getUnconfirmedList()) {
       job.unconfirmed = Few.with(job.unconfirmed, Unconfirmed.of(stored));
     }
@@ -52,6 +53,7 @@ final class JobRows {
         .message(JobRow.HEAD_FIELD_NUMBER, job.hasHead() ? head(job) : inner.clear())
         .message(JobRow.STAY_FIELD_NUMBER, job.hasStay ? stay(job) : inner.clear())
         .text(JobRow.WORKER_FIELD_NUMBER, job.worker)
+        .text(JobRow.FORKED_BY_FIELD_NUMBER, job.forkedBy)
         .number(JobRow.ENDED_EPOCH_FIELD_NUMBER, job.endedEpoch)
         .number(JobRow.LAST_STEP_FIELD_NUMBER, job.lastStep)
         .number(JobRow.JUDGED_EPOCH_FIELD_NUMBER, job.judgedEpoch)
@@ -87,6 +89,9 @@ final class JobRows {
         .number(TransferRow.SEALED_MS_FIELD_NUMBER, transfer.sealedMs())
         .text(TransferRow.DRAIN_FIELD_NUMBER, transfer.drain())
         .number(TransferRow.RECLAIM_FIELD_NUMBER, transfer.isReclaimed ? 1 : 0);
+    for (int i = 0; i < transfer.refusedBefore.size(); i++) {
+      inner.message(TransferRow.REFUSED_BEFORE_FIELD_NUMBER, transfer.refusedBefore.get(i).row());
+    }
     return job.standing == JobRow.Standing.SEALED && job.isStillAwayBy(transfer)
         ? inner
         : inner

@@ -86,6 +86,7 @@ record Scribe(ZoneState zone, long timeMs, Changes changes) {
 
   void hold(Job job, String worker) {
     job.standing = JobRow.Standing.HELD;
+    job.forkedBy = "";
     job.worker = zone.workers().ifLive(worker);
     save(job);
   }

@@ -9,6 +9,7 @@ import custody.core.rows.TransferRow;
 import custody.lineage.ChainEnd;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
+import java.util.List;
 
 /**
  * A Seal of this zone's, with the stay that it ended. That is nearly always still its job's stay,
@@ -18,7 +19,6 @@ public final class Transfer implements ChainEnd {
   final ByteString hash;
   final long leaf;
   final long sealedMs;
-  final String drain;
   private final String job;
   private final long position;
   private final long epoch;
@@ -30,7 +30,9 @@ public final class Transfer implements ChainEnd {
   /** The job as it was sealed. */
   Job sealed;
 
+  String drain;
   boolean isReclaimed;
+  List<Unconfirmed> refusedBefore = List.of();
 
   Transfer(Job sealed, ByteString hash, long leaf, long sealedMs, String drain) {
     this.sealed = sealed;
@@ -53,6 +55,7 @@ public final class Transfer implements ChainEnd {
     var transfer =
         new Transfer(sealed, sealed.hash(), row.getLeaf(), row.getSealedMs(), row.getDrain());
     transfer.isReclaimed = row.getReclaim();
+    transfer.refusedBefore = row.getRefusedBeforeList().stream().map(Unconfirmed::of).toList();
     return transfer;
   }
 
@@ -84,9 +87,14 @@ public final class Transfer implements ChainEnd {
     return sealedMs;
   }
 
-  /** Empty unless a drain made it. */
+  /** Empty unless a drain made it, and the sink has not refused it. */
   public String drain() {
     return drain;
+  }
+
+  /** If the sink has refused its branch: the records of that which come before the Seal. */
+  public List<Unconfirmed> refusedBefore() {
+    return refusedBefore;
   }
 
   public boolean isReclaimed() {

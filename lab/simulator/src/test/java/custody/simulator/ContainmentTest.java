@@ -8,8 +8,10 @@ import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.DrainPlan;
+import custody.api.GetDrainReply;
 import custody.api.Head;
 import custody.api.JobInfo;
+import custody.api.LeftJob;
 import custody.api.Limits;
 import custody.api.MoveReply;
 import custody.api.PeerAnswer;
@@ -19,10 +21,11 @@ import custody.api.Request;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.api.Written;
-import custody.knownbug.KnownBug;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A zone that lies, or is restored from a backup, is outside the promises. Still it must not get a
@@ -365,17 +368,66 @@ class ContainmentTest extends Script {
     assertPaysIn(z2);
   }
 
-  @Test
-  @KnownBug("restored-zones-drain-says-moved")
-  void aRestoredZonesDrainDoesNotCountASecondBranchAsMoved() {
+  /** The sink hears nothing of the drain until its false branch has been admitted, if so asked. */
+  private void drainRestoredZ1(boolean sinkIsLate) {
     seconds(2);
     SimulatedSite.Backup backup = z1.backUp();
     moveAndWait(z1, z2);
     z1.workers().getFirst().pause();
     z1.restore(backup);
+    Network.Tap late = network.hold(sinkIsLate ? Packet::isAdvance : Packet::isVerdict);
+    z1.operator.drain(DrainPlan.newBuilder().setId("cure").addTo("z3"));
+    awaitPacket(late);
+    seconds(1);
+    late.deliver();
+  }
+
+  private void assertCureLeft(String job) {
+    GetDrainReply drain = awaitEnd(z1, "cure");
+    assertThat(drain.getLeftJobsList()).extracting(LeftJob::getJob).contains(job);
+    assertThat(drain.getDrain().getMoved() + drain.getDrain().getLeft())
+        .isEqualTo(drain.getDrain().getTotal());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredZonesDrainDoesNotCountASecondBranchAsMoved(boolean sinkIsLate) {
+    drainRestoredZ1(sinkIsLate);
+
+    assertCureLeft(JOB);
+    seconds(2);
+    assertThat(awaitEnd(z1, "cure").getDrain().getMoved()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOnceTheTrueBranchHasComeThere(boolean sinkIsLate) {
+    drainRestoredZ1(sinkIsLate);
+    assertCureLeft(JOB);
+    z1.workers().getFirst().resume();
+    z1.operator.reopen().await();
+    seconds(2);
+
+    moveAndWait(z2, z1);
+
+    assertPaysIn(z1);
+    seconds(2);
+    assertThat(awaitEnd(z1, "cure").getDrain().getMoved()).isZero();
+  }
+
+  @Test
+  void norOnAnAnswerAboutAnEarlierRecord() {
+    Network.Tap old = restoreWithACreateUnconfirmed();
+    Network.Tap later = network.hold(Packet::isAdvance);
 
     z1.operator.drain(DrainPlan.newBuilder().setId("cure").addTo("z3"));
+    until(() -> z3.view().holds("twice"));
+    old.deliver();
+    seconds(2);
+    assertThat(z1.operator.getJob("twice").await().getGetJob().getStatus())
+        .isEqualTo(JobInfo.Status.SEALED);
+    later.deliver();
 
-    assertThat(awaitEnd(z1, "cure").getDrain().getMoved()).isZero();
+    assertCureLeft("twice");
   }
 }

@@ -3,6 +3,7 @@ package custody.simulator;
 import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
 import static custody.api.MoveReply.Outcome.DONE;
 import static custody.api.MoveReply.Outcome.GAVE_UP;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.CloseRequest;
@@ -52,6 +53,19 @@ class OperatingMovesTest extends Script {
     assertThat(lineage()).isEqualTo("z1 CREATE");
     assertThat(transfers("", 0).getTransfersList()).isEmpty();
     moveAndWait(z1, z3);
+  }
+
+  @Test
+  void aTransferAgesThoughItsLeadersClockIsBehind() {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+
+    requireNonNull(z1.leader()).jumpClocks(0, -3_600_000);
+    seconds(2);
+
+    assertThat(transfers("", 0).getTransfers(0).getAgeMs()).isBetween(2000L, 3000L);
+    envelopes.deliver();
   }
 
   @Test

@@ -18,7 +18,6 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.WriteOffRequest;
 import custody.api.ZoneInfo;
-import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -293,12 +292,78 @@ class WriteOffTest extends Script {
   }
 
   @Test
-  @KnownBug("dispute-outlives-write-off")
   void evenIfThatBranchWasSealedOnwardsBeforeTheSinkRefusedIt() {
     Network.Tap advances = forkIntoZ3();
     var _ = network.hold(Packet::isEnvelope);
     z3.operator.move(JOB, 2, "z2", 10_000);
     until(() -> !holds(z3));
     assertWriteOffOfZ1EndsTheDisputeInZ3(advances);
+    z3.replaceLeader();
+    assertThat(info(z3).getDisputed()).isZero();
+  }
+
+  /** z1 is restored to before it retired the job, and its false branch is sealed from z3 to z2. */
+  private Network.Tap forkThroughZ3() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.retire(JOB).await();
+    z1.workers().getFirst().pause();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.restore(backup);
+    z1.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    z3.operator.move(JOB, 2, "z2", 10_000);
+    return advances;
+  }
+
+  private void assertWriteOffOfZ1LeavesNoProblem() {
+    assertThat(writeOff("z1", true).hasWriteOff()).isTrue();
+    seconds(10);
+    for (SimulatedZone zone : List.of(z2, z3)) {
+      ZoneInfo info = info(zone);
+      assertThat(List.of(info.getDisputed(), info.getUnconfirmed(), info.getUnsettled()))
+          .as(zone.name)
+          .containsOnly(0L);
+    }
+  }
+
+  @Test
+  void orWasAdmittedByAFurtherZone() {
+    Network.Tap advances = forkThroughZ3();
+    until(() -> holds(z2));
+    advances.deliver();
+    until(() -> z2.view().disputes(JOB));
+
+    assertThat(z2.operator.getJob(JOB).await().getGetJob().getForkedBy()).isEqualTo("z1");
+    assertWriteOffOfZ1LeavesNoProblem();
+  }
+
+  @Test
+  void orWasStillOnItsWayThere() {
+    Network.Tap envelopes = network.hold(packet -> packet.isEnvelope() && packet.goes("z3", "z2"));
+    Network.Tap advances = forkThroughZ3();
+    awaitPacket(envelopes);
+    advances.deliver();
+    until(() -> z3.view().disputes(JOB));
+    envelopes.remove();
+    z3.replaceLeader();
+
+    assertWriteOffOfZ1LeavesNoProblem();
+  }
+
+  @Test
+  void butNotADisputeThatAnotherZoneCaused() {
+    moveAndWait(z1, z2);
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    moveAndWait(z2, z3);
+    z2.restore(backup);
+    z2.operator.retire(JOB);
+    until(() -> z2.view().disputes(JOB));
+
+    assertThat(writeOff("z1", true).hasWriteOff()).isTrue();
+    seconds(3);
+
+    assertThat(info(z2).getDisputed()).isOne();
   }
 }
