@@ -7,11 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.ZoneInfo;
 import custody.client.CustodyClient;
 import custody.drill.Node;
+import custody.drill.Signals;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** The console on the worst day: a whole zone is restored from a backup. */
+/** The console on bad days, each of which takes a cluster of its own. */
 @Tag("chromium")
 class ConsoleAlarmsIT {
   @Test
@@ -45,6 +46,36 @@ class ConsoleAlarmsIT {
       browser.awaitText(".verdict.bad", "Broken", "z01");
       browser.screenshot("broken-lineage");
       assertThat(browser.errors()).isEmpty();
+    }
+  }
+
+  @Test
+  void aDrainSaysWhatItWaitsForAndAPausedConsoleSaysThatItIsLate() throws Exception {
+    try (var cluster = Cluster.up("--zones=2");
+        var client = cluster.client();
+        var processes = cluster.processes();
+        var console = cluster.custody().start("console", "--no-browser", "--timeout=5s");
+        var browser = new Browser()) {
+      List.of("a", "b").forEach(job -> cluster.ok("job", "create", job, "--zone=z01"));
+      List<Node> workers = processes.nodes("z02").stream().filter(it -> !it.isReplica()).toList();
+      workers.forEach(processes::kill);
+      browser.driver.get(Browser.linkOf(console));
+      eventually(() -> assertThat(zone(client, "z01").getLinks(0).getUnfit()).isNotEmpty());
+
+      try (var drain = cluster.custody().start("drain", "z01")) {
+        browser.awaitText(".drain", "stalled", "z02 has no worker");
+        eventually(() -> assertThat(drain.err()).contains("z02 has no worker"));
+
+        processes.nodes("sink").forEach(processes::kill);
+        eventually(() -> assertThat(drain.err()).contains("z01 cannot reach the sink"));
+        workers.forEach(processes::start);
+        browser.awaitText(".drain", "z01 cannot reach the sink, which each move waits for");
+      }
+
+      Signals.pause(console.process().toHandle());
+      browser.awaitText("#notice", "The console is not answering, so what is shown");
+      Signals.resume(console.process().toHandle());
+      eventually(() -> assertThat(browser.texts("#notice")).isEmpty());
     }
   }
 

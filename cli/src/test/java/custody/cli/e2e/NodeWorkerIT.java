@@ -41,6 +41,11 @@ class NodeWorkerIT {
   }
 
   @Test
+  void passesItsOwnTests() throws IOException {
+    Programs.run(scratch, "npm", "--prefix", EXAMPLE, "test").exits(0);
+  }
+
+  @Test
   void paysEachInstalmentOnceThroughAMoveAndAKill(Cluster cluster) throws IOException {
     try (CustodyClient client = cluster.client();
         var _ = worker(cluster, "z01")) {
@@ -83,10 +88,12 @@ class NodeWorkerIT {
       List<String> jobs = IntStream.range(0, 16).mapToObj(i -> "prêt-" + i).toList();
       assertThat(jobs).map(client.directory().shards()::indexOf).contains(0, 1);
       var state = ByteString.copyFromUtf8("{\"owed\":2,\"instalment\":1,\"everyMs\":1}");
-      try (var _ = worker(cluster, "z01")) {
+      try (var worker = worker(cluster, "z01")) {
         jobs.forEach(job -> await(client.create("z01", job, "loan", Map.of(), state)));
         eventually(() ->
             assertThat(jobs).allSatisfy(job -> assertThat(client.sink().payments(job)).hasSize(2)));
+        // Node warns of an IP address as a server's name, and from release 25 refuses it.
+        assertThat(worker.err()).doesNotContain("TLS ServerName");
       }
     }
   }

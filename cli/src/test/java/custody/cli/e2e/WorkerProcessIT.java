@@ -45,6 +45,48 @@ class WorkerProcessIT {
     }
   }
 
+  /** Keeps every byte of the heap that it can get. */
+  public static final class Hoarder implements Job {
+    private Object[] hoard = {};
+
+    @Override
+    public String kind() {
+      return "hoarder";
+    }
+
+    @Override
+    public Step step(ByteString state, long number) {
+      for (int size = 1 << 16; ; ) {
+        try {
+          var more = new Object[size];
+          more[0] = hoard;
+          hoard = more;
+        } catch (OutOfMemoryError _) {
+          size = Math.max(1, size / 16);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aWorkerWhoseHeapStaysFullEndsSoThatItIsStartedAgain(Cluster cluster) throws IOException {
+    JobJar.of(Hoarder.class, cluster.file("hoarder.jar"));
+    cluster.ok("job", "create", "hoarder", "--zone=z02", "--kind=hoarder", "--state=x");
+    try {
+      cluster
+          .custody()
+          .script(
+              """
+              CUSTODY_JAVA_OPTS="$CUSTODY_JAVA_OPTS -Xmx96m" timeout -s KILL 180 custody worker \
+                --dir .custody/z02/worker --federation .custody/federation.json --jobs hoarder.jar
+              """)
+          .exits(1)
+          .says("Connected to z02");
+    } finally {
+      cluster.ok("job", "retire", "hoarder");
+    }
+  }
+
   @Test
   void aJobThatExitsIsHeldUntilItIsRetriedAndTheRestAreHandedOver(Cluster cluster)
       throws IOException {
