@@ -11,6 +11,8 @@ One counts as late once it has not stepped for 8 s, or has stepped with delays o
 
 **Tests:** `StalledJobsTest.aJobThatHasStoppedShowsWhateverItsWorkerSays`, `soDoesOneThatNeverPaidBehindAPageOfJobsThatRunAsFastAsTheyCan` and `aBacklogThatAWorkerInheritsShowsUntilItIsPaid`. Each failed with the question taken out.
 
+**What the fix caused:** For three seconds after a new worker had paid its jobs' backlog, it was still named for it. A job now counts against a worker only if the sink still calls it late 2 s after that worker got it: `oneThatItPaysAtOnceIsNeverHeldAgainstIt` failed before.
+
 **Cost:** One read a second at each shard for each zone. A zone of 50,000 jobs takes 200 s to go round, so a lone stopped job of a worker that admits nothing can take that long to show. A job that catches up after an outage is reported until it has.
 
 **What was set aside:** A scan of the sink's table of jobs would be quicker, but that is a cache, and a job that has stopped is just what it forgets. Asking through the zone's channel for advances would let a slow read pass for a slow link, and hold up Seals.

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the jobs that are late by the sink's due times, whatever their workers say. It asks about
@@ -32,8 +33,26 @@ final class Arrears {
   /** A job with shorter delays runs as fast as it can, so it is always behind its schedule. */
   private static final int SHORTEST_DELAY_MS = 100;
 
-  /** {@code overdueMs} is 0 until the job is known to have stopped, or to have longer delays. */
-  private record Sighting(SinkJob head, long stillSinceMs, long heardMs, long overdueMs) {}
+  private static final class Sighting {
+    SinkJob head;
+    long stillSinceMs;
+    long heardMs;
+    String worker = "";
+    long withWorkerSinceMs;
+
+    /** 0 until the job is known to have stopped, or to have longer delays. */
+    long overdueMs;
+
+    Sighting(SinkJob head, long nowMs) {
+      this.head = head;
+      this.stillSinceMs = nowMs;
+    }
+
+    /** A worker that has only just got the job may have paid since. */
+    boolean blames(String current) {
+      return worker.equals(current) && heardMs - withWorkerSinceMs >= GRACE_MS;
+    }
+  }
 
   private final WorkerPool pool;
   private final SinkView sink;
@@ -55,7 +74,7 @@ final class Arrears {
       return;
     }
     askAtMs = nowMs + ASK_EVERY_MS;
-    late.values().removeIf(it -> nowMs - it.heardMs() > FORGET_MS || !isWatched(it.head()));
+    late.values().removeIf(it -> nowMs - it.heardMs > FORGET_MS || watched(it.head) == null);
     if (round.isEmpty()) {
       round.addAll(pool.state.jobs().activeJobs());
     }
@@ -69,35 +88,38 @@ final class Arrears {
     sink.askOverdue(page, GRACE_MS);
   }
 
-  private boolean isWatched(SinkJob head) {
+  private @Nullable Job watched(SinkJob head) {
     Job job = pool.state.jobs().findActive(head.getJob());
-    return job != null && shouldPay.test(job);
+    return job != null && shouldPay.test(job) ? job : null;
   }
 
   void onOverdue(HeadsReply reply) {
     for (SinkJob head : reply.getJobsList()) {
-      onOverdue(head, head.getDueMs() == 0 ? 0 : reply.getTimeMs() - head.getDueMs());
+      Job job = watched(head);
+      if (job != null) {
+        onOverdue(job, head, head.getDueMs() == 0 ? 0 : reply.getTimeMs() - head.getDueMs());
+      }
     }
   }
 
-  private void onOverdue(SinkJob head, long behindMs) {
+  private void onOverdue(Job job, SinkJob head, long behindMs) {
     long nowMs = pool.host.monotonicMs();
-    Sighting last = late.get(head.getJob());
-    if (last == null) {
-      late.put(head.getJob(), new Sighting(head, nowMs, nowMs, 0));
-      return;
+    Sighting seen = late.computeIfAbsent(job.id(), _ -> new Sighting(head, nowMs));
+    seen.heardMs = nowMs;
+    if (!seen.worker.equals(job.worker())) {
+      seen.worker = job.worker();
+      seen.withWorkerSinceMs = nowMs;
     }
-    long steps = head.getLastStep() - last.head().getLastStep();
-    long delaysMs = head.getDueMs() - last.head().getDueMs();
+    long steps = head.getLastStep() - seen.head.getLastStep();
     if (steps <= 0) {
-      long stillMs = nowMs - last.stillSinceMs();
-      long overdueMs =
-          stillMs >= STILL_MS || last.overdueMs() > 0 ? Math.max(behindMs, stillMs) : 0;
-      late.put(head.getJob(), new Sighting(last.head(), last.stillSinceMs(), nowMs, overdueMs));
-    } else if (delaysMs / steps >= SHORTEST_DELAY_MS) {
-      late.put(head.getJob(), new Sighting(head, nowMs, nowMs, behindMs));
+      long stillMs = nowMs - seen.stillSinceMs;
+      seen.overdueMs = stillMs >= STILL_MS || seen.overdueMs > 0 ? Math.max(behindMs, stillMs) : 0;
+    } else if ((head.getDueMs() - seen.head.getDueMs()) / steps >= SHORTEST_DELAY_MS) {
+      seen.head = head;
+      seen.stillSinceMs = nowMs;
+      seen.overdueMs = behindMs;
     } else {
-      late.remove(head.getJob());
+      late.remove(job.id());
     }
   }
 
@@ -105,13 +127,15 @@ final class Arrears {
   void describe(ZoneInfo.Builder zone) {
     var workers = new LinkedHashMap<String, WorkerInfo.Builder>();
     zone.getWorkersBuilderList().forEach(worker -> workers.put(worker.getId(), worker));
-    late.forEach((id, sighting) -> {
-      Job job = pool.state.jobs().findActive(id);
-      WorkerInfo.Builder worker =
-          job != null && shouldPay.test(job) ? workers.get(job.worker()) : null;
-      if (worker != null && sighting.overdueMs() > worker.getOverdueMs()) {
-        worker.setOverdueMs(sighting.overdueMs()).setOverdueJob(id);
+    for (Sighting seen : late.values()) {
+      Job job = watched(seen.head);
+      WorkerInfo.Builder worker = workers.get(seen.worker);
+      if (job != null
+          && worker != null
+          && seen.blames(job.worker())
+          && seen.overdueMs > worker.getOverdueMs()) {
+        worker.setOverdueMs(seen.overdueMs).setOverdueJob(job.id());
       }
-    });
+    }
   }
 }

@@ -172,6 +172,17 @@ final class StalledJobsTest extends Script {
     assertThat(describe().getWorkers(0).getOverdueMs()).isLessThan(1000);
   }
 
+  @Test
+  void oneThatItPaysAtOnceIsNeverHeldAgainstIt() {
+    worker(z1).kill();
+    seconds(30);
+    z1.addWorker();
+    for (int look = 0; look < 60; look++) {
+      world.time.runFor(100);
+      assertThat(describe().getWorkersList()).allMatch(it -> it.getOverdueMs() < 1000);
+    }
+  }
+
   private static WorkerReport admittingNothing(WorkerReport report) {
     WorkerReport.Builder changed = report.toBuilder();
     if (report.hasInventory()) {
