@@ -10,4 +10,6 @@ Taking one such step where its due time is known was turned down. That step says
 
 **Tests.** `DueTimesTest.aWorkerThatSendsNoHashPaysNothingSinceItsDelaysAndEndsAreUnknown` and `PlainGrpcIT.aWorkerThatGivesNoProtocolIsRefusedAndToldWhy`. `LedgerConformance` wrote with no hashes, and now expects the results that every worker hears.
 
+The first was seen to fail with the fix taken out: both steps were paid.
+
 **Cost.** Workers of 0.2.0 stop. Their jars run unchanged on this release's.

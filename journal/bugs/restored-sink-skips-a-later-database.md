@@ -11,3 +11,5 @@ The lead's other half was real too. The feed took its lock for writing before it
 **Tests.** `PostgresFaultTest.soDoesOneFromBeforeItHadADatabase…` and `afterAColdStartADatabaseThatCanOnlyBeRead…`, and `WitnessesTest.andOneThatWasAddedAfterTheBackup…` and `andOneOfAShardThatHadNoJobAtTheBackup`. All failed before.
 
 **Cost.** Adding a database by restarting every replica at once pays nothing until it answers. One at a time, nothing waits.
+
+The tester also noted that a write-off lists last steps which an awaited database might show to be too low. The shard now refuses one until then (`WitnessesTest.noZoneIsWrittenOffWhile…`, which failed before).

@@ -206,6 +206,10 @@ final class Witnesses {
     }
   }
 
+  boolean awaitsDatabase() {
+    return awaited().getDatabase();
+  }
+
   private boolean holdsUpAll() {
     return awaited().getDatabase() || (awaited().getZonesCount() > 0 && !awaited().getGraceOver());
   }

@@ -61,6 +61,10 @@ final class WriteOffDesk {
     if (!trust.isZone(zone)) {
       throw Refused.notFound("zone " + zone + " is unknown here; check its name");
     }
+    if (witnesses.awaitsDatabase()) {
+      // R14: its jobs would be made again from last steps that may be too low.
+      throw Refused.notNow(witnesses.refusal().reason());
+    }
     WriteOffReply left =
         request.getForce() || trust.isWrittenOff(zone)
             ? WriteOffReply.getDefaultInstance()

@@ -105,6 +105,16 @@ final class WitnessesTest {
   }
 
   @Test
+  void noZoneIsWrittenOffWhileTheDatabaseMayKnowOfLaterSteps() {
+    sink.fedBy.add(2);
+    coldStart();
+    var forced = WriteOffRequest.newBuilder().setZone(ZONE).setForce(true);
+    var replies = sink.ask(Request.newBuilder().setWriteOff(forced));
+    sink.settle();
+    assertThat(replies.getFirst().getRefusal().getMessage()).contains("its database");
+  }
+
+  @Test
   void anOperatorCanGiveUpADatabaseAndWriteOffAZoneThatNeverAnswer() {
     sink.leader.feed(() -> 0).onCompared();
     sink.settle();

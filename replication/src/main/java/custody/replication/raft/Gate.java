@@ -75,6 +75,7 @@ final class Gate {
     survey = new Survey(node.self, node.standing(), ++round);
     surveyTicks = 0;
     waived = false;
+    condemned.clear();
     ask();
   }
 

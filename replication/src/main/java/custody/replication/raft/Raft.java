@@ -29,6 +29,9 @@ public final class Raft {
   private long spareThrough;
   private boolean retired;
 
+  /** It is condemned, and the last leader that called it was not. */
+  private boolean disowned;
+
   /**
    * Sends nothing until it is started.
    *
@@ -118,6 +121,9 @@ public final class Raft {
 
   /** What keeps it from voting, signing and serving, in words for an operator; or empty. */
   public String waitingFor() {
+    if (disowned && leader() == null) {
+      return "an empty data directory, since it has kept a halt that its leader's data does not have";
+    }
     if (!gate.isOpen()) {
       return gate.waitingFor();
     }
@@ -311,6 +317,10 @@ public final class Raft {
   }
 
   private void onAppend(Member leader, Message message) {
+    disowned = node.isCondemned() && !message.getCondemned();
+    if (disowned) {
+      return;
+    }
     spareThrough = message.getAppend().getSpareThrough();
     if (message.getAppend().hasFresh()) {
       gate.onFreshEntry(message.getAppend().getFresh());

@@ -203,6 +203,27 @@ class StandingTest {
 
     assertThat(world.awaitLeader()).isEqualTo(leader);
     assertThat(leader.raft.term()).isEqualTo(term);
+    assertThat(world.run(c.number).raft.waitingFor()).startsWith("an empty data directory");
+  }
+
+  @Test
+  void aVouchWorksOnceTheCondemnedReplicaHasGone() {
+    MemoryStore ofA = a.disk.durablePart();
+    MemoryStore ofB = b.disk.durablePart();
+    Position last = ofA.last();
+    condemnInALaterTerm();
+    world.replaceDisk(a.number, ofA);
+    world.replaceDisk(b.number, ofB);
+    world.start(a.number);
+    world.start(b.number);
+    world.pass(LONG);
+    world.crash(c.number);
+    world.forgetAfter(last);
+
+    world.pass(LONG);
+    world.runs().forEach(run -> run.raft.vouch());
+
+    world.write();
   }
 
   @Test

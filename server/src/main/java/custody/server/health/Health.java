@@ -191,7 +191,8 @@ public final class Health {
     if (!sink.getDatabase().getProblem().isEmpty()) {
       problems.add(
           DATABASE_BEHIND.saying(
-              "it pays, but cannot feed its database: %s", sink.getDatabase().getProblem()));
+              "it %scannot feed its database: %s",
+              sink.getAwaiting().isEmpty() ? "pays, but " : "", sink.getDatabase().getProblem()));
     } else if (sink.hasDatabase() && lag > DATABASE_LAG_PAYMENTS) {
       problems.add(DATABASE_BEHIND.saying("it pays, but its database is %d payments behind", lag));
     }

@@ -171,10 +171,11 @@ class HealthTest {
   }
 
   @Test
-  void anUnreadableArchiveAndClocksThatDisagreeWarn() {
+  void anUnreadableArchiveAndClocksThatDisagreePageSinceJobsWaitForThem() {
     var sink = SinkInfo.newBuilder().setArchiveProblem("gone").setClocksDisagree(true);
     assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
         .extracting(Problem::kind)
+        .allMatch(kind -> kind.severity() == Problem.Severity.FAILING)
         .containsExactlyInAnyOrder(Kind.ARCHIVE_UNREADABLE, Kind.CLOCKS_DISAGREE);
   }
 
