@@ -11,6 +11,6 @@
 **What cannot be fixed.** A move by name that has all of those and the id is still listed for a drain of 0.2.0. Its Seal has the same fields as the drain's own, and 0.2.0 kept only a count once a transfer had settled.
 Only dates could exclude those made after the drain, and they come from different leaders' clocks, so that could drop a job that the drain did move.
 
-**Test.** `DrainAnswersTest.aMoveWithTheDrainsIdIsNotAmongItsJobs`, which failed before the fix, and in its two searches before the second. `butASearchCannotTellOneThatIsJustLikeTheDrainsOwn` shows what is left.
+**Test.** `DrainAnswersTest.aMoveWithTheDrainsIdIsNotAmongItsJobs`, which failed before the fix, and in its two searches before the second. `butASearchCannotTellOneThatIsJustLikeTheDrainsOwn` shows what is left. `Format1Test` shows that the search misses no Seal of the evictions in 0.2.0's logs. Those logs have no Seal of an ordinary drain, whose fields we took from 0.2.0's code.
 
 **Cost.** None. The listing no longer reads all later history.

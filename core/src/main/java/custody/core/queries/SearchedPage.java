@@ -2,7 +2,6 @@ package custody.core.queries;
 
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
-import custody.api.DrainPlan;
 import custody.api.GetDrainReply;
 import custody.api.Limits;
 import custody.api.RecordType;
@@ -14,7 +13,6 @@ import custody.core.zone.Drains;
 import custody.core.zone.Governance;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
-import custody.lineage.Labels;
 
 /** One page of the jobs that a drain has moved, by a search of the zone's history for its Seals. */
 final class SearchedPage implements Work {
@@ -57,18 +55,9 @@ final class SearchedPage implements Work {
     return next == end || page.getMovedJobsCount() == Limits.PAGE_ITEMS;
   }
 
-  /** A move by name may have the drain's id as its request id. */
-  private boolean isDrains(CustodyRecord seal) {
-    DrainPlan plan = page.getDrain().getPlan();
-    return seal.getRequestId().equals(plan.getId())
-        && seal.getRequestedBy().equals(page.getDrain().getRequestedBy())
-        && seal.getReason().equals(Drains.reasonOf(plan))
-        && Labels.decode(seal.getLabels()).entrySet().containsAll(plan.getLabelsMap().entrySet());
-  }
-
   /** R6: a job has not moved until the sink has ended its epoch. */
   private void add(CustodyRecord seal) {
-    if (seal.getType() != RecordType.SEAL || !isDrains(seal)) {
+    if (!Drains.mayHaveWritten(page.getDrain(), seal)) {
       return;
     }
     Episode ending = state.ending(seal.getJob(), seal.getEpoch());

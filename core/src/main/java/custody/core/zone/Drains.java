@@ -3,6 +3,7 @@ package custody.core.zone;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.DrainInfo.State;
 import custody.api.DrainPlan;
@@ -10,6 +11,7 @@ import custody.api.GetDrainReply;
 import custody.api.LeftJob;
 import custody.api.Limits;
 import custody.api.Policy;
+import custody.api.RecordType;
 import custody.api.UpdateDrainRequest;
 import custody.core.Key;
 import custody.core.Refused;
@@ -18,6 +20,7 @@ import custody.core.log.LeaveBehind;
 import custody.core.rows.CountedMoves;
 import custody.core.rows.DrainRow;
 import custody.core.rows.UncountedMove;
+import custody.lineage.Labels;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -60,6 +63,16 @@ public final class Drains {
   /** What its Seals give as their reason. */
   public static String reasonOf(DrainPlan plan) {
     return plan.getReason().isEmpty() ? "drain" : plan.getReason();
+  }
+
+  /** Whether the record is like the drain's Seals. A move by name may have its id too. */
+  public static boolean mayHaveWritten(DrainInfo drain, CustodyRecord record) {
+    DrainPlan plan = drain.getPlan();
+    return record.getType() == RecordType.SEAL
+        && record.getRequestId().equals(plan.getId())
+        && record.getRequestedBy().equals(drain.getRequestedBy())
+        && record.getReason().equals(reasonOf(plan))
+        && Labels.decode(record.getLabels()).entrySet().containsAll(plan.getLabelsMap().entrySet());
   }
 
   public static boolean hasEnded(DrainInfo drain) {

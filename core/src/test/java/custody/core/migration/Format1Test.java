@@ -15,7 +15,10 @@ import custody.core.MemoryStore;
 import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.Entry;
+import custody.core.rows.DrainRow;
 import custody.core.zone.Changes;
+import custody.core.zone.Drains;
+import custody.core.zone.Governance;
 import custody.core.zone.ZoneState;
 import custody.knownbug.KnownBug;
 import java.io.IOException;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,22 @@ class Format1Test {
         .contains("reclaimed by", "is closed", "enter rule", "stay rule", "another branch");
     assertThat(String.join("\n", reasons(zones, RecordType.REASSIGN)))
         .contains("was fenced", "went silent");
+  }
+
+  @Test
+  void eachSealOfAnEvictionIsKnownForItsOwn() throws IOException {
+    var ids = new ArrayList<String>();
+    for (Replayed one : replayAll(UnaryOperator.identity())) {
+      for (CustodyRecord record : records(one.zone()).toList()) {
+        DrainRow drain = one.zone().drains().find(record.getRequestId());
+        if (drain != null && record.getType() == RecordType.SEAL) {
+          assertThat(Drains.mayHaveWritten(drain.getInfo(), record)).isTrue();
+          ids.add(record.getRequestId());
+        }
+      }
+    }
+
+    assertThat(ids).anyMatch(Governance::isEviction);
   }
 
   @Test
@@ -151,13 +171,15 @@ class Format1Test {
     return zones;
   }
 
+  private static Stream<CustodyRecord> records(ZoneState zone) {
+    return LongStream.range(0, zone.archive().tree().size())
+        .filter(leaf -> zone.archive().leaf(leaf) != null)
+        .mapToObj(zone.archive()::record);
+  }
+
   private static List<String> reasons(List<Replayed> zones, RecordType type) {
     return zones.stream()
-        .map(one -> one.zone().archive())
-        .flatMap(archive ->
-            LongStream.range(0, archive.tree().size())
-                .filter(leaf -> archive.leaf(leaf) != null)
-                .mapToObj(archive::record))
+        .flatMap(one -> records(one.zone()))
         .filter(record -> record.getType() == type)
         .map(CustodyRecord::getReason)
         .toList();
