@@ -5,8 +5,10 @@ import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { loadSync } from '@grpc/proto-loader';
 import crc32 from 'crc-32';
+import { checked, wellFormed } from './checked.js';
 import * as job from './job.js';
 import { LeaderStream } from './leader-stream.js';
+import { Writes } from './writes.js';
 
 /** @import * as T from './types.js' */
 
@@ -29,12 +31,11 @@ const zone = new LeaderStream();
 const shards = [];
 /** @type {Map<string, T.Run>} By job id. */
 const runs = new Map();
-/** @type {Map<number, (written: T.Written) => void>} By request id. */
-const awaitingReply = new Map();
+/** @type {Writes[]} */
+const unanswered = [];
 let newest = { term: 0, sequence: 0 };
 /** @type {T.Mark[]} The newest from each shard. */
 const marks = [];
-let lastRequestId = 0;
 
 /** The sink's objection to a step. Its text holds nothing of the state. */
 class Refused extends Error {}
@@ -68,7 +69,7 @@ function start(run) {
     // An error's text may quote the state, so other sites hear only its name.
     const failed = `step ${run.computing} failed: `;
     run.failure = {
-      problem: `${failed}${error}`.slice(0, 1024),
+      problem: wellFormed(`${failed}${error}`.slice(0, 1024)),
       publicProblem: `${failed}${error instanceof Refused ? error.message : error.name}`,
     };
     report(run, 'FAILED', run.failure);
@@ -91,6 +92,7 @@ async function execute(run) {
   let { state, step, waitMs } = run;
   /** @type {number | undefined} */
   let previousDelayMs;
+  let notYetMs = 0;
   run.dueAtMs = performance.now();
   for (;;) {
     if (waitMs > 0) run.dueAtMs = performance.now() + waitMs;
@@ -98,7 +100,7 @@ async function execute(run) {
     if (waitMs > 0) await sleep(Math.min(waitMs, LONGEST_SLEEP_MS));
     if (!isLive(run)) return;
     run.computing = step + 1;
-    const next = job.step(state, step + 1);
+    const next = checked(job.step(state, step + 1));
     const written = await write(run, {
       step: step + 1,
       effects: next.effects,
@@ -113,8 +115,9 @@ async function execute(run) {
     if (!written) return;
     const { result, dueMs, receipt } = written;
     waitMs = written.waitMs;
+    notYetMs = result === 'NOT_YET' ? Math.min(2 * notYetMs + 10, REPEAT_MS) : 0;
     if (result === 'EARLY' || result === 'NOT_YET') {
-      waitMs = Math.max(waitMs, 10);
+      waitMs = Math.max(waitMs, notYetMs, 10);
     } else if (result === 'STALE') {
       report(run, 'FENCED');
       runs.delete(run.job);
@@ -127,7 +130,8 @@ async function execute(run) {
       state = next.state;
       step++;
       previousDelayMs = Math.ceil(next.delayMs ?? 0);
-      const delayMs = Math.max(previousDelayMs, SHORTEST_DELAY_MS);
+      // A job with no delay to speak of runs as fast as it can, so its lateness does not add up.
+      const delayMs = previousDelayMs < SHORTEST_DELAY_MS ? Infinity : previousDelayMs;
       run.dueAtMs = Math.min(run.dueAtMs + delayMs, performance.now());
       if (receipt.length === 0) continue;
       run.confirmed = { state, step, dueMs, receipt };
@@ -141,22 +145,15 @@ async function execute(run) {
  * @param {T.Run} run
  * @param {T.Write} step
  */
-async function write(run, step) {
-  const id = ++lastRequestId;
+function write(run, step) {
   const writes = [{ job: run.job, epoch: run.epoch, opening: run.opening, ...step }];
   const arrivals = step.step === run.step + 1 && run.waitMs === 0;
   const shard = (crc32.buf(Buffer.from(run.job)) >>> 0) % shards.length;
-  /** @type {Promise<T.Written>} */
-  const reply = new Promise((resolve) => awaitingReply.set(id, resolve));
-  /** @type {T.Written | undefined} */
-  let written;
-  while (!written && isLive(run)) {
-    const request = { id, mark: marks[shard], write: { worker, arrivals, writes } };
-    shards[shard].send({ requests: [request] });
-    written = await Promise.race([reply, sleep(REPEAT_MS, undefined)]);
-  }
-  awaitingReply.delete(id);
-  return isLive(run) ? written : undefined;
+  const write = { worker, arrivals, writes };
+  return unanswered[shard].write(
+    (id) => shards[shard].send({ requests: [{ id, mark: marks[shard], write }] }),
+    () => isLive(run),
+  );
 }
 
 /**
@@ -166,7 +163,7 @@ async function write(run, step) {
 function takeReplies(shard, { replies }) {
   for (const { id, mark, write, refusal } of replies) {
     if (mark) keep(shard, mark);
-    if (write) awaitingReply.get(id)?.(write.results[0]);
+    unanswered[shard].onReply(id, write?.results[0]);
     if (refusal) console.error(`the sink refused a payment, which will wait: ${refusal.message}`);
   }
 }
@@ -247,6 +244,8 @@ zone.keepOpen(directory, () => describe(home.name), api['custody.v1.Workers'].At
 for (const site of sinks.sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true }))) {
   const shard = new LeaderStream();
   const index = shards.push(shard) - 1;
+  unanswered.push(new Writes());
+  shard.onConnected = () => unanswered[index].onConnected();
   shard.onMessage = (replies) => takeReplies(index, replies);
   shard.keepOpen(directory, () => describe(site.name), api['custody.v1.Session'].Open);
 }
