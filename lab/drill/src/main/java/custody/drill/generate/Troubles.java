@@ -20,7 +20,7 @@ final class Troubles {
           Harm.Kind.KILL, Harm.Kind.PAUSE, Harm.Kind.ISOLATE, Harm.Kind.WIPE, Harm.Kind.ROLLBACK);
   private static final int BAD_DAY_HARMS = 100;
 
-  /** Between two harms of one site, so that it never lacks two disks. Few sites get fewer harms. */
+  /** A site that is harmed more often than this loses only one disk, lest it lack two at once. */
   private static final int RECOVERY_MS = 24_000;
 
   private static final List<String> Z01 = List.of("z01");
@@ -124,11 +124,12 @@ final class Troubles {
     double fromMs = draft.endMs() - drainMs;
     Loads.drainFirstZone(draft, fromMs, (int) (drained * 60_000.0 / drainMs));
     Collections.shuffle(sites, random);
-    long harms = Math.min(BAD_DAY_HARMS, Math.round(sites.size() * drainMs / RECOVERY_MS));
-    for (int index = 0; index < harms; index++) {
+    boolean recovers = sites.size() * drainMs / BAD_DAY_HARMS >= RECOVERY_MS;
+    for (int index = 0; index < BAD_DAY_HARMS; index++) {
+      int kinds = recovers || index < sites.size() ? 4 : 2;
       script.harm(
-          fromMs + (index + random.nextDouble()) * drainMs / harms,
-          List.of("kill", "pause", "wipe", "rollback").get(random.nextInt(4)),
+          fromMs + (index + random.nextDouble()) * drainMs / BAD_DAY_HARMS,
+          List.of("kill", "pause", "wipe", "rollback").get(random.nextInt(kinds)),
           sites.get(index % sites.size()),
           random.nextBoolean() ? LEADER : FOLLOWER,
           random.nextInt(500, 5000));

@@ -77,6 +77,19 @@ class RecipeTest {
         .contains(List.of("sink-1-of-2"), List.of("sink-2-of-2"));
   }
 
+  @Test
+  void aSmallBadDayHasItsHundredHarmsAndTakesNoSitesSecondDisk() {
+    List<Op.Harm> harms =
+        ScenarioReader.parse(text(Recipe.BAD_DAY, SMALL, 1)).ops(Op.Harm.class).toList();
+
+    assertThat(harms).hasSize(SMALL.siteNames().size() + 100);
+    assertThat(harms)
+        .filteredOn(it -> it.kind() == Op.Harm.Kind.WIPE || it.kind() == Op.Harm.Kind.ROLLBACK)
+        .extracting(Op.Harm::sites)
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+  }
+
   private static String text(Recipe recipe, Knobs knobs, long seed) {
     return recipe.lines(knobs, Map.of(), seed).collect(joining("\n"));
   }
