@@ -57,6 +57,8 @@ public final class Connector {
     PGProperty.HOST_RECHECK_SECONDS.set(defaults, 0);
     PGProperty.CONNECT_TIMEOUT.set(defaults, 2);
     PGProperty.SOCKET_TIMEOUT.set(defaults, 10);
+    // A pooler may give each transaction another session, which lacks the last one's statements.
+    PGProperty.PREPARE_THRESHOLD.set(defaults, 0);
     // The server's details of an error quote rows, which are not for logs or other zones.
     PGProperty.LOG_SERVER_ERROR_DETAIL.set(defaults, false);
   }

@@ -2,6 +2,7 @@ package custody.server.postgres;
 
 import com.google.common.util.concurrent.SimpleTimeLimiter;
 import com.google.common.util.concurrent.TimeLimiter;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -122,6 +123,8 @@ public final class Sql implements AutoCloseable {
       throw e.getCause() instanceof SQLException cause
           ? new DatabaseFailure(cause)
           : new DatabaseFailure("it has a row that the sink did not write: " + e.getCause());
+    } catch (UncheckedExecutionException e) {
+      throw new DatabaseFailure("its answer could not be read: " + e.getCause());
     }
   }
 

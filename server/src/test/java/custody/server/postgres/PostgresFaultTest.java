@@ -108,6 +108,29 @@ final class PostgresFaultTest {
     payAndCatchUp(1);
   }
 
+  /** A pooler gives each transaction another session, where such a name is unknown or taken. */
+  @Test
+  void noStatementIsKeptInTheSession() {
+    try (Sql sql = new Connector(url).connect()) {
+      for (int i = 0; i < 10; i++) {
+        sql.begin("test");
+        sql.commit();
+      }
+
+      assertThat(sql.query("SELECT name FROM pg_prepared_statements", row -> row.getString(1)))
+          .isEmpty();
+    }
+  }
+
+  /** Anything else that a feed throws ends its replica. */
+  @Test
+  void anUncheckedExceptionInACallIsTheDatabasesFailure() {
+    try (Sql sql = new Connector(url).connect()) {
+      assertThatThrownBy(() -> sql.query("SELECT 'x'", row -> Long.valueOf(row.getString(1))))
+          .isInstanceOf(DatabaseFailure.class);
+    }
+  }
+
   @Test
   void aBackupOrAnEmptyDatabaseIsFedWhatItLacks() {
     payAndCatchUp(2);
