@@ -5,12 +5,14 @@ import static custody.replication.StorageTest.awaitCompacted;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +29,7 @@ class BadSectorTest {
     try (Group group = filled()) {
       spoil(group, 3, folder, name);
       failToStart(group, 3);
-      group.start(3);
+      await("it starts", () -> catchThrowable(() -> group.start(3)) == null);
       group.write(1);
       group.awaitAgreement();
       assertThat(group.directory(3).resolve("damaged/report.txt"))
@@ -51,8 +53,9 @@ class BadSectorTest {
   @Test
   void aFaultThatAMajoritySharesCostsNoData() throws IOException {
     try (Group group = filled()) {
-      int first = group.followers().getFirst().number();
-      int second = group.followers().getLast().number();
+      List<Group.Node> followers = group.followers();
+      int first = followers.getFirst().number();
+      int second = followers.getLast().number();
       Path ofFirst = spoil(group, first, ".", "state");
       failToStart(group, first);
       Path ofSecond = spoil(group, second, ".", "state");

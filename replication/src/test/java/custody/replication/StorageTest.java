@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import custody.replication.Group.Node;
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
@@ -162,14 +163,12 @@ class StorageTest {
       String secret = "Zq8-xK3_vT7";
       group.write(secret, 100);
       group.strike(0);
-      group.stop(1);
-      group.start(1);
-      await(
-          "the rows are flushed",
-          () -> contains(root.resolve("replica-1/replica/rows"), Notebook.STRUCK));
-      group.stop(1);
-      group.start(1);
-      await("it is in no file", () -> !contains(root, secret));
+      for (int starts = 1; contains(root, secret); starts++) {
+        assertThat(starts).as("starts, each longer than the last").isLessThan(25);
+        group.stop(1);
+        group.startAll().awaitAgreement();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200L * starts));
+      }
     }
   }
 

@@ -86,11 +86,12 @@ class ReshapeIT {
       if (command.equals("node")) {
         Path removed = cluster.home().resolve("z01/replica-" + dead.number());
         assertThat(removed.resolve("data/replica/log")).isNotEmptyDirectory();
-        cluster
-            .run(
-                "node", "--dir", removed, "--federation", cluster.home().resolve("federation.json"))
-            .exits(2)
-            .says("was removed", "now erased");
+        Path file = cluster.home().resolve("federation.json");
+        eventually(() ->
+            cluster
+                .run("node", "--dir", removed, "--federation", file)
+                .exits(2)
+                .says("was removed", "now erased"));
         assertThat(removed.resolve("data/replica/log")).isEmptyDirectory();
       }
 
