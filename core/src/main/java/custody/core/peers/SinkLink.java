@@ -13,7 +13,6 @@ import custody.core.term.Lane;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,8 @@ public final class SinkLink {
     pulse.onHeard();
   }
 
-  private Channel.Wire<Request> wire(Predicate<Request.Builder> sender, Executor delivered) {
+  private Channel.Wire<Request> wire(
+      Predicate<Request.Builder> sender, Consumer<Runnable> delivered) {
     return new Channel.Wire<>() {
       @Override
       public boolean send(long id, Request call) {
@@ -84,7 +84,7 @@ public final class SinkLink {
 
       @Override
       public void afterDelivery(Runnable action) {
-        delivered.execute(action);
+        delivered.accept(action);
       }
     };
   }
