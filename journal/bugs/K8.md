@@ -1,15 +1,18 @@
 # K8: forged metrics, resumed sessions and strangers' connections
 
-**Found by** reading this journal (a model). It has three parts, of which half of one is open.
+**Found by** reading this journal (a model). It has three parts, and one case of the first is open.
 
 ## Forged metrics
 
 **By label: fixed.** Reproducing it showed that no address need be taken over. `prometheus.yml` had `honor_labels`, so any site could send `site="z02"` and silence z02's alerts. The label now comes from the target.
 `ForgedMetricsIT.aSiteCannotGiveItsMetricsAnothersName` shows it with a real Prometheus. It needs the new `prometheus.yml`.
 
-**By address: open.** Prometheus trusts one bundle of all sites' authorities, so a site that can answer at another's address is believed (`ForgedMetricsIT.norIsItBelievedAtAnothersAddress`).
-Its authorities are set for each scrape job, not for each target, and it reads its jobs only at a start or reload. One job for each site would end the forgery, but a new zone would go unwatched, with no alert, until somebody reloaded Prometheus.
-That is the likelier harm, so it was not built. The fix left to try is for `federation targets` to write the jobs, with a systemd path unit that reloads Prometheus.
+**At another's host: fixed.** Prometheus trusts one bundle of all sites' authorities, and checks only the host's name. So a site that could answer at another's address gave itself a certificate for that, and was believed.
+`federation targets` now writes copies of the authorities with name constraints, so each vouches only for its own replicas' hosts. Prometheus checks the constraints of a root but not its signature, and reads the bundle again by itself.
+`ForgedMetricsIT.norIsItBelievedAtAnothersHost` failed before the fix. It needs nothing of the operator.
+
+**On a host that both sites list: open.** A certificate names no port (`ForgedMetricsIT.norAtAnothersPortOnAHostThatTheyShare`). A site could also put another's host, or a domain above it, in its own description, but only an operator's `federation add` brings that to Prometheus.
+One scrape job for each site would end this too. But Prometheus reads its jobs only at a start or reload, so a new zone would go unwatched, with no alert, until somebody reloaded it. That is the likelier harm, so it was not built.
 
 ## A revoked certificate's session resumes: no harm
 

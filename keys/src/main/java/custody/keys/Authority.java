@@ -19,14 +19,18 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -103,9 +107,7 @@ final class Authority {
                       .createAuthorityKeyIdentifier(certificate.getPublicKey()));
       if (host != null) {
         // We check the site and not the host, but curl and Prometheus check the host.
-        int kind = IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName;
-        draft.addExtension(
-            Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName(kind, host)));
+        draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(name(host)));
       }
       String issued = Pem.of(sign(draft, key));
       KeyFiles.createDirectory(directory);
@@ -114,6 +116,42 @@ final class Authority {
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot issue a certificate to " + holder + ": " + e, e);
     }
+  }
+
+  /**
+   * Copies of these authorities that vouch only for these hosts, in PEM. They are for a bundle of
+   * roots, whose own signatures nobody checks, so any key may sign them.
+   */
+  static String confine(String authorities, List<String> hosts) {
+    // A kind of name that the constraints leave out would be free, so each has one that is
+    // nobody's.
+    GeneralSubtree[] permitted =
+        Stream.concat(Stream.of("invalid", "0.0.0.0"), hosts.stream())
+            .distinct()
+            .map(host ->
+                !IPAddress.isValid(host) ? host : host + (host.contains(":") ? "/128" : "/32"))
+            .map(range -> new GeneralSubtree(name(range)))
+            .toArray(GeneralSubtree[]::new);
+    try {
+      var copies = new StringBuilder();
+      for (X509Certificate original : Pem.certificates(authorities)) {
+        X500Principal name = original.getSubjectX500Principal();
+        var draft =
+            draft(name, name, original.getPublicKey(), AUTHORITY_LIFE)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(
+                    Extension.nameConstraints, true, new NameConstraints(permitted, null));
+        copies.append(Pem.of(sign(draft, newKeys().getPrivate())));
+      }
+      return copies.toString();
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("cannot copy a certificate authority: " + e, e);
+    }
+  }
+
+  private static GeneralName name(String host) {
+    boolean isAddress = IPAddress.isValid(host) || IPAddress.isValidWithNetMask(host);
+    return new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
   private static ExtendedKeyUsage purposes(boolean server) {

@@ -142,6 +142,18 @@ public final class SiteKeys {
     }
   }
 
+  /**
+   * The site's authorities in PEM, for a program that trusts every site's at once and checks only
+   * host names. They vouch for no host but its replicas'.
+   */
+  public static String authoritiesOfOwnHosts(Site site) {
+    return Authority.confine(
+        site.getTlsAuthority(),
+        site.getReplicasList().stream()
+            .map(replica -> Addresses.parse(replica.getAddress()).getHost())
+            .toList());
+  }
+
   /** Moves each replica, in order, to its new address, with a certificate that names that. */
   public static Site readdress(Path directory, List<String> addresses) {
     var keys = new SiteDirectory(directory);

@@ -10,7 +10,7 @@ import custody.cli.Home;
 import custody.cli.Text;
 import custody.cli.output.Json;
 import custody.cli.output.Output;
-import custody.lineage.Descriptions;
+import custody.keys.SiteKeys;
 import custody.transport.Addresses;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
@@ -69,7 +69,7 @@ final class TargetsCommand implements Callable<Integer> {
     List<Group> groups = sites.stream().map(TargetsCommand::group).toList();
     KeyFiles.write(
         out.resolve("authorities.pem"),
-        sites.stream().map(Descriptions::authorities).collect(joining("\n")));
+        sites.stream().map(SiteKeys::authoritiesOfOwnHosts).collect(joining("\n")));
     KeyFiles.write(out.resolve("targets.json"), Json.text(groups) + "\n");
     output.say(groups, "%s lists %s.".formatted(out, Text.count(sites.size(), "site")));
   }

@@ -41,7 +41,7 @@ class ForgedMetricsIT {
             .map(name -> SiteKeys.create(home.resolve(name), name, List.of(ports.freeAddress())))
             .toList();
     FederationFile.write(home.resolve("federation.json"), FederationFile.of(sites));
-    Custody.in(home).ok("federation", "targets", "targets", "--federation", "federation.json");
+    writeTargets();
     Files.createSymbolicLink(home.resolve("auditor"), home.resolve("sink/auditor"));
   }
 
@@ -54,14 +54,37 @@ class ForgedMetricsIT {
     }
   }
 
+  /** Its authority can certify any host, so it has given itself a certificate for z02's. */
+  @Test
+  void norIsItBelievedAtAnothersHost() throws IOException {
+    List<String> elsewhere =
+        List.of(sites.get(1).getReplicas(0).getAddress().replace("127.0.0.1", "127.0.0.2"));
+    Site z02 = SiteKeys.readdress(home.resolve("z02"), elsewhere);
+    FederationFile.write(
+        home.resolve("federation.json"),
+        FederationFile.of(List.of(sites.get(0), z02, sites.get(2))));
+    writeTargets();
+    var _ = SiteKeys.readdress(home.resolve("z01"), elsewhere);
+
+    assertIsNotBelievedAt(z02);
+  }
+
   @Test
   @KnownBug("K8")
-  void norIsItBelievedAtAnothersAddress() throws IOException {
-    try (var _ = forgerAt(sites.get(1));
+  void norAtAnothersPortOnAHostThatTheyShare() throws IOException {
+    assertIsNotBelievedAt(sites.get(1));
+  }
+
+  private void assertIsNotBelievedAt(Site z02) throws IOException {
+    try (var _ = forgerAt(z02);
         var running = new Prometheus(home, prometheus)) {
       eventually(() -> assertThat(running.query("up{site='z02'}")).isNotEmpty());
       assertThat(running.query("up{site='z02'} == 1")).isEmpty();
     }
+  }
+
+  private void writeTargets() {
+    Custody.in(home).ok("federation", "targets", "targets", "--federation", "federation.json");
   }
 
   private HttpListener forgerAt(Site site) throws IOException {
