@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"sort"
 	"strconv"
+	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -57,6 +59,8 @@ func verifyExport(export io.Reader, zones map[string]site, verified func(string,
 		switch err := json.Unmarshal(text, &next); {
 		case err != nil:
 			return err
+		case !hasKnownFields(text):
+			return errors.New("the line's fields are not those of a header, a roster or a record")
 		case next.Format == "" && current == nil:
 			return errNoHeader
 		case next.Format == "":
@@ -89,6 +93,28 @@ func verifyExport(export io.Reader, zones map[string]site, verified func(string,
 		return fmt.Errorf("job %q, record %d: %w", current.job, current.length, err)
 	}
 	return err
+}
+
+// hasKnownFields is stricter than json.Unmarshal, which ignores case, strangers and null.
+func hasKnownFields(text []byte) bool {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(text, &fields) != nil {
+		return false
+	}
+	var names []string
+	for name, value := range fields {
+		if string(value) == "null" {
+			return false
+		}
+		names = append(names, strconv.Quote(name))
+	}
+	sort.Strings(names)
+	switch strings.Join(names, " ") {
+	case `"format" "head_hash" "head_position" "job"`, `"roster"`,
+		`"checkpoint" "index" "proof" "record" "roster_version"`:
+		return true
+	}
+	return false
 }
 
 func (l *lineage) add(next line, zones map[string]site) error {

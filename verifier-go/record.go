@@ -4,6 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"strings"
+	"unicode"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -60,7 +64,7 @@ func parseRecord(bytes []byte) (*record, error) {
 			texts[field], rest = string(rest[:value]), rest[value:]
 		}
 	}
-	if numbers[1] != 1 {
+	if numbers[1] != 1 || !isWellFormed(texts) {
 		return nil, errMalformed
 	}
 	return &record{
@@ -68,4 +72,50 @@ func parseRecord(bytes []byte) (*record, error) {
 		zone: texts[6], previous: texts[7], timeMs: numbers[8], peer: texts[9], kind: texts[10],
 		labels: texts[11], hash: tlog.RecordHash(bytes),
 	}, nil
+}
+
+// textLimits has the most UTF-16 units that each field of text may have.
+var textLimits = map[int]int{3: 128, 6: 128, 9: 128, 10: 128, 11: 2048, 14: 384, 15: 1024, 16: 128}
+
+func isWellFormed(texts [len(wireTypes)]string) bool {
+	for field, limit := range textLimits {
+		if !utf8.ValidString(texts[field]) || len(units(texts[field])) > limit {
+			return false
+		}
+	}
+	for _, hash := range []string{texts[7], texts[12]} {
+		if hash != "" && len(hash) != tlog.HashSize {
+			return false
+		}
+	}
+	return texts[3] != "" && texts[6] != "" && (texts[11] == "" || areLabels(texts[11]))
+}
+
+func areLabels(labels string) bool {
+	var last []uint16 // Before any key but the empty one.
+	for _, pair := range strings.Split(labels, ",") {
+		parts := strings.Split(pair, "=")
+		if len(parts) != 2 || strings.IndexFunc(pair, unicode.IsControl) >= 0 {
+			return false
+		}
+		key := units(parts[0])
+		if !isBefore(last, key) || len(key) > 128 || len(units(parts[1])) > 128 {
+			return false
+		}
+		last = key
+	}
+	return true
+}
+
+func units(text string) []uint16 {
+	return utf16.Encode([]rune(text))
+}
+
+func isBefore(one, other []uint16) bool {
+	for i := 0; i < len(one) && i < len(other); i++ {
+		if one[i] != other[i] {
+			return one[i] < other[i]
+		}
+	}
+	return len(one) < len(other)
 }

@@ -40,6 +40,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** `custody verify` and the Go verifier must judge a real export alike, whatever is done to it. */
 @Tag("go")
@@ -174,6 +176,61 @@ class ExportIT {
   }
 
   @Test
+  void judgeSignedTextAndHashesByTheSameLimits() throws IOException {
+    CustodyRecord seal = seal().build();
+    records.subList(SEAL + 1, records.size()).clear();
+    heading.getFirst().addProperty("head_position", SEAL);
+    String twoUnits = "\ud83d\ude00";
+
+    endWith(seal.toBuilder().setReason(twoUnits.repeat(512)));
+    verify(text()).forEach(result -> result.exits(0));
+    for (CustodyRecord.Builder bad :
+        List.of(
+            seal.toBuilder().setReason(twoUnits.repeat(512) + "x"),
+            seal.toBuilder().setStateHash(ByteString.copyFromUtf8("short")))) {
+      endWith(bad);
+      rejected(SEAL, "");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b=1,a=2", "a", "a=\t"})
+  void rejectMalformedLabels(String labels) throws IOException {
+    ByteString first = Base64Text.decode(records.getFirst().get("record").getAsString());
+    records.subList(1, records.size()).clear();
+    heading.getFirst().addProperty("head_position", 0);
+
+    endWith(HashedRecord.parse(first).record().toBuilder().setLabels(labels));
+    rejected(0, "");
+  }
+
+  /** Some JSON readers ignore case, and would take it for the job. */
+  @Test
+  void rejectAFieldThatNoLineHas() throws IOException {
+    heading.getFirst().addProperty("JOB", "exported");
+    verify(text()).forEach(result -> result.exits(1));
+  }
+
+  @Test
+  void aRecordBackdatedUnderRetiredKeysPassesOnlyOfflineAndUntilTheyAreRevoked()
+      throws IOException {
+    z02().addRetiredRosters(RetiredRoster.newBuilder().setVersion(1).setTimeMs(seal().getTimeMs()));
+    records.subList(SEAL + 1, records.size()).clear();
+    heading.getFirst().addProperty("head_position", SEAL);
+    endWith(seal().setPeer("z01"));
+
+    verify(text()).forEach(result -> result.exits(0));
+    cluster.run("verify", directory.resolve("export.jsonl"), "--ask-sink").exits(1);
+    z02().addRevokedKeys(replica(1).verifierKey());
+    verify(text()).forEach(result -> result.exits(1).says("revoked key"));
+  }
+
+  private void endWith(CustodyRecord.Builder record) {
+    forge(record, replica(record.getZone(), 1), replica(record.getZone(), 2));
+    heading.getFirst().addProperty("head_hash", Base64Text.encode(hashOf(record)));
+  }
+
+  @Test
   void rejectTooFewSigners() throws IOException {
     forge(seal(), replica(1));
     rejected(SEAL, "too few signers");
@@ -256,8 +313,7 @@ class ExportIT {
       CustodyRecord.Builder before, RecordType type, String zone, int epoch) {
     var next = before.clone().setPosition(before.getPosition() + 1).setPrevious(hashOf(before));
     next.setType(type).setZone(zone).setPeer(before.getZone()).setEpoch(epoch);
-    forge(next, replica(zone, 1), replica(zone, 2));
-    heading.getFirst().addProperty("head_hash", Base64Text.encode(hashOf(next)));
+    endWith(next);
     return next;
   }
 
