@@ -16,7 +16,11 @@ groups:
         annotations:
           summary: "{{ $labels.site }} is failing: {{ $labels.problem }}. See `custody status {{ $labels.site }}`."
       - alert: CustodyWarning
-        expr: max by (site, problem) (custody_problem{level="warning"}) > 0
+        # The second half finds a site that has an older description of some site than another has.
+        expr: >
+          max by (site, problem) (custody_problem{level="warning"}) > 0 or label_replace(
+            count by (site) (custody_description_version < on (of) group_left max by (of) (custody_description_version)),
+            "problem", "change_unfinished", "", "")
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -21,4 +21,5 @@ Letting the sink take such an Admit after the write-off was turned down: the job
 ## Lineages that the lost zone began: not fixable from what is stored
 
 A Create or a Reassign is stored only by its writer, and the sink keeps only its hash. Once a majority of that zone's disks are gone, so is the record, and the lineage is incomplete (exit 3), never wrong.
-Keeping it would need every record copied to a second site, which is a new format and a new feature. It was not tried. An export made before the loss still verifies.
+A second reader (a model) looked for a copy that exists anyway, and found none. The sink's log has the record only until it is cut, and an envelope carries it only while it is unconfirmed.
+Carrying the Create with a job's first Seal would not save a job that never left, nor any Reassign. Only keeping every such record and its proof at a second site would, which is a new store for a loss that the promises exclude. It was not built. An export made before the loss still verifies.

@@ -13,4 +13,4 @@ The same was true of a false branch that the restored zone had sent to a sound o
 
 **Cost.** A later fork of that same job is not reported.
 
-One case of that is [still open](dispute-outlives-write-off.md).
+It missed [one case](dispute-outlives-write-off.md).

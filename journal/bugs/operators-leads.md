@@ -1,6 +1,6 @@
 # Leads about keys and the operator's commands
 
-**Found by** the tester of operators' tools and the tester of the write-off's fixes (models), mostly by reading. Each test failed before its fix. None has a cost, except where it is named.
+**Found by** the testers of operators' tools, of the core and of the write-off's fixes (models), mostly by reading. Each test failed before its fix. None has a cost, except where it is named.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
@@ -10,6 +10,7 @@
 | One key for two replicas was reported as a bug in Custody | Only the roster's parser looked | The change names both replicas, and the cure | `KilledChangesTest.oneKeyForTwoReplicasIsRefusedWithItsCause` |
 | `lineage where --at now` called a moved job in transit if its receiver's clock was ahead | "Now" was this machine's clock | "Now" takes every record, since all were written before it | `WhereCommandTest` |
 | `transfers` gave an age of 0 under a leader whose clock was behind | It subtracted two wall clocks | It uses the leader's own timer, as `status` does. A leader whose clock is ahead still reclaims early, which is only a request | `OperatingMovesTest.aTransferAgesThoughItsLeadersClockIsBehind` |
+| When every replica in an old federation file had been replaced, `status` said only to start them | It compared the file with that site's own answers | It also goes by the other sites', and says that the file is old | `HealthTest.aSiteWhoseListedReplicasAreAllGoneIsKnownToHaveMovedByAnother` |
 | A replica without its token logged ten lines a second | One for each signature that it was asked for | One in ten seconds | None |
 
 The unit's sandbox makes SoftHSM's directory read-only, so the manual now names `ReadWritePaths`. No unit was run with a token.

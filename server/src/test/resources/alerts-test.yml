@@ -16,6 +16,10 @@ tests:
       - {series: 'custody_problem{site="z01",level="failing",problem="cannot_sign"}', values: 0x4 1x21}
       - {series: 'custody_problem{site="z01",level="failing",problem="alarm"}', values: 0x25}
       - {series: 'custody_problem{site="z01",level="warning",problem="no_spare"}', values: 0x2 1x23}
+      # z01 hears of the sink's new description within minutes, and z04 never does.
+      - {series: 'custody_description_version{site="sink",of="sink"}', values: 1x5 2x20}
+      - {series: 'custody_description_version{site="z01",of="sink"}', values: 1x8 2x17}
+      - {series: 'custody_description_version{site="z04",of="sink"}', values: 1x26}
       # The fork is refused just as the sink's leader changes.
       - {series: 'custody_sink_forks_refused_total{site="sink",instance="e"}', values: 4x14 stale}
       - {series: 'custody_sink_forks_refused_total{site="sink",instance="f"}', values: _x15 5x10}
@@ -36,6 +40,7 @@ tests:
           - {value: 1, labels: '{alertname="CustodySiteDown",site="z03",severity="page"}'}
           - {value: 1, labels: '{alertname="CustodyFailing",site="z01",problem="cannot_sign",severity="page"}'}
           - {value: 1, labels: '{alertname="CustodyWarning",site="z01",problem="no_spare",severity="ticket"}'}
+          - {value: 1, labels: '{alertname="CustodyWarning",site="z04",problem="change_unfinished",severity="ticket"}'}
           - {value: 1, labels: '{alertname="CustodyScrapeFailing",site="z02",severity="ticket"}'}
           - {value: 1, labels: '{alertname="CustodyForkRefused",site="sink",severity="page"}'}
           - {value: 1, labels: '{alertname="CustodyHandoffSlow",site="z01",severity="ticket"}'}

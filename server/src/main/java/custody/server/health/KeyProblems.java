@@ -46,6 +46,10 @@ final class KeyProblems {
     }
     // The replicas that are asked, and counted, are those that the file lists.
     long own = versionsKnownTo(List.of(site)).getOrDefault(site.name(), 0L);
+    long elsewhere = newestVersions.getOrDefault(site.name(), 0L);
+    if (site.answers().isEmpty() && elsewhere < Long.MAX_VALUE) {
+      own = elsewhere;
+    }
     if (Math.max(own, zone == null ? 0 : zone.getSite().getVersion()) > site.site().getVersion()) {
       problems.add(
           CHANGE_UNFINISHED.saying(

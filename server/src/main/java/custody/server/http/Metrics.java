@@ -50,6 +50,7 @@ final class Metrics {
     metrics.addReplica(replica, leading);
     if (leading) {
       metrics.addHealth(SiteReport.of(site, backend.survey(replica), state));
+      replica.getSiteVersionsMap().forEach(metrics::addDescription);
     }
     if (state.hasGetZone()) {
       metrics.addZone(state.getGetZone());
@@ -81,6 +82,12 @@ final class Metrics {
           "level",
           Ascii.toLowerCase(kind.severity().name()));
     }
+  }
+
+  /** No site can tell that another knows more, so the alert compares these. */
+  private void addDescription(String site, long version) {
+    out.gauge(
+        "description_version", "Of a site's description, as known here.", version, "of", site);
   }
 
   private void addProcess(Credentials credentials) {

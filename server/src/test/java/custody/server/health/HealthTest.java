@@ -96,6 +96,17 @@ class HealthTest {
   }
 
   @Test
+  void aSiteWhoseListedReplicasAreAllGoneIsKnownToHaveMovedByAnother() {
+    up.values().forEach(it -> it.putSiteVersions("z09", site.getVersion() + 1));
+    var witness = new SiteReport(site, replicas(), zone.build(), null, "");
+    up.clear();
+    var moved = SiteReport.unanswered(site.toBuilder().setName("z09").build(), replicas(), "");
+
+    assertThat(new Health(List.of(witness, moved)).of(moved))
+        .anyMatch(problem -> problem.text().contains("the federation file has an old description"));
+  }
+
+  @Test
   void aFollowerThatIsCutOffIsNoSpare() {
     replica(2).clearLeader();
     assertKinds(Kind.REPLICA_WAITING, Kind.NO_SPARE);

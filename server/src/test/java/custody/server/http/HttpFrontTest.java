@@ -272,7 +272,8 @@ class HttpFrontTest implements Backend {
   @Test
   @Tag("promtool")
   void metricsAreWellFormedAndCoverEveryAlert() throws Exception {
-    replica = replica.toBuilder().setDataBytes(11).setDiskFreeBytes(13).build();
+    replica =
+        replica.toBuilder().setDataBytes(11).setDiskFreeBytes(13).putSiteVersions("z02", 4).build();
     var zone =
         ZoneInfo.newBuilder()
             .setSite(site)
