@@ -34,6 +34,6 @@ Zones that send at the same moment can still be refused for want of room after s
 ## Tested on real processes
 
 The tester of the fix (a model) made three runs of about 1,000 mixed jobs under drains, elections and killed workers, two of them short of room. Every job paid every step once, and no process ended.
-It noted from reading that a size which equalled the stored one was forgotten, though a checkpoint of another size might be on its way. It is now kept. It also noted that a dropped worker's unobeyed Starts count against no budget while its stream stays open, which [is mended](dead-workers-jobs-exhaust-leader.md).
+It noted from reading that a size which equalled the stored one was forgotten, though a checkpoint of another size might be on its way. It is now kept (`FootprintsTest`). It also noted that a dropped worker's unobeyed Starts count against no budget while its stream stays open, which [is mended](dead-workers-jobs-exhaust-leader.md).
 
 A run of our own had 528 jobs that grow, shrink, compute or pay 1,000 effects, and a zone with room for only some. After 10 drains, 11 elections and 9 restarts of workers, all 39,642 payments were right, and every job was paying.
