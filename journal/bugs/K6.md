@@ -14,6 +14,9 @@ Looking for the same mistake showed a worse one: such a zone said that it had re
 
 **Test.** `ContainmentTest.nobodyHearsDoneOfASecondBranch`, which heard `DONE` before the fix, and `norThatAJobIsRetiredWhichPaysElsewhere`, which heard "retired".
 
+A second reader (a model) found one more way, in the simulator. Once the true branch had come to the restored zone and ended that epoch there, a repeat of the disputed move heard `DONE`.
+The job's row now keeps the leaves of its refused Seals, as part of the zones' format 4 (`norByRepeatingItOnceTheTrueBranchHasComeThere`, which failed before that).
+
 **Cost.** "Done" can no longer come from an answer about an older record, so it may wait for one more answer from the sink.
 
 ## Sealing a move that it had refused: no fix is possible

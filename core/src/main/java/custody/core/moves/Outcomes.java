@@ -26,10 +26,14 @@ public record Outcomes(Term term) {
     if (!ended) {
       return null;
     }
-    if (job.transfer(epoch) != null) {
-      return admitHeard ? done(to, epoch) : null;
+    Transfer transfer = job.transfer(epoch);
+    if (transfer != null) {
+      return job.wasRefusedAt(transfer.leaf()) ? disputed() : admitHeard ? done(to, epoch) : null;
     }
     Episode ending = requireNonNull(term.state().ending(job.id(), epoch));
+    if (job.wasRefusedAt(ending.getRecords(0).getIndex())) {
+      return disputed();
+    }
     return switch (ending.getOutcome()) {
       case ADMIT -> done(to, epoch);
       case RETURN ->

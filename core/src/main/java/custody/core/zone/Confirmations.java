@@ -1,7 +1,9 @@
 package custody.core.zone;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import custody.api.Advanced;
+import custody.api.RecordType;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Place;
@@ -46,8 +48,9 @@ public final class Confirmations {
     job.unconfirmed = Few.without(job.unconfirmed, 0, about + 1);
   }
 
-  /** Answers may be late, repeated or out of order. */
-  static void takeIn(Job job, Advanced answer) {
+  /** Answers may be late, repeated or out of order. Returns the records that it refuses. */
+  @CanIgnoreReturnValue
+  static List<Unconfirmed> takeIn(Job job, Advanced answer) {
     learn(job, answer.getEndedEpoch(), answer.getLastStep());
     List<Unconfirmed> records = job.unconfirmed;
     int about = 0;
@@ -55,7 +58,7 @@ public final class Confirmations {
       about++;
     }
     if (about == records.size()) {
-      return;
+      return List.of();
     }
     long headPosition = job.hasHead() ? job.position : -1;
     switch (answer.getResult()) {
@@ -72,13 +75,11 @@ public final class Confirmations {
         if (headPosition >= answer.getPosition()) {
           dispute(job, answer);
         }
-        // Only format 4 has a writer, and earlier entries keep their meaning.
-        if (!answer.getWriter().isEmpty()) {
-          onRefused(job, records.subList(about, records.size()));
-        }
+        return records.subList(about, records.size());
       }
       case BEHIND, STRANDED, RESULT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
+    return List.of();
   }
 
   private static void dispute(Job job, Advanced answer) {
@@ -86,11 +87,12 @@ public final class Confirmations {
     job.forkedBy = answer.getWriter();
   }
 
-  /** A refused Seal is no drain's move, even once the true branch has come and ended its epoch. */
-  private static void onRefused(Job job, List<Unconfirmed> branch) {
+  /** A refused Seal is no move, even once the true branch has come here and ended its epoch. */
+  static void onRefused(Job job, List<Unconfirmed> branch, Archive archive) {
     for (int i = 0; i < branch.size(); i++) {
       Unconfirmed record = branch.get(i);
-      if (record.isOwn()) {
+      if (record.isOwn() && archive.record(record.index()).getType() == RecordType.SEAL) {
+        job.refusedSeals = Few.with(job.refusedSeals, record.index());
         job.uncounted =
             job.uncounted.stream().filter(it -> it.getLeaf() != record.index()).toList();
       }

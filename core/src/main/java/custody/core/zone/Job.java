@@ -42,6 +42,7 @@ public final class Job {
   List<Unconfirmed> unconfirmed = List.of();
   List<Transfer> transfers = List.of();
   List<UncountedMove> uncounted = List.of();
+  List<Long> refusedSeals = List.of();
   long endedEpoch;
   long lastStep;
   long judgedEpoch;
@@ -241,6 +242,11 @@ public final class Job {
   /** If it is disputed: the zone that began its branch. Formats before 4 did not note it. */
   public String forkedBy() {
     return forkedBy;
+  }
+
+  /** Whether the sink has refused the zone's Seal at this leaf. */
+  public boolean wasRefusedAt(long leaf) {
+    return refusedSeals.contains(leaf);
   }
 
   public List<Unconfirmed> unconfirmed() {

@@ -36,6 +36,7 @@ final class JobRows {
       job.transfers = Few.with(job.transfers, Transfer.of(stored, job));
     }
     job.uncounted = List.copyOf(row.getUncountedList());
+    job.refusedSeals = List.copyOf(row.getRefusedSealsList());
     job.endedEpoch = row.getEndedEpoch();
     job.lastStep = row.getLastStep();
     job.judgedEpoch = row.getJudgedEpoch();
@@ -66,6 +67,9 @@ final class JobRows {
     }
     for (int i = 0; i < job.uncounted.size(); i++) {
       row.message(JobRow.UNCOUNTED_FIELD_NUMBER, job.uncounted.get(i));
+    }
+    for (int i = 0; i < job.refusedSeals.size(); i++) {
+      row.number(JobRow.REFUSED_SEALS_FIELD_NUMBER, job.refusedSeals.get(i));
     }
     return row.toByteArray();
   }

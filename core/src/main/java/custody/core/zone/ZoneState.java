@@ -247,7 +247,10 @@ public final class ZoneState {
     if (answer.getResult() == Advanced.Result.STRANDED) {
       sender.strand(answer);
     } else if (job != null && !job.unconfirmed.isEmpty()) {
-      Confirmations.takeIn(job, answer);
+      List<Unconfirmed> refused = Confirmations.takeIn(job, answer);
+      if (usesFormat4()) {
+        Confirmations.onRefused(job, refused, archive);
+      }
       drains.countEnded(job);
       jobs.save(job);
     }

@@ -123,6 +123,33 @@ class ContainmentTest extends Script {
     assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norByRepeatingItOnceTheTrueBranchHasComeThere(boolean isSettled) {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    z1.workers().getFirst().pause();
+    z1.restore(backup);
+    Network.Tap verdicts =
+        network.hold(packet -> !isSettled && packet.isVerdict() && packet.from().equals("z3"));
+    Call second = z1.operator.move(JOB, "z3");
+    assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    z1.workers().getFirst().resume();
+    seconds(2);
+    moveAndWait(z2, z1);
+    assertPaysIn(z1);
+
+    Call repeat = second.again();
+    seconds(1);
+    verdicts.deliver();
+
+    assertThat(repeat.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    z1.replaceLeader();
+    assertThat(second.again().outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    moveAndWait(z1, z3);
+  }
+
   @Test
   void norThatAJobIsRetiredWhichPaysElsewhere() {
     Network.Tap old = restoreWithACreateUnconfirmed();
