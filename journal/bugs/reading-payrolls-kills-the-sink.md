@@ -4,10 +4,12 @@
 
 **Cause.** The leader kept archived payments parsed, and counted each as its bytes plus 600. Parsed, a small effect takes about twenty times its bytes.
 
-**Fix.** They are kept as bytes. What stays parsed is counted by its effects, and a page ends at 16 MiB of that.
+**Fix.** They are kept as bytes, and a page ends at 16 MiB of heap, counted by its effects.
 
 Only counting them rightly was turned down: one block of small effects would then not fit, so a read would push out the payment that it had come for.
 
 **Test.** `ArchiveTest.payrollsThatWereReadFromTheArchiveAreKeptAsBytesAndPagedByTheirHeap`, which failed before.
 
 **Cost.** Each read parses them again, and pages of such steps are shorter.
+
+**The tester of the fix** (a model) found that it had made [walks push each other out](replayed-payrolls-never-pay.md).

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payments in order of sequence, so that they are only ever appended, and cost the same however
@@ -39,6 +40,12 @@ public final class Payments {
 
   private static final int PARSED_EFFECT_BYTES = 250;
 
+  /** About 25 MB, and enough for thousands of walks at once. */
+  private static final int MOST_LINKS = 200_000;
+
+  /** A payment's place in its job's chain, and the payment itself if it has only just been read. */
+  private record Link(long sequence, long previous, long timeMs, @Nullable Payment payment) {}
+
   private final Store store;
   private final Pages pages;
   private final Milestones milestones;
@@ -49,10 +56,9 @@ public final class Payments {
   private final Lru<Long, ByteString> atHand =
       new Lru<>(AT_HAND_BYTES, bytes -> PARSED_BYTES + bytes.size());
 
-  /** What slices that ended early had found, so that the next gets further. */
-  private final Lru<Long, Payment> walked = new Lru<>(AT_HAND_BYTES, Payments::heapBytes);
+  /** Where walks have been. Only links, so that however many take turns, each gets further. */
+  private final Lru<Long, Link> walked = new Lru<>(MOST_LINKS);
 
-  private final List<Payment> walkedInSlice = new ArrayList<>();
   private long rowBytesRead;
   private long sliceEndsAt = Long.MAX_VALUE;
 
@@ -158,7 +164,6 @@ public final class Payments {
       return reads.get();
     } finally {
       sliceEndsAt = Long.MAX_VALUE;
-      walkedInSlice.clear();
     }
   }
 
@@ -181,42 +186,67 @@ public final class Payments {
   /** The same for one job's payments. */
   void visit(SinkJob job, long afterStep, Predicate<Payment> visitor) {
     for (long visited = afterStep; visited < job.getLastStep(); ) {
-      for (Payment payment : upToMilestone(job, visited + 1)) {
-        if (!visitor.test(payment)) {
+      List<Link> links = upToMilestone(job, visited + 1);
+      for (Link link : links) {
+        if (!visitor.test(paymentAt(link, links, ++visited))) {
           return;
         }
-        visited++;
       }
     }
   }
 
-  /** The job's payments from a step to the next that is indexed, or to its last. */
-  private List<Payment> upToMilestone(SinkJob job, long step) {
+  /** When each of the job's steps after this one was paid. */
+  List<Long> timesOf(SinkJob job, long afterStep) {
+    var times = new ArrayList<Long>();
+    while (afterStep + times.size() < job.getLastStep()) {
+      upToMilestone(job, afterStep + times.size() + 1).forEach(link -> times.add(link.timeMs()));
+    }
+    return times;
+  }
+
+  /** The job's links from a step to the next that is indexed, or to its last. */
+  private List<Link> upToMilestone(SinkJob job, long step) {
     long end = Milestones.startFor(step, job.getLastStep());
     long sequence =
         end == job.getLastStep() ? job.getLastSequence() : milestones.link(job.getJob(), end);
-    var payments = new ArrayList<Payment>();
+    var links = new ArrayList<Link>();
     for (long at = end; at >= step; at--) {
-      payments.add(walkTo(sequence, step));
-      sequence = payments.getLast().getPreviousSequence();
+      links.add(walkTo(sequence, step));
+      sequence = links.getLast().previous();
     }
-    return payments.reversed();
+    return links.reversed();
   }
 
-  private Payment walkTo(long sequence, long downToStep) {
-    Payment payment = walked.get(sequence);
-    if (payment != null) {
-      return payment;
+  private Link walkTo(long sequence, long downToStep) {
+    Link known = walked.get(sequence);
+    if (known != null) {
+      return known;
     }
+    Payment payment = readInSlice(sequence, downToStep);
+    long previous = payment.getPreviousSequence();
+    if (sliceEndsAt != Long.MAX_VALUE) {
+      walked.put(sequence, new Link(sequence, previous, payment.getTimeMs(), null));
+    }
+    return new Link(sequence, previous, payment.getTimeMs(), payment);
+  }
+
+  private Payment paymentAt(Link link, List<Link> span, long step) {
+    try {
+      return link.payment() == null ? readInSlice(link.sequence(), step) : link.payment();
+    } catch (InArchive _) {
+      // The rest will be wanted next, and one fetch brings them all.
+      long last =
+          span.stream().mapToLong(Link::sequence).filter(it -> it <= freed()).max().orElseThrow();
+      throw new InArchive(last, step);
+    }
+  }
+
+  private Payment readInSlice(long sequence, long downToStep) {
     if (bytesRead() >= sliceEndsAt) {
-      walkedInSlice.forEach(found -> walked.put(found.getSequence(), found));
       throw new SliceOver();
     }
-    payment = get(sequence, downToStep);
+    Payment payment = get(sequence, downToStep);
     rowBytesRead += ROW_BYTES + payment.getSerializedSize();
-    if (sliceEndsAt != Long.MAX_VALUE) {
-      walkedInSlice.add(payment);
-    }
     return payment;
   }
 

@@ -26,6 +26,9 @@ final class Steps {
   /** A replay asks for consecutive steps, and the ledger finds many as fast as one. */
   private static final int READ_AHEAD_STEPS = 64;
 
+  /** Reading one such costs more than finding it. */
+  private static final int BIG_PAYMENT_BYTES = 4 << 10;
+
   /** One job in so many has a stored state that is past its last step, so these can cost more. */
   private static final int CHECKPOINT_STEPS = 100;
 
@@ -127,14 +130,14 @@ final class Steps {
     if (write.hasPreviousDelayMs()) {
       return payment(job, job.lastStep()).getTimeMs() + bounded(write.getPreviousDelayMs());
     }
-    List<Payment> paid =
-        payments(job, Math.max(1, job.lastStep() - CHECKPOINT_STEPS + 1), CHECKPOINT_STEPS);
+    List<Long> paidMs =
+        ledger.payments().timesOf(job.row(), Math.max(0, job.lastStep() - CHECKPOINT_STEPS));
     long longestMs =
-        IntStream.range(1, paid.size())
-            .mapToLong(i -> paid.get(i).getTimeMs() - paid.get(i - 1).getTimeMs())
+        IntStream.range(1, paidMs.size())
+            .mapToLong(i -> paidMs.get(i) - paidMs.get(i - 1))
             .max()
             .orElse(0);
-    return paid.getLast().getTimeMs() + Math.max(longestMs, delayMs(write));
+    return paidMs.getLast() + Math.max(longestMs, delayMs(write));
   }
 
   /** Whether the write's delay has no due time to count from. */
@@ -146,13 +149,24 @@ final class Steps {
     return needsAnchor(job, write) && job.lastStep() > 0;
   }
 
-  /** Up to so many of the job's payments, from a step on. */
+  /** The job's payments from a step on: at least one, and fewer than the limit if they are big. */
   List<Payment> payments(Job job, long fromStep, int limit) {
     var payments = new ArrayList<Payment>();
-    ledger
-        .payments()
-        .visit(
-            job.row(), fromStep - 1, payment -> payments.add(payment) && payments.size() < limit);
+    try {
+      ledger
+          .payments()
+          .visit(
+              job.row(),
+              fromStep - 1,
+              payment ->
+                  payments.add(payment)
+                      && payments.size() < limit
+                      && payment.getSerializedSize() < BIG_PAYMENT_BYTES);
+    } catch (SliceOver over) {
+      if (payments.isEmpty()) {
+        throw over;
+      }
+    }
     return payments;
   }
 

@@ -5,6 +5,7 @@ import static custody.api.Written.Result.REPEATED;
 import static custody.core.sink.DueTimesTest.results;
 import static custody.core.sink.PayingSink.effect;
 import static custody.core.sink.PayingSink.step;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.ListPaymentsRequest;
@@ -13,6 +14,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,28 @@ final class LongReadsTest {
     assertAPaymentOvertakes(replies);
     sink.settle();
     assertThat(results(replies.getFirst())).containsExactly(REPEATED, REPEATED);
+  }
+
+  /** Parsed, their payments are six times what the leader may keep. */
+  @Test
+  void manyReplaysOfPayrollsAllEnd() {
+    var payroll = nCopies(999, effect(1).build());
+    List<String> jobs = IntStream.range(0, 24).mapToObj(job -> "payroll" + job).toList();
+    jobs.forEach(sink::open);
+    for (int step = 1; step <= STEPS; step++) {
+      for (String job : jobs) {
+        sink.write(step(job, step, 0).addAllEffects(payroll));
+      }
+    }
+
+    var replies =
+        jobs.stream().map(it -> sink.send(step(it, 1, 0).addAllEffects(payroll))).toList();
+    for (int turn = 0; turn < 2000 && replies.stream().anyMatch(List::isEmpty); turn++) {
+      sink.step();
+    }
+
+    assertThat(replies).noneMatch(List::isEmpty);
+    assertThat(replies).flatMap(it -> results(it.getFirst())).containsOnly(REPEATED);
   }
 
   private void assertAPaymentOvertakes(List<Reply> slow) {

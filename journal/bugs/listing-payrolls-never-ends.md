@@ -1,0 +1,3 @@
+# Listings of payrolls never end
+
+**Found by** the tester of the archive's fix (a model). It is [the same bug](replayed-payrolls-never-pay.md).
