@@ -9,7 +9,7 @@
 **Fix.** Health, the metric and the audit pass over alarms about a written-off zone. The proof stays in `GetZone`.
 The same was true of a false branch that the restored zone had sent to a sound one: its dispute paged for ever, and its fork failed every audit. That dispute is no longer counted, and the lineage is incomplete.
 
-**Test.** `RunbookIT.aJobIsDisputed`.
+**Test.** `RunbookIT.aJobIsDisputed`. With `Health` made to count those alarms again, it failed at the last `status`.
 
 **Cost.** A later fork of that same job is not reported.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It prints where the sink's head puts the job, and marks the false branch. `--json` has `head` and `false_records`. It no longer waits for more records once it has found a fork.
 
-**Test.** `RunbookIT.aJobIsDisputed`.
+**Test.** `RunbookIT.aJobIsDisputed`, which failed once the line about the sink's head was taken out again.
 
 **Cost.** None.

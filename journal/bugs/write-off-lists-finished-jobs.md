@@ -8,6 +8,6 @@
 
 **Fix.** Finished jobs are left out. The list also gains `next_due`, which making a job again needs. It is blank if the last step set no due time.
 
-**Test.** `RunbookIT.twoZonesAreLostForGood`, in which a loan ends during the wait.
+**Test.** `RunbookIT.twoZonesAreLostForGood`, in which a loan ends during the wait. With the fix taken out, it failed with that loan on the list.
 
 **Cost.** The list has one more column.
