@@ -10,7 +10,7 @@
 Waiting for the next start before the verdict only asks for a longer fault. No test of the disk alone can tell one bad block from storage that all replicas share and that is failing for a while.
 
 **Fix.** The group can tell. An I/O error ends the replica, which notes the error's text. The next start reads through the files that the text names, whatever their kind.
-If one still fails, it sends an *inquiry* before it opens anything. A leader answers only once it has committed a new entry, which the asker cannot have helped with, so a majority has all that the asker ever stored. Only then is the data set aside.
+If one still fails, it sends an *inquiry* before it opens anything. A leader answers only once it has committed a new entry, which the asker cannot have helped with, so a majority has all that the asker ever stored. Only then is the data set aside, or [if all the others are whole](bad-sector-and-a-restart-stop-the-site.md).
 With no answer in 10 s it keeps the data, and starts or fails as before. So a fault that a majority shares, however long, sets nothing aside.
 A copy on its way in needs nobody's word, and is salvaged. A source whose rows cannot be read now says so, as it does of a wrong checksum, and no longer ends.
 

@@ -45,10 +45,14 @@ final class BadSectors {
     if (error.isPresent()) {
       var inquiry =
           new Inquiry(
-              config.number(), config.members(), config.peers(), config.thread(), _ -> true);
+              config.number(),
+              config.members(),
+              config.peers(),
+              config.thread(),
+              Inquiry.Purpose.SET_ASIDE);
       if (!inquiry.isGranted()) {
         LOG.error(
-            "{}; keeping the data, since the other replicas have no leader without this one",
+            "{}; keeping the data, since another replica is down or being rebuilt too",
             error.get());
         return;
       }

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The caller's end of one attempt at a copy, which goes on where it was if its link breaks. */
@@ -25,6 +26,9 @@ final class CopyCall {
   static final Duration STALL = Duration.ofSeconds(30);
 
   private static final Duration REDIAL_AFTER = Duration.ofMillis(200);
+
+  /** How long to try a source that may have died, while another replica is in touch. */
+  private static final Duration BRIEFLY = Duration.ofSeconds(2);
 
   /** What only the source says. A link that breaks may give any other code. */
   private static final Set<Status.Code> VERDICTS =
@@ -37,13 +41,15 @@ final class CopyCall {
   private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final Supplier<Channel> dial;
   private final Duration patience;
+  private final BooleanSupplier hearsAnother;
   private BlockingClientCall<Spans, Part> call;
   private Spans last = Spans.getDefaultInstance();
   private long written;
   private long parts;
 
-  /** The patience is for a source that cannot be reached again, and may have died. */
-  CopyCall(Supplier<Channel> dial, Duration patience) {
+  /** The patience is for a source that cannot be reached again, when no other replica can be. */
+  CopyCall(Supplier<Channel> dial, Duration patience, BooleanSupplier hearsAnother) {
+    this.hearsAnother = hearsAnother;
     this.dial = dial;
     this.patience = patience;
     call = ReplicationGrpc.newBlockingV2Stub(dial.get()).copy();
@@ -92,7 +98,10 @@ final class CopyCall {
         }
         return part;
       } catch (StatusException | TimeoutException e) {
+        boolean seemsDead =
+            e instanceof TimeoutException || broken.elapsed().compareTo(BRIEFLY) > 0;
         if (parts == 0
+            || (seemsDead && hearsAnother.getAsBoolean())
             || VERDICTS.contains(Status.fromThrowable(e).getCode())
             || broken.elapsed().compareTo(patience) > 0) {
           throw e;

@@ -12,13 +12,13 @@ import custody.replication.proto.Standing;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /**
- * Asks the leader whether a replica may give up its data. The replica has not opened that data, and
+ * Asks the others whether a replica may give up its data. The replica has not opened that data, and
  * answers nobody, so the others take it to be down.
  */
 final class Inquiry implements Mesh.Listener {
@@ -27,28 +27,34 @@ final class Inquiry implements Mesh.Listener {
 
   private static final int ASK_EVERY_TICKS = 10;
 
+  /** What the replica would do, which decides whose word it needs. */
+  enum Purpose {
+    /** Needs a leader that has let it go. */
+    ERASE,
+    /** Needs a leader, or all the others to be whole, since they may be waiting for it. */
+    SET_ASIDE
+  }
+
   private final long round = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final long surveyRound = -round;
   private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
   private final Set<Member> members;
-  private final Predicate<Standing> grants;
+  private final Set<Member> whole = new HashSet<>();
+  private final Purpose purpose;
   private final EventLoop thread;
   private final Mesh mesh;
   private int ticks;
 
   Inquiry(
-      int number,
-      Map<Integer, String> members,
-      Peers peers,
-      EventLoop thread,
-      Predicate<Standing> grants) {
+      int number, Map<Integer, String> members, Peers peers, EventLoop thread, Purpose purpose) {
     this.members = RaftReplica.toMembers(members);
-    this.grants = grants;
+    this.purpose = purpose;
     this.thread = thread;
     var self = Member.newBuilder().setNumber(number).setAddress(members.getOrDefault(number, ""));
     mesh = new Mesh(self.build(), peers, thread, this);
   }
 
-  /** Blocks until a leader's answer grants it, or too long has passed. */
+  /** Blocks until it is granted, or too long has passed. */
   boolean isGranted() {
     thread.execute(mesh::open);
     var timer = thread.scheduleWithFixedDelay(this::tick, 0, Mesh.TICK.toMillis(), MILLISECONDS);
@@ -71,6 +77,8 @@ final class Inquiry implements Mesh.Listener {
   private void ask(Member member) {
     mesh.request(
         member, Frame.newBuilder().setRaft(Message.newBuilder().setInquiry(round)).build());
+    mesh.request(
+        member, Frame.newBuilder().setRaft(Message.newBuilder().setSurvey(surveyRound)).build());
   }
 
   @Override
@@ -80,7 +88,20 @@ final class Inquiry implements Mesh.Listener {
 
   @Override
   public void onMessage(Member from, long startId, Message message) {
-    if (message.getStanding().getRound() == round && grants.test(message.getStanding())) {
+    Standing standing = message.getStanding();
+    if (standing.getRound() == surveyRound) {
+      whole.remove(from);
+      if (standing.getWhole() && members.equals(Set.copyOf(standing.getVotersList()))) {
+        whole.add(from);
+      }
+    }
+    boolean isFromLeader = standing.getRound() == round;
+    // No two are granted so at once: each is silent while it asks, and then not whole.
+    boolean othersAreWhole = whole.size() > 1 && whole.size() == members.size() - 1;
+    if (switch (purpose) {
+      case ERASE -> isFromLeader && standing.getDismissed();
+      case SET_ASIDE -> isFromLeader || othersAreWhole;
+    }) {
       granted.complete(true);
     }
   }

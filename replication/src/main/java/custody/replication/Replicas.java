@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import custody.replication.disk.DataDirectory;
 import custody.replication.link.Peers;
-import custody.replication.proto.Standing;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +32,7 @@ public final class Replicas {
       throws IOException {
     try (var directory = new DataDirectory(data)) {
       boolean isRemoved =
-          new Inquiry(number, peers.listed(), peers, thread, Standing::getDismissed).isGranted();
+          new Inquiry(number, peers.listed(), peers, thread, Inquiry.Purpose.ERASE).isGranted();
       if (isRemoved) {
         directory.eraseAll();
       }

@@ -22,6 +22,7 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RowCopier {
   private static final Logger LOG = LoggerFactory.getLogger(RowCopier.class);
+  private static final Duration RECENT = Duration.ofSeconds(2);
   private static final int SPANS_AT_ONCE = 256;
 
   private final Storage storage;
@@ -68,6 +70,11 @@ final class RowCopier {
 
   /** Once the log has brought the rows past this, what was fetched is of no use. */
   private volatile long stuckAt;
+
+  /** A leader repeats it with each heartbeat, until the copy is done. */
+  private record Prompt(Member leader, long nanos) {}
+
+  private volatile @Nullable Prompt latest;
 
   /** A copy that has begun, and outlasts the attempts to complete it. */
   private record Copy(Incoming rows, Stopwatch age) {}
@@ -109,6 +116,7 @@ final class RowCopier {
    * that this replica lacks an entry that the leader has compacted.
    */
   void fetch(Member leader, List<Member> others) {
+    latest = new Prompt(leader, System.nanoTime());
     if (busy.compareAndSet(false, true)) {
       stuckAt = applier.appliedIndex();
       // Sources take turns, since one may be down or damaged.
@@ -192,7 +200,8 @@ final class RowCopier {
                 rows.flush();
                 return dial(source);
               },
-              Comparators.min(CopyCall.STALL, retention.copyAge()));
+              Comparators.min(CopyCall.STALL, retention.copyAge()),
+              () -> hearsALeaderOtherThan(source));
       compare(call, rows);
       uncompared.reset();
       boolean isComplete = fill(call, rows);
@@ -210,6 +219,13 @@ final class RowCopier {
     } finally {
       hangUp();
     }
+  }
+
+  private boolean hearsALeaderOtherThan(Member source) {
+    Prompt prompt = latest;
+    return prompt != null
+        && !prompt.leader.equals(source)
+        && System.nanoTime() - prompt.nanos < RECENT.toNanos();
   }
 
   private void compare(CopyCall call, Incoming rows)

@@ -39,6 +39,40 @@ class BadSectorTest {
   }
 
   @Test
+  void itIsRebuiltThoughTheOthersHaveRestartedAndWaitForIt() throws IOException {
+    try (Group group = filled()) {
+      group.crash(1);
+      group.crash(2);
+      spoil(group, 3, "rows", "MANIFEST");
+      failToStart(group, 3);
+      group.start(1);
+      group.start(2);
+      await("it starts", () -> catchThrowable(() -> group.start(3)) == null);
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void butNotWhileAnotherIsBeingRebuilt() throws IOException {
+    try (Group group = filled()) {
+      group.stop(2);
+      group.wipe(2);
+      group.network.lastCallByte = 0;
+      Group.Node rebuilding = group.start(2);
+      await("it has a floor", () -> rebuilding.waitingFor().startsWith("its log"));
+      Path file = spoil(group, 3, ".", "state");
+      failToStart(group, 3);
+      failToStart(group, 3);
+
+      restore(3, file);
+      group.network.lastCallByte = Long.MAX_VALUE;
+      group.start(3);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
   void aFaultThatHasPassedCostsNoData() throws IOException {
     try (Group group = filled()) {
       Path file = spoil(group, 3, ".", "state");

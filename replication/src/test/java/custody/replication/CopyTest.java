@@ -178,6 +178,22 @@ class CopyTest {
   }
 
   @Test
+  void aCopyDoesNotWaitForASourceThatHasDied() throws IOException {
+    try (Group group = filled()) {
+      int source = group.leader().number();
+      int number = stopAFollower(group);
+      group.wipe(number);
+      group.network.callBytesPerSecond = MIB;
+      group.start(number);
+      await("the copy is under way", () -> group.network.callBytes.get() > MIB);
+      group.stop(source);
+      group.network.callBytesPerSecond = Long.MAX_VALUE;
+      group.awaitAgreement();
+      assertThat(group.network.refusedCalls).as("dials of the dead one").hasValueLessThan(99);
+    }
+  }
+
+  @Test
   void aValueThatIsErasedAsACopyEndsLeavesItOnceItIsAdopted() throws IOException {
     try (Group group = new Group(root, 3, Group.BRIEF).startAll()) {
       group.write(SECRET, NOTE_BYTES);

@@ -27,6 +27,9 @@ final class Network implements Closeable {
   /** All that calls have carried, which is mostly copies. */
   final AtomicLong callBytes = new AtomicLong();
 
+  /** How often a call has been made to a replica that was not running. */
+  final AtomicLong refusedCalls = new AtomicLong();
+
   /** Calls are cut off, again and again, once they have carried this much in all. */
   volatile long lastCallByte = Long.MAX_VALUE;
 
@@ -135,6 +138,8 @@ final class Network implements Closeable {
         Thread back = Thread.startVirtualThread(() -> pump(callee, caller, route, lost));
         pump(caller, callee, route, lost);
         back.join();
+      } else if (route.kind == Kind.CALLS) {
+        refusedCalls.incrementAndGet();
       }
     } catch (IOException | InterruptedException _) {
       // The callee has stopped, and the caller's socket is closed to say so.

@@ -43,7 +43,7 @@ public final class Disk implements Store, AutoCloseable {
       throw new CorruptionException(file + " is missing");
     }
     Durable.createDirectory(directory.replica());
-    return write(file, HardState.newBuilder().setVersion(VERSION).build());
+    return write(file, HardState.newBuilder().setVersion(VERSION).setRebuilding(true).build());
   }
 
   /** Binds the data to its owner, and to this release's format, which earlier releases refuse. */

@@ -116,9 +116,12 @@ final class Gate {
 
   /** A blank replica with nothing to catch up on may not belong to the group, so it leads none. */
   void openIfCaughtUp() {
-    open =
-        open
-            || (mayVoteFor(node.log.positionAt(node.log.synced())) && (vouched || !node.isBlank()));
+    if (!open
+        && mayVoteFor(node.log.positionAt(node.log.synced()))
+        && (vouched || !node.isBlank())) {
+      open = true;
+      node.onCaughtUp();
+    }
   }
 
   /** Way 1: asks those who have yet to answer, or takes the floor if all have. */

@@ -60,6 +60,12 @@ final class Node {
     }
   }
 
+  void onCaughtUp() {
+    if (store.state().getRebuilding()) {
+      store.save(store.state().toBuilder().clearRebuilding().build());
+    }
+  }
+
   Membership founders() {
     return store.state().hasFounders() ? store.state().getFounders() : configured;
   }
@@ -188,6 +194,7 @@ final class Node {
         .setTerm(term())
         .setLast(log.last())
         .setBlank(isBlank())
+        .setWhole(!isBlank() && !state.getRebuilding())
         .setCondemned(isCondemned())
         .setVouched(recall.isVouchedFor())
         .setSettledIndex(settled().getIndex())

@@ -157,6 +157,22 @@ class StandingTest {
   }
 
   @Test
+  void aNewDiskIsWholeOnlyOnceItsLogHasReachedItsFloor() {
+    world.write();
+    MemoryStore partial = c.disk.durablePart();
+    partial.save(partial.state().toBuilder().setRebuilding(true).build());
+    world.write();
+    world.replaceDisk(c.number, partial);
+    world.cut = it -> it.to().number == c.number && it.message().hasAppend();
+    world.start(c.number);
+    world.pass(LONG);
+    assertThat(partial.state().getRebuilding()).isTrue();
+    world.heal();
+    world.await("it is whole", () -> !partial.state().getRebuilding());
+    assertThat(partial.last()).isEqualTo(a.disk.last());
+  }
+
+  @Test
   void aCondemnedLogDoesNotReplaceOneThatWasPutBack() {
     MemoryStore ofA = a.disk.durablePart();
     MemoryStore ofB = b.disk.durablePart();
