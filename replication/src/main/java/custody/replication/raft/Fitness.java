@@ -55,6 +55,7 @@ final class Fitness {
   private double stalledByOffice;
   private boolean wantsTurn;
   private int equipment;
+  private long untriedAt = WARM_TICKS;
 
   void onStall(double ticks) {
     stallTicks += ticks;
@@ -81,6 +82,11 @@ final class Fitness {
 
   int equipment() {
     return equipment;
+  }
+
+  /** Nobody else remembers that it then failed to win, or to keep the lead. */
+  void onInvited() {
+    untriedAt = now + RECORD_TICKS;
   }
 
   void askForTurn() {
@@ -183,6 +189,7 @@ final class Fitness {
             .addAllHeard(unreported)
             .setMissed(missed.size())
             .setEquipment(equipment)
+            .setUntried(now >= untriedAt)
             .setWantsTurn(wantsTurn && now >= WARM_TICKS)
             .build();
     unreported.clear();

@@ -272,7 +272,10 @@ public final class Raft {
       case COPYING -> onHeard(from);
       case APPEND -> onAppend(from, message);
       case CANVASS -> passIf(gate.mayVoteFor(message.getCanvass().getLast()), from, message);
-      case TAKE_OVER -> passIf(mayCampaign(), from, message);
+      case TAKE_OVER -> {
+        node.fitness.onInvited();
+        passIf(mayCampaign(), from, message);
+      }
       case APPENDED, VOTE -> passIf(gate.hasFloor(), from, message);
       case KIND_NOT_SET -> {}
     }

@@ -269,7 +269,7 @@ class IllLeaderTest {
   void aLeaderThatLacksASettingHandsOverAndGetsNoTurn() {
     Run equipped = world.followers().getLast();
     equipped.raft.setEquipment(1);
-    world.pass(SECOND);
+    world.pass(20 * SECOND);
     assertThat(world.awaitLeader()).isEqualTo(equipped);
 
     world.followers().forEach(run -> run.raft.askForTurn());
@@ -289,6 +289,19 @@ class IllLeaderTest {
     first.hears = SITES;
     world.pass(5 * SECOND);
     assertThat(world.awaitLeader()).isEqualTo(first);
+  }
+
+  @Test
+  void norAgainAndAgainToOneThatCannotWin() {
+    Run equipped = world.followers().getLast();
+    equipped.raft.setEquipment(1);
+    world.cut = it -> it.from().equals(equipped) && !it.isReply();
+    world.pass(280 * SECOND);
+    assertThat(elections()).isBetween(1L, 3L);
+
+    world.heal();
+    world.pass(60 * SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(equipped);
   }
 
   private long elections() {
