@@ -9,3 +9,5 @@
 **Test.** `IllLeaderTest.norAgainAndAgainToOneThatCannotWin`, which failed before. `aLeaderThatLacksASetting…` now allows the 15 s.
 
 **Cost.** The feed pauses for 10 to 15 s under a leader that lacks the setting, and for up to five minutes if the only replica that has it loses the lead twice. A faulty one costs an election or two every five minutes.
+
+Two of that tester's leads were real too, and `SinkMachineTest` failed for each. `ledger=none` counted as much as a database, so such a replica could take the lead and give the database up. And rows that 0.3.0 had halted were not [condemned](K12.md) until an entry was applied.

@@ -51,7 +51,7 @@ public final class SinkMachine implements Machine {
     this.clocks = new ClockExchange(siblings, database != null);
     this.archive = new SharedArchive(archive, shard.site(), siblings);
     // Without the first, nothing may pay after a cold start. Without the second, only replays wait.
-    this.equipment = (databaseUrl == null ? 0 : 2) + (archive == null ? 0 : 1);
+    this.equipment = (database == null ? 0 : 2) + (archive == null ? 0 : 1);
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -72,6 +72,7 @@ public final class SinkMachine implements Machine {
 
   public void load(Ledger ledger) {
     state = new SinkState(shard, ledger);
+    halted = !ledger.history().halted().isEmpty();
   }
 
   @Override

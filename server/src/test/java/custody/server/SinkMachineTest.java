@@ -1,0 +1,43 @@
+package custody.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Federation;
+import custody.core.Key;
+import custody.core.MemoryStore;
+import custody.core.log.HistoryRow;
+import custody.core.sink.Ledger;
+import custody.core.sink.Shard;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SinkMachineTest {
+  @Test
+  void aReplicaThatWouldGiveTheDatabaseUpTakesTheLeadFromNoneThatFeedsIt(@TempDir Path archive) {
+    assertThat(machine("none", archive).equipment())
+        .isLessThan(machine("jdbc:postgresql://localhost/ledger", null).equipment());
+  }
+
+  @Test
+  void rowsThatHaveAHaltAreCondemnedBeforeAnyEntryIsApplied() {
+    var rows = new MemoryStore();
+    rows.put(Key.of('e'), HistoryRow.newBuilder().setHalted("restored").build());
+    SinkMachine machine = machine(null, null);
+
+    machine.load(rows);
+
+    assertThat(machine.isCondemned()).isTrue();
+  }
+
+  private static SinkMachine machine(@Nullable String ledger, @Nullable Path archive) {
+    return new SinkMachine(
+        Shard.WHOLE,
+        Federation.getDefaultInstance(),
+        Ledger.TINY_CACHE_BYTES,
+        ledger,
+        archive,
+        new NoSiblings());
+  }
+}
