@@ -25,10 +25,23 @@
 | 20 MiB after a link of 340 ms has had 250 kbit/s for a minute | 31 s | 19 s |
 | 60 MiB through 200 ms of jitter | 232 s | 3 s |
 
-On real processes, `everything-killed` on two cores of a busy machine had a longest stall of 24 s (one run).
-
 **What failed.** We first tried a floor: delay alone could take the pace down to only 30 or 40% of the last rate that loss had proved. At 40% the floor overfilled a shared link of 100 Mbit/s, and 3% of small messages were late. At 30% it was too low for forty workers, and a socket that overflowed in a stall passed for proof.
 Undoing earlier cuts even after an overflow drowned a link of 2 Mbit/s. Holding a rate for only 5 or 8 s left a TCP flow beside it less than its tenth.
 
 **Cost.** Where a link is both narrow and short of CPU, the pace goes more by loss, so small messages beside a backlog are late more often. A narrow link is probed twice as often. After reordering, a real loss is repaired later, for some tens of seconds.
 `anOverflowDoesNotFeedItself` passes on its own seed, but one of its six cases fails on four of the seeds 2 to 6. Before, it passed on seeds 2 and 3, and we tried no others. That is the weakness in [K26](K26.md).
+
+## On real processes
+
+Those fixes did not cure the drill. [Three more causes](busy-zones-copy-their-advances.md) were found by tracing it. Every run is listed.
+
+| Scenario, cores | Code | Result |
+| --- | --- | --- |
+| `everything-killed`, 2 of a busy machine | The fixes above | A longest stall of 24 s |
+| `bad-day`, 20 | The fixes above | 25,923 violations, and a longest stall of 108 s. It settled 97 s after its traffic |
+| The same, twice, with traces | The same | It settled after 81 and 86 s. The record was not checked |
+| The same, with traces, on about 15 cores, since others used the rest | With the three more | All but z26 settled after about 30 s. The record was not checked |
+
+In the last run z26 never came back, and rightly. The scenario wipes two of its followers 25 s apart, and later kills its leader. On so few cores the first had not finished its copy when the second was wiped, so most of its disks were empty at once, and it waited for an operator to vouch.
+
+Before the faults begin, the jobs' payments and the peak rate already take 18 of 20 cores. During them, the start-up and compiling of restarted replicas take about 5. So a backlog builds on 20 cores whatever the links do.
