@@ -114,8 +114,9 @@ final class Reception {
                 reply.accept(
                     PeerAnswer.newBuilder().setRelayed(said).setShard(to.shard()).build()));
     if (request.hasAdvance()) {
+      // A late reply that named leaves would be taken to mean this zone's own.
       to.ask(
-          request,
+          request.toBuilder().setAdvance(request.getAdvance().toBuilder().clearByLeaf()).build(),
           said -> answer.send(said.toBuilder()),
           () -> answer.send(Refused.unavailable("the relay cannot reach the sink").reply()));
     }

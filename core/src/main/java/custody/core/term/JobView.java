@@ -64,10 +64,14 @@ public final class JobView {
     return Math.max(job.lastStep(), taken == null ? 0 : taken.lastStep());
   }
 
-  /** The sink never takes back a confirmation, so nothing need wait for the log to have it. */
+  /**
+   * The sink never takes back a confirmation, so nothing need wait for the log to have it. A relay
+   * also hears of other zones' records, which must not displace the word on its own.
+   */
   public void onTaken(Taken taken) {
     Taken old = unlogged.get(taken.job());
-    if (old == null || taken.position() >= old.position()) {
+    if ((old == null || taken.position() >= old.position())
+        && taken.job().unconfirmed().stream().anyMatch(it -> it.hash().equals(taken.hash()))) {
       unlogged.set(taken.job(), taken);
     }
   }

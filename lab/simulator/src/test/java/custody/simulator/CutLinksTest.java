@@ -6,14 +6,19 @@ import static custody.api.MoveReply.Outcome.RETURNED;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.AdvanceRequest;
 import custody.api.DrainPlan;
 import custody.api.Head;
 import custody.api.LinkInfo;
 import custody.api.MoveReply;
+import custody.api.PeerCall;
 import custody.api.Policy;
+import custody.api.Reply;
+import custody.api.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -227,6 +232,50 @@ class CutLinksTest extends Script {
 
     seconds(1);
     assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL, z2 ABORT, z1 RETURN");
+  }
+
+  @Test
+  void aLateReplyToARelayedAdvanceDoesNotHideTheRelaysOwnFence() {
+    network.cut("z2", SINK);
+    network.cut("z3", SINK);
+    seconds(3);
+    Predicate<Packet> isAboutSeal =
+        packet -> packet.body() instanceof Reply reply && reply.getAdvance().hasHeads();
+    Predicate<Packet> isToZ1 = packet -> packet.goes(SINK, "z1");
+    Network.Tap own = network.hold(isToZ1.and(isAboutSeal));
+    Network.Tap admit = network.hold(packet -> packet.goes("z2", "z1") && packet.isAdvance());
+    Call first = z1.operator.move(JOB, "z2");
+    seconds(2);
+    z1.replaceLeader();
+    seconds(1);
+    Call repeat = first.again();
+    seconds(1);
+    Network.Tap others = network.hold(isToZ1.and(isAboutSeal.negate()));
+    admit.deliver();
+    seconds(3);
+
+    others.deliver();
+    own.deliver();
+    network.heal();
+
+    assertThat(repeat.outcome()).isEqualTo(MoveReply.Outcome.DONE);
+  }
+
+  @Test
+  void aRelayAsksForNoReplyThatNamesAnotherZonesLeaves() {
+    Network.Tap passedOn =
+        network.record(packet ->
+            packet.goes("z1", SINK)
+                && packet.body() instanceof Request request
+                && request.getAdvance().getZone().equals("z2"));
+    var advance = AdvanceRequest.newBuilder().setZone("z2").setByLeaf(true);
+    PeerCall call =
+        PeerCall.newBuilder().setRelay(Request.newBuilder().setAdvance(advance)).build();
+
+    z1.deliver(term -> term.leader().onPeerCall("z2", call, _ -> {}));
+    awaitPacket(passedOn);
+
+    assertThat(((Request) passedOn.packets().getFirst().body()).getAdvance().getByLeaf()).isFalse();
   }
 
   @Test
