@@ -11,6 +11,7 @@ A reviewer (a model) who wrote none of them judged each, and tried the old stric
 | `CopySimulationTest.aCrashAtAnyStepCostsOnlyTime` | ea57e529 lowered the least number of plays from 9 to 7, under another subject | Each of 24 seeds has 9 to 13. The usual four must have 9 again. Others may have 7, which by reading is the shortest possible copy |
 | `CodedLinkTest.aReceiverThatStallsBrieflyEachSecondHoldsNoMessageLong` | 1fa56d22 replaced it with a harsher scenario, and raised the bound from 1.5 s to 3 | The slowest message takes 638 ms, so it is back beside the harsher one, where that takes 1.6 to 1.9 s |
 | `ReshapeIT.aZoneComesBackWithItsDisksAtOtherAddresses` | 5e87d197 took its traffic away, since that client never learned the new addresses | The traffic is back, with a client that follows the federation file while its moves wait |
+| A small `bad-day` | 17b45ec0 thinned all its harms, since two lost disks are outside the promises | It has its hundred again, and a site loses one disk. With three zones and 3,000 jobs the promises held, and the longest stall was 7 s. The full-size scenario is unchanged to the byte |
 
 ## Open
 
@@ -26,7 +27,6 @@ Both old bounds fail, and each has a test marked `@KnownBug`. They are in simula
 | Change | Verdict |
 | --- | --- |
 | c9bc5f39: the simulator forgets a restored zone's refusals | Weaker, after two seeds failed, but narrow: only that site's refusals, and only at its restore. Nothing else stores them, so the zone cannot remember. It may still make a move that it had refused. `ContainmentTest` shows that it does so only once |
-| 17b45ec0: a small `bad-day` has fewer harms | Weaker than its reason needs. Two lost disks are outside the promises, but kills and pauses were thinned too. The full-size scenario kept its hundred |
 | ba9fe668 removed `aReplicaKeepsItsDataIfTheCopyWouldNotFitAnyway` | Weaker, and the behaviour went with it: see [K22](K22.md). The old test forged a list of files, which a copy no longer has, so it cannot be put back |
 | 64ea4405 halved `CopyTest`'s tables | Moot. The copy was rewritten, and its tests now compact the source |
 | 6c111d67: a planted bug may show as a site that stops | Weaker. With the old expectation `lab/planted/check` misses it today: `RaftSimulationTest` fails, but never by a lost commit. Only the model shows that harm (`WITHOUT=CutAtOnce`) |
@@ -37,7 +37,6 @@ Both old bounds fail, and each has a test marked `@KnownBug`. They are in simula
 
 None of these was tried.
 
-- In a small `bad-day`, space out only wipes and rollbacks.
 - Write a script in which the planted bug loses a commit, and expect that alone.
 - Generate scenarios with `slow` and `maroon`. In the drill, only scenarios written by hand have them.
 - Let a simulated log grow during a sync, to catch a leader that counts all of it when the sync ends.
