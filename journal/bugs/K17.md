@@ -2,17 +2,19 @@
 
 **Found by:** a reader of the project's records (a model).
 
-## Stuck threads
+## Stuck threads: open
 
-**How it showed:** Once 192 of a kind's threads ignored interrupts, its newly started jobs waited for ever. This was first judged to be as promised. But the advice was to restart the worker, after which every job is newly started and the same steps take the threads again. So the restart could stop the kind's sound jobs too.
+**How it shows:** Once 192 of a kind's threads ignore interrupts, its newly started jobs wait, and `status` names the worker. Jobs that have paid there go on. After a restart every job is newly started, and the same steps take the threads again, so that can stop the kind's sound jobs too.
 
-**Cause:** Java cannot end a thread, and nothing kept those jobs from the next process.
+**Cause:** Java cannot end a thread, and a sound job cannot be told from the next that hangs without giving it one.
 
-**Fix:** When a step finds no thread for that reason, the worker reports the jobs that hold them as ending its process, hands the others back, and exits with 1. The zone holds those jobs until `job retry`, so each restart gets past 192 more. A worker that cannot reach its zone waits for it first, and goes on paying what it can.
+**Test:** `StepRunnerTest.aNewJobStepsHoweverManyOthersIgnoreInterrupts`, marked as a known bug.
 
-**Test:** `WorkerTest.namesTheJobsThatHoldAKindsThreadsAndEnds`, which waited for ever before.
+**What failed:** The worker reported the jobs that held its threads as ending its process, so that the zone held them, and then exited to be restarted. With 300 such jobs and one worker, five sound ones then paid.
+The tester of the fix (a model) gave two workers 1,500: after each round of exits, sound jobs that had been paying queued behind those not yet held, and paused for 21 s where 0.3.0 paused for one.
+It also noted from reading that one job which hangs with a lock would get the sound jobs that wait for it held, and that nothing restarts a worker of `custody up`. That is worse than the bug, so it was undone.
 
-**Cost:** The worker's other jobs change hands once for each 192 such jobs, and wait for the restart if it is their zone's only worker. It needs a service manager, as any worker does.
+**Left to try:** Have the zone start first the jobs that were paying, and keep those that hung from a new worker until they have had their turn. Only a process for each step would remove the limit.
 
 ## Four deaths
 

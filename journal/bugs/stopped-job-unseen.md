@@ -15,4 +15,6 @@ One counts as late once it has not stepped for 8 s, or has stepped with delays o
 
 **Cost:** One read a second at each shard for each zone. A zone of 50,000 jobs takes 200 s to go round, so a lone stopped job of a worker that admits nothing can take that long to show. A job that catches up after an outage is reported until it has.
 
+**The tester of the fix** (a model) saw no false alarm, and noted two things from reading. While 256 jobs stay late the round stops, so no other is named, though the zone is failing already. And the questions have no flow control: with the longest ids they take about 260 kbit/s of the link to the sink.
+
 **What was set aside:** A scan of the sink's table of jobs would be quicker, but that is a cache, and a job that has stopped is just what it forgets. Asking through the zone's channel for advances would let a slow read pass for a slow link, and hold up Seals.

@@ -113,15 +113,6 @@ final class StepRunner implements AutoCloseable {
     }
   }
 
-  /** Names the jobs whose threads only the end of the process can free. */
-  void findLostThreads() {
-    for (StepThread thread : threads) {
-      if (thread.abandoned != null && isLost(thread)) {
-        answer(new Computed.Fatal(thread.abandoned, "its step hangs, and ignores interrupts"));
-      }
-    }
-  }
-
   @Override
   public void close() {
     tasks.clear();
@@ -213,16 +204,12 @@ final class StepRunner implements AutoCloseable {
     }
   }
 
-  /** A thread that was interrupted only just now may yet come back. */
-  private boolean isLost(StepThread thread) {
-    return thread.stuckMs >= 2 * timeout.toMillis();
-  }
-
+  /** A thread that was interrupted only just now may yet come back, so it is not lost. */
   private void stallIfNoThreadIsLeft(SlowLine line) {
     long lost = 0;
     long lostToNewcomers = 0;
     for (StepThread thread : threads) {
-      if (thread.abandoned != null && isLost(thread)) {
+      if (thread.abandoned != null && thread.stuckMs >= 2 * timeout.toMillis()) {
         lost++;
         lostToNewcomers += thread.abandoned.newcomer ? 1 : 0;
       }

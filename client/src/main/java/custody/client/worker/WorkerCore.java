@@ -172,8 +172,7 @@ public final class WorkerCore {
 
   public void onComputed(Computed computed, long nowMs) {
     Run run = computed.task().run;
-    if (run.phase != Phase.COMPUTING
-        && !(run.phase == Phase.FAILED && computed instanceof Computed.Fatal)) {
+    if (run.phase != Phase.COMPUTING) {
       return;
     }
     switch (computed) {
@@ -529,7 +528,7 @@ public final class WorkerCore {
     stalls.remove(run);
     room.resize(run, Footprint.of(run.state.size()));
     lateness.clear(run);
-    failedJobs += run.phase == Phase.FAILED ? 0 : 1;
+    failedJobs++;
     run.phase = Phase.FAILED;
     run.problem = Ascii.truncate(problem, Limits.REASON_CHARS, "");
     run.publicProblem = Ascii.truncate(publicProblem, Limits.REASON_CHARS, "");

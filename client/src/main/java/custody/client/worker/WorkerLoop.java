@@ -77,8 +77,6 @@ final class WorkerLoop {
   /** Once it is leaving: when it stops waiting for the zone. */
   private long endAtMs = Long.MAX_VALUE;
 
-  private boolean hasLostThreads;
-
   /** The dialer must have just one thread. */
   WorkerLoop(String id, Map<String, Job> jobs, Dialer dialer, WorkerConfig config) {
     this.core = new WorkerCore(id, jobs.keySet(), dialer.directory().shards(), config.roomBytes());
@@ -126,9 +124,7 @@ final class WorkerLoop {
       while (!endsWithinASecond()) {
         watchdog.checkEachSecond();
       }
-      if (!ended.join()) {
-        throw new IllegalStateException("steps that hang hold all the threads for their kind");
-      }
+      ended.join();
     } catch (RuntimeException | Error e) {
       LOG.error("The worker broke down", e);
       throw e;
@@ -151,25 +147,9 @@ final class WorkerLoop {
   void end() {
     post(() -> {
       runners.values().forEach(StepRunner::findExits);
-      leave();
+      core.leave();
+      endAtMs = nowMs() + (core.status(nowMs()).reachesZone() ? LEAVING_PATIENCE_MS : 0);
     });
-  }
-
-  private void leave() {
-    core.leave();
-    endAtMs = nowMs() + (core.status(nowMs()).reachesZone() ? LEAVING_PATIENCE_MS : 0);
-  }
-
-  /**
-   * Only a new process has threads again. The zone must hear which jobs took them, or that would
-   * begin the same steps.
-   */
-  private void leaveForWantOfThreads() {
-    if (endAtMs == Long.MAX_VALUE && core.status(nowMs()).reachesZone()) {
-      hasLostThreads = true;
-      runners.values().forEach(StepRunner::findLostThreads);
-      leave();
-    }
   }
 
   /** May be called on any thread. */
@@ -197,7 +177,7 @@ final class WorkerLoop {
     try {
       takeInputs();
       if (core.isDismissed() || nowMs() >= endAtMs) {
-        ended.complete(!hasLostThreads);
+        ended.complete(true);
       } else {
         wakeAt(Math.min(carryOut(), endAtMs));
       }
@@ -233,10 +213,7 @@ final class WorkerLoop {
           task.job(),
           neededBytes > 0
               ? "there is no room for its next state. Add a worker, or raise -Xmx"
-              : "steps that hang hold the threads for its kind");
-    }
-    if (computed instanceof Computed.Stalled stalled && stalled.neededBytes() == 0) {
-      post(this::leaveForWantOfThreads);
+              : "steps that hang hold the threads for its kind. Restart this worker");
     }
     core.onComputed(computed, nowMs);
   }

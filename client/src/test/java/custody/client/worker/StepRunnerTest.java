@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.api.Start;
+import custody.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,19 @@ class StepRunnerTest {
     }
     superviseUntil(StepRunner.MAX_THREADS + 1);
     assertThat(results.getLast()).isInstanceOf(Computed.Stalled.class);
+  }
+
+  @Test
+  @KnownBug("K17")
+  void aNewJobStepsHoweverManyOthersIgnoreInterrupts() throws Exception {
+    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    for (int i = 0; i < Backlog.MAX_NEWCOMERS; i++) {
+      add("hung-" + i, HANG);
+    }
+    superviseUntil(Backlog.MAX_NEWCOMERS);
+    add("new", Counter.stateAfter(0), false);
+    superviseUntil(Backlog.MAX_NEWCOMERS + 1);
+    assertThat(results.getLast()).isInstanceOf(Computed.Stepped.class);
   }
 
   @Test

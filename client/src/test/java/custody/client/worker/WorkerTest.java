@@ -3,7 +3,6 @@ package custody.client.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.protobuf.ByteString;
 import custody.api.Federation;
@@ -14,7 +13,6 @@ import custody.api.JobReport.Event;
 import custody.api.Limits;
 import custody.api.Order;
 import custody.api.Site;
-import custody.api.WorkerReport;
 import custody.transport.FederationFile;
 import custody.transport.Route;
 import java.io.ByteArrayOutputStream;
@@ -27,7 +25,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -116,38 +113,6 @@ class WorkerTest {
       assertThat(awaitReports(Event.STOPPED, jobs.size()))
           .map(report -> report.getState().equals(state) ? report.getJob() : "another state")
           .isEqualTo(jobs);
-    }
-  }
-
-  @Test
-  void namesTheJobsThatHoldAKindsThreadsAndEnds() throws Exception {
-    var release = new CompletableFuture<Step>();
-    Job hanging = new ScriptedJob(Counter.KIND, (_, _) -> release.join());
-    var config =
-        new WorkerConfig(
-            sites.config.directory(),
-            sites.config.federationFile(),
-            Map.of("step_timeout_ms", "100"),
-            Route.DIRECT);
-    try (var worker = Worker.start(config, List.of(hanging))) {
-      awaitCompleteInventory();
-      Order[] starts =
-          IntStream.rangeClosed(0, Backlog.MAX_NEWCOMERS)
-              .mapToObj(i -> Orders.start("hung-" + i, 1, 0, 0))
-              .toArray(Order[]::new);
-      sites.order(Orders.of(1, 1, starts));
-      var fatal = new HashSet<String>();
-      for (WorkerReport report = sites.reports.take();
-          !report.getInventory().getLeaving();
-          report = sites.reports.take()) {
-        report.getJobsList().stream()
-            .filter(JobReport::getFatal)
-            .forEach(job -> fatal.add(job.getJob()));
-      }
-      assertThat(fatal).hasSize(Backlog.MAX_NEWCOMERS);
-      assertThatIllegalStateException().isThrownBy(worker::awaitEnd);
-    } finally {
-      release.complete(new Step.Finish(List.of()));
     }
   }
 
