@@ -171,7 +171,12 @@ final class WriteOffCommand implements Runnable {
   }
 
   private WriteOffReply longestWait(CustodyClient client, List<String> shards, String silent) {
-    var dryRun = WriteOffRequest.newBuilder().setZone(silent).setDryRun(true).build();
+    var dryRun =
+        WriteOffRequest.newBuilder()
+            .setZone(silent)
+            .setDryRun(true)
+            .setIntended(silent.equals(zone))
+            .build();
     return Collections.max(
         ask(client, shards, shard -> shard.writeOff(dryRun)).values(),
         Comparator.comparingLong(WriteOffReply::getWaitMs));

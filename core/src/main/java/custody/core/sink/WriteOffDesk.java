@@ -70,7 +70,7 @@ final class WriteOffDesk {
             ? WriteOffReply.getDefaultInstance()
             : silenceLeft(zone);
     if (request.getDryRun()) {
-      if (left.getWaitMs() == 0) {
+      if (request.getIntended() && left.getWaitMs() == 0) {
         // The command next waits for the Admits of the jobs that had left it.
         witnesses.letJobsLeave(zone);
       }

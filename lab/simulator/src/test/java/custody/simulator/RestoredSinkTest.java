@@ -172,9 +172,11 @@ final class RestoredSinkTest extends Script {
     network.heal();
 
     seconds(60);
-    assertThat(tryWriteOff().getWaitMs()).isPositive();
+    assertThat(tryWriteOff(/* intended= */ true).getWaitMs()).isPositive();
     assertPaysNothingFor(35);
-    assertThat(tryWriteOff().getWaitMs()).isZero();
+    assertThat(tryWriteOff(/* intended= */ false).getWaitMs()).isZero();
+    assertPaysNothingFor(10);
+    assertThat(tryWriteOff(/* intended= */ true).getWaitMs()).isZero();
     assertPaysIn(z2);
     requireNonNull(z1.leader()).loop().resume();
     z1.addWorker();
@@ -414,8 +416,8 @@ final class RestoredSinkTest extends Script {
         Request.newBuilder().setMark(mark).setAdvance(advance));
   }
 
-  private WriteOffReply tryWriteOff() {
-    var dryRun = WriteOffRequest.newBuilder().setZone("z1").setDryRun(true);
+  private WriteOffReply tryWriteOff(boolean intended) {
+    var dryRun = WriteOffRequest.newBuilder().setZone("z1").setDryRun(true).setIntended(intended);
     return call(
             new Caller(SINK, Caller.Role.OPERATOR, "admin"),
             Request.newBuilder().setWriteOff(dryRun))
