@@ -166,7 +166,8 @@ class StorageTest {
       for (int starts = 1; contains(root, secret); starts++) {
         assertThat(starts).as("starts, each longer than the last").isLessThan(25);
         group.stop(1);
-        group.startAll().awaitAgreement();
+        Node node = group.start(1);
+        await("it has applied its log", () -> node.book().notes.contains(Notebook.STRUCK));
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200L * starts));
       }
     }
