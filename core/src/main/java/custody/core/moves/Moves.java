@@ -205,7 +205,10 @@ public final class Moves {
   /** Of an unsettled transfer. Within a term, no setting of a clock changes it. */
   public long ageMs(Transfer transfer) {
     Move move = carrying(transfer.seal());
-    return move == null ? 0 : term.nowMs() - move.run().enteredMs(Run.Phase.SIGNING);
+    // The Seals of one run may be in several entries, and its time begins with the last.
+    return move == null || !move.run().isSealed()
+        ? 0
+        : term.nowMs() - move.run().enteredMs(Run.Phase.SIGNING);
   }
 
   /** What an unsettled transfer waits for. */

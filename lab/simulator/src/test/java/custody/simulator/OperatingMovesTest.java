@@ -56,6 +56,31 @@ class OperatingMovesTest extends Script {
   }
 
   @Test
+  void transfersAreListedWhileOnlyPartOfARunIsSealed() {
+    network.cut("z1", "z2");
+    seconds(5);
+    var moves = new ArrayList<Call>();
+    for (int i = 0; i < 6; i++) {
+      z1.operator.create("grown-" + i, "eu", 600_000, PayingJob.GROWING);
+    }
+    until(() -> !z1.view().head("grown-5").getJob().isEmpty());
+    for (int i = 0; i < 6; i++) {
+      moves.add(z1.operator.move("grown-" + i, 1, "z2", 60_000));
+    }
+    seconds(2);
+    z1.setQuorumDelay(100);
+    network.heal();
+
+    for (int ms = 0; ms < 5000; ms += 10) {
+      z1.operator.call(
+          Request.newBuilder().setListTransfers(ListTransfersRequest.getDefaultInstance()));
+      world.time.runFor(10);
+    }
+
+    assertThat(moves).allMatch(move -> move.outcome() == MoveReply.Outcome.DONE);
+  }
+
+  @Test
   void aTransferAgesThoughItsLeadersClockIsBehind() {
     Network.Tap envelopes = network.hold(Packet::isEnvelope);
     z1.operator.move(JOB, "z2");
