@@ -6,7 +6,9 @@
 
 **Cause.** Exceptions were written into promises as runs showed them, each on the page at hand.
 
-**Fix.** Each was settled for the stronger promise by a change to the code, unless that was shown to be impossible, or would be a feature and excuses no loss or wrong answer. These pages have a row for each, with its test or proof:
+**Fix.** All but those below were settled for the stronger promise by a change to the code, unless that was shown to be impossible, or would be a feature and excuses no loss or wrong answer. These pages have a row for each, with its test or proof:
 [calls, drains and rules](../promises/requests.md), [write-offs and evidence](../promises/evidence.md), [the sink](../promises/sink.md), [workers](../promises/workers.md), [replicas](../promises/replicas.md) and [links](../promises/links.md).
+
+**Still open.** Stuck threads can hold up their kind ([K17](K17.md)). Two rows about drains were settled for the narrower statement by choice, and not by proof: plans that only overlap are not refused, and a cancelled drain may leave jobs sealed. Neither moves a job twice or misstates where it is.
 
 **Cost.** It is in the accounts of the fixes. The largest is [the sink's wait](K10.md) after a cold start.
