@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| After a site's directory and the federation file were restored, a second change signed a version that took back a revocation | Only versions were compared, and each refused change raised the local one | A change first asks the running site, and needs it up before it writes anything. `federation add` refuses a description that revives a key or a roster | `KilledChangesTest.aDirectoryFromABackupTakesBackNoRevocation`, `FederationsTest.aLaterDescriptionTakesBackNoRevocation` |
+| After a site's directory and the federation file were restored, a second change signed a version that took back a revocation | Only versions were compared, and each refused change raised the local one | A change first asks the running site, and needs it up before it writes anything. `federation add` refuses a description that revives a key or a roster | `KilledChangesTest.aDirectoryFromABackupTakesBackNoRevocation` and `norARevokedAuthority`, `FederationsTest.aLaterDescriptionTakesBackNoRevocation` |
 | Replacing a replica beside one that could not sign left the zone without a quorum of signers if the newcomer's catch-up outlasted the command | It counted the replicas that serve | It counts those that hold a key of the roster, and otherwise lets the newcomer join first. The zone still cannot sign between the last removal and its roster, so a command killed just then must be run again | `KilledChangesTest.besideAReplicaThatCannotSignNoneLeavesBeforeTheNewcomerSigns` |
 | `keys add-signing`, run as root, made a key that the replica could not read, so it would not start | The file belonged to its maker | It goes to the owner of the replica's directory | `ChangesTest.aKeyThatRootAddsBelongsToTheReplicasUser`, which needs root |
 | One key for two replicas was reported as a bug in Custody | Only the roster's parser looked | The change names both replicas, and the cure | `KilledChangesTest.oneKeyForTwoReplicasIsRefusedWithItsCause` |

@@ -7,7 +7,10 @@ import custody.api.Member;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.lineage.Descriptions;
+import custody.transport.Pem;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -44,10 +47,24 @@ public record SiteChange(Path directory, RunningSites sites) {
     Site own = description();
     Site present = sites.description(own.getName());
     if (!own.equals(present)
-        && (own.getVersion() <= present.getVersion() || Descriptions.revives(present, own))) {
+        && (own.getVersion() <= present.getVersion()
+            || Descriptions.revives(present, own)
+            || revivesAuthority(present, own))) {
       throw new ChangeException(
           "%s runs with version %d of its description, and the one in %s does not follow from that. Put back the newest site.json, which `custody status %s --json` shows",
           own.getName(), present.getVersion(), directory, own.getName());
+    }
+  }
+
+  /** A site hears of a new authority before that issues anything, so it knows all but the next. */
+  private boolean revivesAuthority(Site present, Site own) {
+    Path next = new SiteDirectory(directory).nextAuthorityFile();
+    String known =
+        present.getTlsAuthority() + (Files.exists(next) ? Authority.load(next).pem() : "");
+    try {
+      return !Pem.certificates(known).containsAll(Pem.certificates(own.getTlsAuthority()));
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException("an authority of " + own.getName() + " is damaged", e);
     }
   }
 

@@ -186,6 +186,21 @@ class KilledChangesTest {
   }
 
   @Test
+  void norARevokedAuthority() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    Path file = sites.zone.resolve(SiteKeys.SITE);
+    sites.run(change -> new TlsRotation(change).begin(List.of()));
+    String backup = Files.readString(file);
+    sites.run(change -> new TlsRotation(change).finish(false));
+    Files.writeString(file, backup);
+    SiteKeys.addReplicas(sites.zone, List.of("d:1"));
+    SiteKeys.addReplicas(sites.zone, List.of("e:1"));
+
+    assertThatThrownBy(new SiteChange(sites.zone, sites)::requireCurrent)
+        .hasMessageContaining("newest site.json");
+  }
+
+  @Test
   void aRevokedKeyDoesNotReturnWhenItsSuccessorIsLost() throws IOException {
     var sites = new FakeSites(home.resolve("z01"), 0);
     String old = sites.roster.keys().getFirst();
@@ -262,11 +277,12 @@ class KilledChangesTest {
     }
 
     void run(Consumer<SiteChange> command) {
+      Consumer<SiteChange> check = SiteChange::requireCurrent;
       try {
-        command.accept(new SiteChange(zone, this));
+        check.andThen(command).accept(new SiteChange(zone, this));
       } catch (Killed _) {
         killed = true;
-        command.accept(new SiteChange(zone, this));
+        check.andThen(command).accept(new SiteChange(zone, this));
       }
     }
 
