@@ -144,8 +144,9 @@ class AuditorTest {
     for (int timeMs = 0; timeMs < 8; timeMs++) {
       HashedRecord admit =
           HashedRecord.of(trueAdmit.record().toBuilder().setTimeMs(timeMs).build());
+      HashedRecord seal = HashedRecord.of(onwards.record().toBuilder().setTimeMs(timeMs).build());
       var trail = new Trail(SinkJob.newBuilder().setHead(head.setHash(admit.hash())).build());
-      Stream.of(falseAdmit, onwards, admit)
+      Stream.of(falseAdmit, seal, admit)
           .forEach(found -> trail.add(certified(found), found.record().getZone()));
 
       assertThat(trail.judge(inquiry(withoutZ01())).problem()).startsWith("z01 gave it a second");
