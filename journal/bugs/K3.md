@@ -13,7 +13,7 @@
 **Cost.** A whole file with no final line break needs one more keystroke. The changelog has that step.
 
 **A second look: does it refuse ordinary files?** Yes. Google Sheets [writes no final line break](https://github.com/uniVocity/univocity-parsers/issues/530), and nor do some editors. The rule stays, since the other choice is to pay a cut amount in silence, and the error now gives the command that mends the file.
-It no longer refuses a row whose last cell is not read: an ignored column, or the closing bar of a Markdown table. Two samples in `RowFileTest` failed before that.
+It no longer refuses a Markdown table that ends with its closing bar. Sparing ignored columns too [was a mistake](import-takes-a-cut-file.md).
 
 **Turned down.** The same bytes can be a whole file or a cut one, so any rule that accepts some of them accepts some cuts.
 Trusting a last cell that is as long as the others takes `100` for `1000`. Trusting a closing quote takes `"{"` for `"{""owed"":1250}"`.

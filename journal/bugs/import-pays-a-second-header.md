@@ -13,3 +13,5 @@
 **Cost.** A job whose id is `job` needs JSON Lines, or `job create`.
 
 **Not caught.** A second header whose cell in the id's place names no column that we know, such as `note,job`. It looks like a job `note` with the value `job`.
+
+**The tester of the fix** found [two more such headers](import-still-pays-a-second-header.md).

@@ -1,11 +1,13 @@
 package custody.cli.input;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The columns that a file may have. Any other is an error, since a misspelt one would silently drop
@@ -33,7 +35,7 @@ record Columns(List<String> known, Collection<String> ignored, boolean idsAreNew
 
   /** Whether to keep the column's cells. */
   boolean wants(String name) {
-    if (ignored.stream().anyMatch(heading -> nameOf(heading).equals(name))) {
+    if (isIgnored(name)) {
       return false;
     } else if (name.equals(RowFile.LABEL)) {
       throw new IllegalArgumentException(
@@ -52,12 +54,19 @@ record Columns(List<String> known, Collection<String> ignored, boolean idsAreNew
 
   /** Whether a row with this id names columns, as where two files were joined. */
   boolean mayBeHeader(String id, List<String> cells) {
-    return isKnown(nameOf(withoutMark(id)))
-        && cells.stream().anyMatch(cell -> nameOf(withoutMark(cell)).equals(key()));
+    return namesIn(id).allMatch(name -> isKnown(name) || isIgnored(name))
+        && cells.stream().flatMap(Columns::namesIn).anyMatch(key()::equals);
   }
 
-  private static String withoutMark(String cell) {
-    return CharMatcher.is('\ufeff').trimLeadingFrom(cell);
+  /** The other file may have a byte-order mark, and another separator. */
+  private static Stream<String> namesIn(String cell) {
+    return Splitter.on(CharMatcher.forPredicate(CsvRows.SEPARATORS::contains))
+        .splitToStream(CharMatcher.is('\ufeff').trimLeadingFrom(cell))
+        .map(Columns::nameOf);
+  }
+
+  private boolean isIgnored(String name) {
+    return ignored.stream().anyMatch(heading -> nameOf(heading).equals(name));
   }
 
   private boolean isKnown(String name) {

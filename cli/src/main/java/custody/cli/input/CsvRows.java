@@ -2,7 +2,6 @@ package custody.cli.input;
 
 import static java.util.function.Predicate.not;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import custody.cli.input.CsvLines.Line;
 import custody.cli.output.Formulas;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** CSV as spreadsheets save it: any usual separator, titles above the header, empty rows. */
 final class CsvRows {
-  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+  static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int LINES_BEFORE_HEADER = 30;
   private static final Pattern PSQL_FOOTER = Pattern.compile("\\(([0-9]+) rows?\\)");
   private static final Pattern WHOLE_WITH_POINT = Pattern.compile("-?[0-9]+[.,]0+");
@@ -135,7 +134,7 @@ final class CsvRows {
       sink.problem(
           line,
           "its state has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines");
-    } else if (!lines.hasNext() && lines.isUnfinished(row) && !isPassedOver(cells.size() - 1)) {
+    } else if (!lines.hasNext() && lines.isUnfinished(row) && !isUnnamed(cells.size() - 1)) {
       sink.problem(
           line,
           "no line break ends it, so the file may be cut off. If it is whole, add one: echo >> FILE");
@@ -144,9 +143,9 @@ final class CsvRows {
     }
   }
 
-  /** As an ignored column is, and what follows the last bar of a Markdown table. */
-  private boolean isPassedOver(int column) {
-    return column < names.size() && Strings.isNullOrEmpty(names.get(column));
+  /** As what follows the last bar of a Markdown table is. */
+  private boolean isUnnamed(int column) {
+    return column < names.size() && "".equals(names.get(column));
   }
 
   private static boolean lostSpaces(Line row, int column, CsvLines lines) {

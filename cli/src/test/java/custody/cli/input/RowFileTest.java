@@ -122,6 +122,8 @@ class RowFileTest {
         "'job,state\na,1\nJob,State\nb,2' | line 3: it may be another file",
         "'job,state\na,1\nstate,job\n2,b' | line 3: it may be another file",
         "'job,state\na,1\nlabel:x,job\n2,b' | line 3: it may be another file",
+        "'job,owner name\na,Ann\nowner name,job\nBo,b' | line 3: it may be another file",
+        "'job\na\njob;state\nb;2' | line 3: it may be another file",
         "'job\na\nJOB\nb' | line 3: it may be another file",
         "'job,state\na,1\n\ufeffjob,state\nb,2' | line 3: it may be another file",
         "'job,label:\na,b' | names no label",
@@ -139,6 +141,13 @@ class RowFileTest {
     assertThatThrownBy(() -> read(text + "\n"))
         .isInstanceOf(Failure.class)
         .hasMessageContaining(cause);
+  }
+
+  /** That row would be whole, but nothing else shows that later ones are missing. */
+  @Test
+  void aFileThatIsCutInsideAnIgnoredCellIsRefused() {
+    assertThatThrownBy(() -> read("job,zone,owner name\na,z01,Ann\né,z02,B"))
+        .hasMessageContaining("no line break ends it");
   }
 
   @Test
@@ -203,7 +212,6 @@ class RowFileTest {
   void anIgnoredColumnIsPassedOver() throws IOException {
     reader.ignored = List.of("Owner name");
     assertThat(read("job,owner name,zone\na,Ann,z01\né,Bo,z02\n")).isEqualTo(CLEAN);
-    assertThat(read("job,zone,owner name\na,z01,Ann\né,z02,B")).isEqualTo(CLEAN);
   }
 
   @Property
