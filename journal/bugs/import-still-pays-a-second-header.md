@@ -8,6 +8,6 @@
 
 **Fix.** It counts ignored columns too, and splits the cells by every separator.
 
-**Test.** Two samples in `RowFileTest.refusesWhatItCannotBeSureOf` failed before.
+**Test.** `RowFileTest.aSecondHeaderMayBeginWithAnIgnoredColumn` and a sample in `refusesWhatItCannotBeSureOf` failed before.
 
 **Cost.** An id such as `job;state` needs JSON Lines.

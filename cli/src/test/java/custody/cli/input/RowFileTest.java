@@ -122,7 +122,6 @@ class RowFileTest {
         "'job,state\na,1\nJob,State\nb,2' | line 3: it may be another file",
         "'job,state\na,1\nstate,job\n2,b' | line 3: it may be another file",
         "'job,state\na,1\nlabel:x,job\n2,b' | line 3: it may be another file",
-        "'job,owner name\na,Ann\nowner name,job\nBo,b' | line 3: it may be another file",
         "'job\na\njob;state\nb;2' | line 3: it may be another file",
         "'job\na\nJOB\nb' | line 3: it may be another file",
         "'job,state\na,1\n\ufeffjob,state\nb,2' | line 3: it may be another file",
@@ -146,8 +145,16 @@ class RowFileTest {
   /** That row would be whole, but nothing else shows that later ones are missing. */
   @Test
   void aFileThatIsCutInsideAnIgnoredCellIsRefused() {
+    reader.ignored = List.of("Owner name");
     assertThatThrownBy(() -> read("job,zone,owner name\na,z01,Ann\né,z02,B"))
         .hasMessageContaining("no line break ends it");
+  }
+
+  @Test
+  void aSecondHeaderMayBeginWithAnIgnoredColumn() {
+    reader.ignored = List.of("customer");
+    assertThatThrownBy(() -> read("job,customer\na,Ann\ncustomer,job\nBo,b\n"))
+        .hasMessageContaining("line 3: it may be another file");
   }
 
   @Test
