@@ -21,6 +21,7 @@ import custody.api.Request;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.api.Written;
+import custody.knownbug.KnownBug;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -148,6 +149,28 @@ class ContainmentTest extends Script {
     z1.replaceLeader();
     assertThat(second.again().outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
     moveAndWait(z1, z3);
+  }
+
+  @Test
+  @KnownBug("displaced-seal-hears-done")
+  void norIfTheTrueBranchComesBeforeTheSinkHasRefusedTheFalseOne() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z1.restore(backup);
+    Call second = z1.operator.move(JOB, 1, "z3", 60_000);
+    until(() -> holds(z3));
+    z2.operator.move(JOB, 2, "z1", 60_000);
+    until(() -> holds(z1));
+    advances.remove();
+    Network.Tap falseBranch = network.hold(it -> it.isAdvance() && it.from().equals("z3"));
+
+    MoveReply.Outcome outcome = second.outcome();
+    falseBranch.deliver();
+
+    assertThat(outcome).isEqualTo(MoveReply.Outcome.DISPUTED);
   }
 
   @Test
