@@ -15,3 +15,5 @@ By reading, the same path was worse with a lying peer: it could ask for a reply 
 We also began to list the ids of relayed calls, and dropped that, since a reply that arrives twice would have passed the list.
 
 **Cost.** None.
+
+**The tester of the fix** (a model) ran the script, which passes with and without its trigger.
