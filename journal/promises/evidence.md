@@ -20,3 +20,5 @@ Where the manual promised less than the brief, or two pages disagreed.
 | Waiting is always safe; or a lost zone's workers keep paying, and a restored sink may pay twice | The first. Those workers pay each step once, and a restored sink [asks before it pays](../bugs/K10.md) | `RunbookIT.twoZonesAreLostForGood`, in which a loan ends during the wait |
 | A stranded job's state is kept, and the job is made again from a later one; or no call returns a state | Both. The new state is the operator's to compute, and the runbook now says so | The kept state may be many steps old, and a call that returned it would break the promise of its secrecy. `RunbookIT` makes each loan again from the list alone |
 | The page of formats is enough to check an export; or `custody verify` refuses more than it says | The first, by a fix. The page now has every rule for a record and a line's fields, and `verifier-go` applies them | `ExportIT.judgeSignedTextAndHashesByTheSameLimits`, `rejectMalformedLabels` and `rejectAFieldThatNoLineHas` |
+
+A restored zone can still [hear a wrong "done"](../bugs/displaced-seal-hears-done.md) in one case, which is open.
