@@ -12,12 +12,15 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Random faults, then calm. {@code -Draft.seeds=N} runs more seeds. */
+/** Random faults, then calm. {@code -Draft.seeds=N} runs more seeds, on all cores. */
 class RaftSimulationTest {
+  private static final int USUAL_SEEDS = 300;
   private static final int STEPS = 10_000;
   private static final int MAX_REPLICAS = 6;
 
@@ -31,14 +34,7 @@ class RaftSimulationTest {
     "3, true, true"
   })
   void keepsItsPromisesAndRecovers(int size, boolean changesMembers, boolean suspends) {
-    var seen = new HashSet<String>();
-    for (int seed = 0; seed < Integer.getInteger("raft.seeds", 300); seed++) {
-      try {
-        seen.addAll(new Storm(seed, size, changesMembers, suspends).run());
-      } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError("seed " + seed, e);
-      }
-    }
+    Set<String> seen = runAll(seed -> new Storm(seed, size, changesMembers, suspends));
     assertThat(seen)
         .contains(
             "copy", "fresh entry", "gap", "handover", "ill leader", "read", "wipe", "rollback");
@@ -53,17 +49,29 @@ class RaftSimulationTest {
   @ParameterizedTest
   @CsvSource({"3, false, false", "5, false, true", "3, true, true"})
   void keepsThemWhenCopiesDropOldData(int size, boolean changesMembers, boolean suspends) {
-    var seen = new HashSet<String>();
-    for (int seed = 0; seed < Integer.getInteger("raft.seeds", 300); seed++) {
+    Set<String> seen =
+        runAll(seed -> {
+          var storm = new Storm(seed, size, changesMembers, suspends);
+          storm.world.drops = _ -> storm.random.nextBoolean();
+          return storm;
+        });
+    assertThat(seen).contains("renewal", "copy", "wipe", "rollback");
+  }
+
+  /** The usual seeds take one core, since other tests may be running beside them. */
+  private static Set<String> runAll(IntFunction<Storm> storms) {
+    Integer asked = Integer.getInteger("raft.seeds");
+    IntStream seeds =
+        asked == null ? IntStream.range(0, USUAL_SEEDS) : IntStream.range(0, asked).parallel();
+    Set<String> seen = ConcurrentHashMap.newKeySet();
+    seeds.forEach(seed -> {
       try {
-        var storm = new Storm(seed, size, changesMembers, suspends);
-        storm.world.drops = _ -> storm.random.nextBoolean();
-        seen.addAll(storm.run());
+        seen.addAll(storms.apply(seed).run());
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }
-    }
-    assertThat(seen).contains("renewal", "copy", "wipe", "rollback");
+    });
+    return seen;
   }
 
   private static final class Storm {
