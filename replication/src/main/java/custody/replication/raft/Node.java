@@ -194,7 +194,7 @@ final class Node {
         .setTerm(term())
         .setLast(log.last())
         .setBlank(isBlank())
-        .setWhole(!isBlank() && !state.getRebuilding())
+        .setWhole(!isBlank() && !state.getRebuilding() && !standing.hasDropped())
         .setCondemned(isCondemned())
         .setVouched(recall.isVouchedFor())
         .setSettledIndex(settled().getIndex())

@@ -8,6 +8,8 @@ import custody.replication.proto.Append;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
+import custody.replication.proto.Snapshot;
+import custody.replication.proto.Standing;
 import custody.replication.raft.World.Packet;
 import custody.replication.raft.World.Run;
 import java.util.ArrayList;
@@ -170,6 +172,32 @@ class StandingTest {
     world.heal();
     world.await("it is whole", () -> !partial.state().getRebuilding());
     assertThat(partial.last()).isEqualTo(a.disk.last());
+  }
+
+  @Test
+  void aReplicaThatDroppedItsLogIsWholeOnlyOnceItHasPassedThatLogsEnd() {
+    // B is slow to apply, so a copy of its rows lacks entries that C had.
+    Snapshot lagging = Snapshot.newBuilder().setPosition(b.disk.last()).build();
+    world.write();
+    Position end = c.disk.last();
+    leaveCBehind();
+    dropCsData();
+    world.drops = _ -> false;
+    Run renewed = world.run(c.number);
+    assertThat(standingOf(renewed).getWhole()).isFalse();
+
+    renewed.adopt(lagging);
+    assertThat(renewed.disk.last().getIndex()).isPositive().isLessThan(end.getIndex());
+    assertThat(standingOf(renewed).getWhole()).isFalse();
+
+    world.copiesFinish = true;
+    world.await("it is whole", () -> standingOf(renewed).getWhole());
+    assertThat(renewed.disk.last()).isEqualTo(a.disk.last());
+  }
+
+  private Standing standingOf(Run run) {
+    world.deliver(new Packet(a, run, Message.newBuilder().setSurvey(0).build()));
+    return world.packets.removeLast().message().getStanding();
   }
 
   @Test

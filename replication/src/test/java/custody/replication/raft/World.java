@@ -399,10 +399,14 @@ final class World {
       copySource = 0;
       if (copiesFinish && source != null && source.appliedIndex() > appliedIndex() && !leads()) {
         seen.add("copy");
-        applied = source.applied;
-        disk.rows = applied;
-        raft.restore(applied);
+        adopt(source.applied);
       }
+    }
+
+    void adopt(Snapshot rows) {
+      applied = rows;
+      disk.rows = rows;
+      raft.restore(rows);
     }
 
     @Override
