@@ -1,5 +1,6 @@
 package custody.drill.run;
 
+import custody.api.ReplicaInfo;
 import custody.drill.Await;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
@@ -7,15 +8,21 @@ import custody.drill.proxy.Fault;
 import custody.drill.record.Outage;
 import custody.drill.scenario.Op.Harm;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Harms processes. One that is already being harmed is passed over or, if named, waited for. */
+/**
+ * Harms processes. One that is already being harmed is passed over or, if named, waited for. So is
+ * one whose disk would be the last of a majority to be lost.
+ */
 final class Harms {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -27,6 +34,7 @@ final class Harms {
   private final Wiring wiring;
   private final Meter meter;
   private final Set<Node> harmed = ConcurrentHashMap.newKeySet();
+  private final Map<String, LostDisks> lostDisks = new ConcurrentHashMap<>();
   private final Set<String> crashes = new CopyOnWriteArraySet<>();
 
   Harms(LocalCluster cluster, Wiring wiring, Meter meter) {
@@ -40,7 +48,7 @@ final class Harms {
     Victim victim =
         Await.value(
             PATIENCE,
-            POLL_INTERVAL,
+            harm.kind().losesData() ? RESTART_POLL_INTERVAL : POLL_INTERVAL,
             () -> claim(harm, site),
             "%s has no %s free to %s.".formatted(site, harm.who(), harm.kind().op()));
     Node node = victim.node();
@@ -67,21 +75,42 @@ final class Harms {
       return Optional.of(new Victim(Node.worker(site, 1), false))
           .filter(victim -> harmed.add(victim.node()));
     }
-    List<Node> free =
-        cluster.nodes(site).stream()
-            .filter(node -> node.isReplica() && !harmed.contains(node))
-            .toList();
+    if (!harm.kind().losesData()) {
+      return claimReplica(harm, site, _ -> true);
+    }
+    LostDisks lost = lostDisks.computeIfAbsent(site, _ -> new LostDisks(replicas(site).size()));
+    synchronized (lost) {
+      var answers = new HashMap<Node, ReplicaInfo>();
+      free(site).forEach(node -> cluster.describe(node).ifPresent(info -> answers.put(node, info)));
+      lost.observe(answers);
+      Optional<Victim> victim = claimReplica(harm, site, lost::canSpare);
+      victim.map(Victim::node).ifPresent(lost::add);
+      return victim;
+    }
+  }
+
+  /** One that is named by its number is taken whether or not it can be spared. */
+  private Optional<Victim> claimReplica(Harm harm, String site, Predicate<Node> canSpare) {
+    List<Node> free = free(site);
     Node leader = cluster.currentLeader(free).orElse(null);
     Stream<Node> candidates =
         switch (harm.who()) {
-          case Harm.LEADER -> Stream.ofNullable(leader);
-          case Harm.FOLLOWER -> free.stream().filter(node -> !node.equals(leader));
+          case Harm.LEADER -> Stream.ofNullable(leader).filter(canSpare);
+          case Harm.FOLLOWER -> free.stream().filter(node -> !node.equals(leader)).filter(canSpare);
           default -> Stream.of(Node.replica(site, Integer.parseInt(harm.who())));
         };
     return candidates
         .filter(harmed::add)
         .findFirst()
         .map(node -> new Victim(node, node.equals(leader)));
+  }
+
+  private List<Node> replicas(String site) {
+    return cluster.nodes(site).stream().filter(Node::isReplica).toList();
+  }
+
+  private List<Node> free(String site) {
+    return replicas(site).stream().filter(node -> !harmed.contains(node)).toList();
   }
 
   private Fault begin(Harm harm, Node node, long beginUs) {
