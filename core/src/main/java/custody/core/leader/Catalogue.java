@@ -20,6 +20,7 @@ import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
+import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
 import custody.core.zone.Job;
@@ -53,7 +54,7 @@ record Catalogue(
     // R6: a job has neither left nor retired until the sink has ended its epoch.
     // What only this leader has heard does not count, since the next would take it back.
     Job logged = term.state().jobs().find(job);
-    boolean ended = logged.endedEpoch() >= head.getEpoch();
+    boolean ended = JobView.hasEnded(logged.row());
     return (switch (row.getStanding()) {
           case HELD -> workers.describe(row, info, ownSite);
           case SEALED -> info.setStatus(Status.SEALED).setDestination(head.getPeer());

@@ -1,6 +1,7 @@
 package custody.core.moves;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.Certificate;
@@ -18,6 +19,7 @@ import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.zone.Applied;
 import custody.core.zone.Archive;
+import custody.core.zone.Confirmations;
 import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import custody.core.zone.Transfers;
@@ -25,8 +27,10 @@ import custody.core.zone.Unconfirmed;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SequencedCollection;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -183,6 +187,9 @@ public final class Advancer {
     final List<Due> jobs = new ArrayList<>();
     final Places places = new Places();
 
+    /** The jobs that have later branches than the ones here. */
+    final Set<Job> withMore = new HashSet<>();
+
     boolean lacksSeals;
 
     Batch(Certificate certificate) {
@@ -200,7 +207,10 @@ public final class Advancer {
     /** Records that the certificate does not cover are due again, from their own entry. */
     void add(Due due) {
       int before = places.count();
-      List<Unconfirmed> records = term.jobs().unconfirmed(due.job());
+      List<Unconfirmed> records = firstBranch(due.job());
+      if (records.size() < term.jobs().unconfirmed(due.job()).size()) {
+        withMore.add(due.job());
+      }
       if (due.omitsSeal() && areSealAndVerdict(records)) {
         records = records.subList(1, 2);
         lacksSeals = true;
@@ -231,12 +241,18 @@ public final class Advancer {
         List<Unconfirmed> left = term.jobs().unconfirmed(due.job());
         done &= left.isEmpty() || !Archive.covers(certificate, left.getFirst());
         if (left.isEmpty()
-            || (judged && (isNewest || Archive.covers(certificate, left.getLast())))) {
+            || (judged
+                && !withMore.contains(due.job())
+                && (isNewest || Archive.covers(certificate, left.getLast())))) {
           sink.onOffered(due.job());
         }
       }
       return done;
     }
+  }
+
+  private List<Unconfirmed> firstBranch(Job job) {
+    return Confirmations.firstBranch(term.jobs().unconfirmed(job), term.state().archive());
   }
 
   private void take(SinkLink.Said said, boolean sawAll) {
@@ -253,15 +269,14 @@ public final class Advancer {
         continue;
       }
       Advanced answer = ofOwnBranch(said.relayed() ? asHearsay(heard, job) : heard, job);
-      if (answer.getResult() == Advanced.Result.TAKEN && !isAheadOfItsHolder(answer, job)) {
+      if (answer.getResult() != Advanced.Result.STRANDED && !isDue(answer.getHash(), job)) {
+        if (answer.getResult() == Advanced.Result.TAKEN) {
+          closeIfMovedOn(job, answer);
+        }
+      } else if (answer.getResult() == Advanced.Result.TAKEN && !isAheadOfItsHolder(answer, job)) {
         believed.addJobs(answer);
         taken.add(
-            new JobView.Taken(
-                job,
-                answer.getPosition(),
-                answer.getHash(),
-                answer.getEndedEpoch(),
-                answer.getLastStep()));
+            new JobView.Taken(job, answer.getHash(), answer.getEndedEpoch(), answer.getLastStep()));
         onTaken(taken.getLast(), term.nowMs());
         closeIfMovedOn(job, answer);
       } else if (answer.getResult() == Advanced.Result.TAKEN
@@ -274,6 +289,13 @@ public final class Advancer {
     if (believed.getJobsCount() > 0) {
       log(Command.newBuilder().setConfirm(believed), taken, refused);
     }
+  }
+
+  /** Whether the log has the record as unconfirmed, and no other branch must be judged first. */
+  private boolean isDue(ByteString hash, Job job) {
+    int index = Confirmations.indexOf(job.unconfirmed(), hash);
+    int taken = job.unconfirmed().size() - term.jobs().unconfirmed(job).size();
+    return index >= 0 && index < taken + firstBranch(job).size();
   }
 
   /** The usual answer, which names no job and is logged as it came. */
@@ -293,12 +315,7 @@ public final class Advancer {
             .addEndedEpochs(heads.getEndedEpochs(i))
             .addLastSteps(heads.getLastSteps(i));
         taken.add(
-            new JobView.Taken(
-                job,
-                record.position(),
-                record.hash(),
-                heads.getEndedEpochs(i),
-                heads.getLastSteps(i)));
+            new JobView.Taken(job, record.hash(), heads.getEndedEpochs(i), heads.getLastSteps(i)));
         onTaken(taken.getLast(), nowMs);
       }
     }
@@ -362,7 +379,15 @@ public final class Advancer {
    */
   private Advanced ofOwnBranch(Advanced answer, Job job) {
     if (answer.getResult() == Advanced.Result.STRANDED) {
-      return answer;
+      // The job's later records may be in the sink's chain too, or of another branch.
+      int index = Confirmations.indexOf(job.unconfirmed(), answer.getHash());
+      boolean isOfEarlier =
+          index >= 0
+              && index < job.unconfirmed().size() - 1
+              && answer.getPosition() <= answer.getHeadPosition();
+      return isOfEarlier
+          ? ofOwnBranch(answer.toBuilder().setResult(Advanced.Result.TAKEN).build(), job)
+          : answer;
     }
     var own = answer.toBuilder().clearEndedEpoch().clearWriter();
     for (Unconfirmed sent : job.unconfirmed()) {

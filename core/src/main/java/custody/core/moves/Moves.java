@@ -315,7 +315,7 @@ public final class Moves {
     }
     if (!decided.isEmpty()) {
       settle(verdicts, decided);
-      decided.forEach(move -> endIfDone(move, nowMs));
+      decided.forEach(move -> endIfOver(move, nowMs));
     }
   }
 
@@ -376,10 +376,8 @@ public final class Moves {
       if (!move.fenced && endedEpoch >= move.epoch) {
         move.fenced = true;
         move.fencedMs = nowMs;
-        if (!endIfDone(move, nowMs) && move.transfer == null) {
-          review(move);
-        }
       }
+      endIfOver(move, nowMs);
     }
   }
 
@@ -416,13 +414,16 @@ public final class Moves {
     }
   }
 
-  /** The usual end, which needs no row. */
-  private boolean endIfDone(Move move, long nowMs) {
-    boolean done = move.listener != null && move.fenced && move.verdict == RecordType.ADMIT;
-    if (done) {
-      finish(move, true, nowMs).onDone(move);
+  /** The usual end needs no row: the move is admitted, and the sink has judged every record. */
+  private void endIfOver(Move move, long nowMs) {
+    if (move.listener == null || !move.fenced) {
+      return;
     }
-    return done;
+    if (move.verdict == RecordType.ADMIT && term.jobs().unconfirmed(move.job).isEmpty()) {
+      finish(move, true, nowMs).onDone(move);
+    } else if (move.verdict != null || move.transfer == null) {
+      review(move);
+    }
   }
 
   private void review(Move move) {

@@ -7,32 +7,44 @@ import custody.api.MoveReply;
 import custody.api.MoveReply.Outcome;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
+import custody.core.rows.Place;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import custody.core.zone.Transfer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Says how a sealed move ended, but not before the sink has ended the old epoch (R6). */
+/**
+ * Says how a sealed move ended, but not before the sink has judged its Seal and any Return (R6).
+ */
 public record Outcomes(Term term) {
   /** The outcome of this zone's Seal of that epoch, or null if it has none yet. */
   @Nullable MoveReply of(Job job, long epoch, String to, boolean admitHeard) {
     if (job.standing() == JobRow.Standing.STRANDED && job.epoch() == epoch) {
       return stranded();
     }
+    Transfer transfer = job.transfer(epoch);
+    Episode ending =
+        transfer == null
+            ? requireNonNull(term.state().ending(job.id(), epoch))
+            : Episode.newBuilder().addRecords(Place.newBuilder().setIndex(transfer.leaf())).build();
+    List<Long> own =
+        ending.getRecordsList().stream()
+            .filter(place -> place.getCopy() == 0)
+            .map(Place::getIndex)
+            .toList();
+    if (own.stream().anyMatch(job::wasRefusedAt)) {
+      return job.standing() == JobRow.Standing.STRANDED ? stranded() : disputed();
+    } else if (own.stream().anyMatch(leaf -> term.jobs().awaits(job, leaf))) {
+      return null;
+    }
     boolean ended = isFenced(job, epoch);
     if (job.standing() == JobRow.Standing.DISPUTED && (!ended || job.epoch() == epoch)) {
       return disputed();
-    }
-    if (!ended) {
+    } else if (!ended) {
       return null;
-    }
-    Transfer transfer = job.transfer(epoch);
-    if (transfer != null) {
-      return job.wasRefusedAt(transfer.leaf()) ? disputed() : admitHeard ? done(to, epoch) : null;
-    }
-    Episode ending = requireNonNull(term.state().ending(job.id(), epoch));
-    if (job.wasRefusedAt(ending.getRecords(0).getIndex())) {
-      return disputed();
+    } else if (transfer != null) {
+      return admitHeard ? done(to, epoch) : null;
     }
     return switch (ending.getOutcome()) {
       case ADMIT -> done(to, epoch);

@@ -11,6 +11,7 @@ import custody.core.rows.DrainRow;
 import custody.core.rows.Episode;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
+import custody.core.zone.Job;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 
@@ -41,7 +42,7 @@ final class SearchedPage implements Work {
     for (int i = 0; i < LEAVES_PER_STEP && !isFull(); i++) {
       ByteString leaf = state.archive().leaf(next++);
       if (leaf != null) {
-        add(HashedRecord.parse(leaf).record());
+        add(HashedRecord.parse(leaf).record(), next - 1);
       }
     }
     if (isFull()) {
@@ -56,14 +57,16 @@ final class SearchedPage implements Work {
   }
 
   /** R6: a job has not moved until the sink has ended its epoch. */
-  private void add(CustodyRecord seal) {
+  private void add(CustodyRecord seal, long leaf) {
     if (!Drains.mayHaveWritten(page.getDrain(), seal)) {
       return;
     }
+    Job job = state.jobs().find(seal.getJob());
     Episode ending = state.ending(seal.getJob(), seal.getEpoch());
     if (ending != null
         && ending.getOutcome() == RecordType.ADMIT
-        && state.jobs().get(seal.getJob()).getEndedEpoch() >= seal.getEpoch()) {
+        && job.endedEpoch() >= seal.getEpoch()
+        && !job.wasRefusedAt(leaf)) {
       page.addMovedJobs(MovedPage.movedBy(seal));
     }
   }

@@ -2,6 +2,7 @@ package custody.core.term;
 
 import com.google.protobuf.ByteString;
 import custody.core.rows.JobRow;
+import custody.core.zone.Confirmations;
 import custody.core.zone.Job;
 import custody.core.zone.Jobs;
 import custody.core.zone.Notes;
@@ -17,7 +18,7 @@ import java.util.function.LongSupplier;
 /** Jobs as the log has them, plus what the sink has confirmed since, and a way to wait on them. */
 public final class JobView {
   /** The sink's word that it has a job's record, and so all before it. */
-  public record Taken(Job job, long position, ByteString hash, long endedEpoch, long lastStep) {}
+  public record Taken(Job job, ByteString hash, long endedEpoch, long lastStep) {}
 
   private final Jobs jobs;
   private final ConfirmationWatch confirmations;
@@ -53,6 +54,11 @@ public final class JobView {
     return records;
   }
 
+  /** Whether the sink has yet to judge the zone's record at this leaf. */
+  public boolean awaits(Job job, long leaf) {
+    return Confirmations.hasLeaf(unconfirmed(job), leaf);
+  }
+
   /** The highest epoch that the sink is known to have ended. */
   public long endedEpoch(Job job) {
     Taken taken = unlogged.get(job);
@@ -70,8 +76,9 @@ public final class JobView {
    */
   public void onTaken(Taken taken) {
     Taken old = unlogged.get(taken.job());
-    if ((old == null || taken.position() >= old.position())
-        && taken.job().unconfirmed().stream().anyMatch(it -> it.hash().equals(taken.hash()))) {
+    List<Unconfirmed> records = taken.job().unconfirmed();
+    int index = Confirmations.indexOf(records, taken.hash());
+    if (index >= 0 && (old == null || index >= Confirmations.indexOf(records, old.hash()))) {
       unlogged.set(taken.job(), taken);
     }
   }
@@ -117,8 +124,10 @@ public final class JobView {
     }
   }
 
-  /** R6: whether the sink has ended the epoch of the job's last record here. */
+  /** R6: whether the sink has taken the job's last record here, and so ended its epoch. */
   public static boolean hasEnded(JobRow row) {
-    return row.getEndedEpoch() >= row.getHead().getEpoch();
+    return row.getEndedEpoch() >= row.getHead().getEpoch()
+        && row.getUnconfirmedList().stream()
+            .noneMatch(record -> record.getHash().equals(row.getHead().getHash()));
   }
 }

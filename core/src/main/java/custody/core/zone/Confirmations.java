@@ -1,6 +1,8 @@
 package custody.core.zone;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.RecordType;
@@ -9,11 +11,20 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Place;
 import custody.lineage.HashedRecord;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
-/** Which of a job's records the sink has yet to confirm, and what its answers mean for the job. */
+/**
+ * Which of a job's records the sink has yet to confirm, and what its answers mean for the job.
+ *
+ * <p>They need not be one branch, since a job may arrive again before the sink has judged its last
+ * stay. Each branch is judged by itself, oldest first, so that no answer is taken for another's.
+ */
 public final class Confirmations {
   /** R10: with this many unconfirmed records a job gets no new Seal or Reassign. */
   static final int MAX_UNCONFIRMED = 16;
+
+  private static final Set<RecordType> MOVES = Set.of(RecordType.SEAL, RecordType.RETURN);
 
   private Confirmations() {}
 
@@ -23,8 +34,15 @@ public final class Confirmations {
 
   /** Adds a record for the sink, in place of any that were at or after its position. */
   static void expect(Job job, Unconfirmed record) {
+    expect(job, record, _ -> false);
+  }
+
+  /** The same, but it takes the place of no record that stays, nor of any before that. */
+  static void expect(Job job, Unconfirmed record, Predicate<Unconfirmed> stays) {
     int kept = job.unconfirmed.size();
-    while (kept > 0 && job.unconfirmed.get(kept - 1).position() >= record.position()) {
+    while (kept > 0
+        && job.unconfirmed.get(kept - 1).position() >= record.position()
+        && !stays.test(job.unconfirmed.get(kept - 1))) {
       kept--;
     }
     job.unconfirmed = Few.with(Few.without(job.unconfirmed, kept, job.unconfirmed.size()), record);
@@ -38,6 +56,37 @@ public final class Confirmations {
     expect(job, record.record().getPosition(), record.hash(), place);
   }
 
+  /** Whether a move's outcome depends on what the sink makes of the record. */
+  static boolean decidesAMove(Unconfirmed record, Archive archive) {
+    return record.isOwn() && MOVES.contains(archive.record(record.index()).getType());
+  }
+
+  /**
+   * The records that the sink should judge next. They have one of the zone's own if any is, since
+   * the sink says nothing of copies that it cannot check.
+   */
+  public static List<Unconfirmed> firstBranch(List<Unconfirmed> records, Archive archive) {
+    for (int i = 0; i < records.size(); i++) {
+      if (records.get(i).isOwn()) {
+        return records.subList(0, endOfBranch(records, i, archive));
+      }
+    }
+    return records;
+  }
+
+  /** The index of the first record after this one that does not descend from it. */
+  private static int endOfBranch(List<Unconfirmed> records, int from, Archive archive) {
+    int end = from + 1;
+    while (end < records.size()
+        && archive
+            .record(records.get(end).place())
+            .getPrevious()
+            .equals(records.get(end - 1).hash())) {
+      end++;
+    }
+    return end;
+  }
+
   /** The sink has the job's unconfirmed record at this leaf, and so all before it. */
   static void takeIn(Job job, long leaf, long endedEpoch, long lastStep) {
     learn(job, endedEpoch, lastStep);
@@ -48,17 +97,23 @@ public final class Confirmations {
     job.unconfirmed = Few.without(job.unconfirmed, 0, about + 1);
   }
 
-  /** Answers may be late, repeated or out of order. Returns the records that it refuses. */
-  @CanIgnoreReturnValue
-  static List<Unconfirmed> takeIn(Job job, Advanced answer) {
+  /** As of format 4, in which a record leaves only once the sink has judged it or an ancestor. */
+  static void takeIn(Job job, Advanced answer, Archive archive) {
+    if (answer.getResult() == Advanced.Result.FORKED) {
+      refuse(job, answer, archive);
+    } else {
+      boolean isOfHead = answer.getHash().equals(job.hash());
+      takeIn(job, isOfHead ? answer : answer.toBuilder().clearHeadPosition().build());
+    }
+  }
+
+  /** Answers may be late, repeated or out of order. */
+  static void takeIn(Job job, Advanced answer) {
     learn(job, answer.getEndedEpoch(), answer.getLastStep());
     List<Unconfirmed> records = job.unconfirmed;
-    int about = 0;
-    while (about < records.size() && !records.get(about).hash().equals(answer.getHash())) {
-      about++;
-    }
-    if (about == records.size()) {
-      return List.of();
+    int about = indexOf(records, answer.getHash());
+    if (about < 0) {
+      return;
     }
     long headPosition = job.hasHead() ? job.position : -1;
     switch (answer.getResult()) {
@@ -75,11 +130,59 @@ public final class Confirmations {
         if (headPosition >= answer.getPosition()) {
           dispute(job, answer);
         }
-        return records.subList(about, records.size());
       }
       case BEHIND, STRANDED, RESULT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
-    return List.of();
+  }
+
+  /** Or -1. */
+  public static int indexOf(List<Unconfirmed> records, ByteString hash) {
+    return Iterables.indexOf(records, record -> record.hash().equals(hash));
+  }
+
+  /** Whether the zone's own record at this leaf is among them. */
+  public static boolean hasLeaf(List<Unconfirmed> records, long leaf) {
+    return Iterables.any(records, record -> record.isOwn() && record.index() == leaf);
+  }
+
+  private static void refuse(Job job, Advanced answer, Archive archive) {
+    learn(job, answer.getEndedEpoch(), answer.getLastStep());
+    List<Unconfirmed> records = job.unconfirmed;
+    int about = indexOf(records, answer.getHash());
+    if (about >= 0) {
+      int end = endOfBranch(records, about, archive);
+      List<Unconfirmed> branch = records.subList(about, end);
+      job.unconfirmed = Few.without(records, about, end);
+      if (indexOf(branch, job.hash()) >= 0) {
+        dispute(job, answer);
+      }
+      onRefused(job, branch, archive);
+    }
+  }
+
+  /** A stranded job's chain ends at the sink's head. */
+  static void onStranded(Job job, Advanced answer, Archive archive) {
+    onRefused(
+        job,
+        job.unconfirmed.stream().filter(it -> it.position() > answer.getHeadPosition()).toList(),
+        archive);
+  }
+
+  /** Formats before 4 noted no refused Seal, but a disputed job's head is one if it is a Seal. */
+  static void noteEarlierRefusals(ZoneState zone) {
+    List<Job> sealed =
+        zone.jobs().activeJobs().stream()
+            .filter(job -> job.standing == Standing.DISPUTED && job.type == RecordType.SEAL)
+            .toList();
+    for (Job job : sealed) {
+      Transfer transfer = job.transfer(job.epoch);
+      long leaf =
+          transfer != null
+              ? transfer.leaf()
+              : requireNonNull(zone.history().ending(job, job.epoch)).getRecords(0).getIndex();
+      onRefused(job, List.of(new Unconfirmed(job.position, job.hash(), 0, leaf)), zone.archive());
+      zone.jobs().save(job);
+    }
   }
 
   private static void dispute(Job job, Advanced answer) {
@@ -88,10 +191,10 @@ public final class Confirmations {
   }
 
   /** A refused Seal is no move, even once the true branch has come here and ended its epoch. */
-  static void onRefused(Job job, List<Unconfirmed> branch, Archive archive) {
+  private static void onRefused(Job job, List<Unconfirmed> branch, Archive archive) {
     for (int i = 0; i < branch.size(); i++) {
       Unconfirmed record = branch.get(i);
-      if (record.isOwn() && archive.record(record.index()).getType() == RecordType.SEAL) {
+      if (decidesAMove(record, archive)) {
         job.refusedSeals = Few.with(job.refusedSeals, record.index());
         job.uncounted =
             job.uncounted.stream().filter(it -> it.getLeaf() != record.index()).toList();

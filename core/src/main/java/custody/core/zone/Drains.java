@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +41,14 @@ public final class Drains {
   private record Counted(List<String> jobs, CountedMoves.Builder leaves) {}
 
   private final Store store;
+  private final BooleanSupplier usesFormat4;
   private final Map<String, DrainRow> recent = new TreeMap<>();
 
   /** The jobs that each drain has moved in the entry that is being applied. */
   private final Map<String, Counted> moved = new TreeMap<>();
 
-  Drains(Store store) {
+  Drains(Store store, BooleanSupplier usesFormat4) {
+    this.usesFormat4 = usesFormat4;
     this.store = store;
     store.forEach(
         Key.of(Keys.DRAINS),
@@ -224,7 +227,7 @@ public final class Drains {
     long epoch = transfer.epoch();
     if (transfer.drain().isEmpty()) {
       return;
-    } else if (epoch <= job.endedEpoch) {
+    } else if (isFenced(job, epoch, transfer.leaf())) {
       count(transfer.drain(), job, transfer.leaf());
     } else {
       var move = UncountedMove.newBuilder().setDrain(transfer.drain()).setEpoch(epoch);
@@ -236,11 +239,17 @@ public final class Drains {
   void countEnded(Job job) {
     for (int i = job.uncounted.size() - 1; i >= 0; i--) {
       UncountedMove move = job.uncounted.get(i);
-      if (move.getEpoch() <= job.endedEpoch) {
+      if (isFenced(job, move.getEpoch(), move.getLeaf())) {
         count(move.getDrain(), job, move.getLeaf());
         job.uncounted = Few.without(job.uncounted, i, i + 1);
       }
     }
+  }
+
+  /** Until the sink has judged this very Seal, another branch may be what ended its epoch. */
+  private boolean isFenced(Job job, long epoch, long leaf) {
+    return epoch <= job.endedEpoch
+        && !(usesFormat4.getAsBoolean() && Confirmations.hasLeaf(job.unconfirmed, leaf));
   }
 
   private void count(String drain, Job job, long leaf) {

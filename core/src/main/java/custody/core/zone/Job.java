@@ -244,7 +244,7 @@ public final class Job {
     return forkedBy;
   }
 
-  /** Whether the sink has refused the zone's Seal at this leaf. */
+  /** Whether the sink has refused the zone's Seal or Return at this leaf. */
   public boolean wasRefusedAt(long leaf) {
     return refusedSeals.contains(leaf);
   }

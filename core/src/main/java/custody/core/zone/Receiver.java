@@ -94,7 +94,7 @@ final class Receiver {
     if (!carriedByHash.isEmpty()) {
       expectCarried(job, arrival.seal().record());
     }
-    Confirmations.expect(
+    expect(
         job, new Unconfirmed(sealed.position, arrival.seal().hash(), copy.number(), seal.offset()));
     if (arrival.admit() != null) {
       return admit(job, seal, sealed, arrival.admit(), run.getWorkers(seal.offset()));
@@ -190,12 +190,21 @@ final class Receiver {
       earlier.push(record);
     }
     for (Foreign record : earlier) {
-      Confirmations.expect(job, record.record(), record.copy().place(record.offset()));
+      long position = record.record().record().getPosition();
+      expect(
+          job,
+          new Unconfirmed(position, record.record().hash(), record.copy().place(record.offset())));
     }
   }
 
+  /** Only the sink knows which of two branches is true, so it must still judge this zone's move. */
+  private void expect(Job job, Unconfirmed foreign) {
+    Confirmations.expect(
+        job, foreign, own -> zone.usesFormat4() && Confirmations.decidesAMove(own, zone.archive()));
+  }
+
   private static boolean expects(Job job, HashedRecord record) {
-    return job.unconfirmed.stream().anyMatch(had -> had.hash().equals(record.hash()));
+    return Confirmations.indexOf(job.unconfirmed, record.hash()) >= 0;
   }
 
   private List<Foreign> foreign(OpenBundle bundle) {

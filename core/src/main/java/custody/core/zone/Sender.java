@@ -151,6 +151,9 @@ record Sender(ZoneState zone, Scribe scribe) {
   void strand(Advanced answer) {
     Job job = zone.jobs().find(answer.getJob());
     long epoch = job.epoch;
+    if (zone.usesFormat4()) {
+      Confirmations.onStranded(job, answer, zone.archive());
+    }
     for (Transfer transfer : job.transfers) {
       if (transfer.epoch() < epoch) {
         file(job, transfer, RecordType.ADMIT);

@@ -73,7 +73,7 @@ public final class ZoneState {
     Format2Transfers.moveIntoJobs(store, this::adopt);
     workers = new Workforce(store, stored);
     peers = new Peers(store);
-    drains = new Drains(store);
+    drains = new Drains(store, this::usesFormat4);
     dates = new Dates(store);
     pieces = new Pieces(store);
     refusedMoves = new RefusedMoves(store, row);
@@ -198,6 +198,9 @@ public final class ZoneState {
       case ADOPT_POLICY -> governance.adopt(command.getAdoptPolicy());
       case USE_FORMAT -> {
         Committed.checkFormat(command.getUseFormat());
+        if (!usesFormat4() && command.getUseFormat() >= 4) {
+          Confirmations.noteEarlierRefusals(this);
+        }
         row.setFormat(Math.max(format(), command.getUseFormat()));
       }
       case START_DRAIN -> governance.startDrain(command.getStartDrain());
@@ -247,9 +250,10 @@ public final class ZoneState {
     if (answer.getResult() == Advanced.Result.STRANDED) {
       sender.strand(answer);
     } else if (job != null && !job.unconfirmed.isEmpty()) {
-      List<Unconfirmed> refused = Confirmations.takeIn(job, answer);
       if (usesFormat4()) {
-        Confirmations.onRefused(job, refused, archive);
+        Confirmations.takeIn(job, answer, archive);
+      } else {
+        Confirmations.takeIn(job, answer);
       }
       drains.countEnded(job);
       jobs.save(job);

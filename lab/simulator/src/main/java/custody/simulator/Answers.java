@@ -29,6 +29,7 @@ final class Answers {
   private final Map<String, CreateJobRequest> creates = new HashMap<>();
 
   private boolean anyZoneIsWrittenOff;
+  private boolean tellsBranchesApart = true;
 
   Answers(Lineages lineages, Books books) {
     this.lineages = lineages;
@@ -45,6 +46,15 @@ final class Answers {
     refusedBy.values().removeIf(site::equals);
   }
 
+  /** A zone applies its log as 0.3.0 did until it takes format 4, which is after two seconds. */
+  void excuseFalseBranches() {
+    tellsBranchesApart = false;
+  }
+
+  boolean tellsBranchesApart() {
+    return tellsBranchesApart;
+  }
+
   void onSealed(CustodyRecord seal) {
     Promise.TRUTHFUL_ANSWERS.require(
         !refusedBy.containsKey(seal.getRequestId()),
@@ -54,6 +64,7 @@ final class Answers {
   }
 
   void onReply(String zone, Request request, Reply reply) {
+    checkTaken(zone, request, reply);
     if (!lineages.isHonest()) {
       return;
     }
@@ -71,6 +82,49 @@ final class Answers {
     for (DrainedJob done : reply.getWatchDrain().getDoneList()) {
       checkDone(done.getJob(), done.getEpoch() - 1, done.getTo());
     }
+  }
+
+  /** This much holds for a zone that has been restored, and beside one that lies. */
+  private void checkTaken(String zone, Request request, Reply reply) {
+    MoveRequest move = request.getMove();
+    switch (reply.getMove().getOutcome()) {
+      case DONE -> checkSealTaken(zone, move.getJob(), move.getEpoch(), move.getTo());
+      case RETURNED ->
+          checkTaken(zone, move.getJob(), RecordType.RETURN, move.getEpoch() + 1, move.getTo());
+      case RETIRED ->
+          checkTaken(zone, move.getJob(), RecordType.RETIRE, reply.getMove().getEpoch(), "");
+      default -> {}
+    }
+    for (DrainedJob done : reply.getWatchDrain().getDoneList()) {
+      checkSealTaken(zone, done.getJob(), done.getEpoch() - 1, done.getTo());
+    }
+    JobInfo job = reply.hasRetireJob() ? reply.getRetireJob().getJob() : reply.getGetJob();
+    if (job.getStatus() == JobInfo.Status.RETIRED) {
+      checkTaken(zone, job.getJob(), RecordType.RETIRE, job.getEpoch(), "");
+    } else if (job.getStatus() == JobInfo.Status.DEPARTED && job.getEpoch() > 0) {
+      checkSealTaken(zone, job.getJob(), job.getEpoch(), job.getDestination());
+    }
+  }
+
+  void checkSealTaken(String zone, String job, long epoch, String to) {
+    checkTaken(zone, job, RecordType.SEAL, epoch, to);
+  }
+
+  private void checkTaken(String zone, String job, RecordType type, long epoch, String peer) {
+    Promise.DONE_MEANS_FENCED.require(
+        !tellsBranchesApart
+            || books.hasTaken(
+                job,
+                record ->
+                    record.getZone().equals(zone)
+                        && record.getType() == type
+                        && record.getEpoch() == epoch
+                        && record.getPeer().equals(peer)),
+        "%s answered by its %s of %s in epoch %d, which the sink has not taken",
+        zone,
+        type,
+        job,
+        epoch);
   }
 
   private void onMove(String zone, MoveRequest move, MoveReply reply) {

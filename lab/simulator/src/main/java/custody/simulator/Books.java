@@ -17,7 +17,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Watches each row that the sink writes. These checks hold even when a zone lies. */
@@ -161,6 +164,12 @@ final class Books {
       taken = requireNonNull(lineages.withHash(taken)).getPrevious();
     }
     return !taken.isEmpty();
+  }
+
+  /** Whether the sink's chain has such a record. */
+  boolean hasTaken(String job, Predicate<CustodyRecord> sought) {
+    return Stream.iterate(head(job), Objects::nonNull, it -> lineages.withHash(it.getPrevious()))
+        .anyMatch(sought);
   }
 
   private Account account(String job) {

@@ -244,6 +244,20 @@ final class Faults {
     later(dice.spread(100, 10_000), () -> zone.restore(backup));
   }
 
+  /**
+   * The same, but to a backup from before the sink fell silent, so that no branch is judged yet.
+   */
+  void restoreWhileTheSinkIsSilent(SimulatedZone zone) {
+    SimulatedSite.Backup backup = zone.backUp();
+    int restoreMs = dice.spread(200, 3000);
+    later(restoreMs, () -> zone.restore(backup));
+    for (SimulatedZone each : world.zones()) {
+      Network.Tap held =
+          world.network.hold(packet -> packet.isAdvance() && packet.from().equals(each.name));
+      later(dice.spread(100, 10_000), dice.percent(50) ? held::deliver : held::remove);
+    }
+  }
+
   private void later(int delayMs, Runnable action) {
     world.time.after(
         delayMs,

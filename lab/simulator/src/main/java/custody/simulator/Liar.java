@@ -29,7 +29,7 @@ final class Liar {
   }
 
   void lie() {
-    world.lineages.expectForks();
+    world.expectForks();
     SimulatedZone victim =
         dice.pick(world.zones().stream().filter(other -> !other.equals(zone)).toList());
     List<Head> undecided = victim.view().unsettledSeals();

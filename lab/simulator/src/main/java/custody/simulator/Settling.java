@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -51,7 +52,7 @@ final class Settling {
     if (!world.lineages.isHonest()) {
       // Jobs may stall for ever. The books go on checking what is paid.
       world.time.runFor(PROMISED_MS / 2);
-      world.zones().forEach(this::noteContainment);
+      world.zones().forEach(this::checkContainment);
       return;
     }
     long healedMs = world.time.nowMs();
@@ -235,7 +236,22 @@ final class Settling {
     }
   }
 
-  private void noteContainment(SimulatedZone zone) {
+  private void checkContainment(SimulatedZone zone) {
+    for (DrainInfo drain : zone.view().drains()) {
+      for (CustodyRecord seal : zone.view().countedBy(drain.getPlan().getId())) {
+        world.answers.checkSealTaken(zone.name, seal.getJob(), seal.getEpoch(), seal.getPeer());
+      }
+    }
+    for (Head head : zone.view().heads()) {
+      Promise.NO_FALSE_ALARM.require(
+          !world.answers.tellsBranchesApart()
+              || !zone.view().disputes(head.getJob())
+              || !Objects.equals(
+                  world.books.head(head.getJob()), world.lineages.withHash(head.getHash())),
+          "%s disputes %s, though it has the sink's head",
+          zone.name,
+          head.getJob());
+    }
     world.trace.reachIf(zone.view().countDisputed() > 0, Rarity.JOB_DISPUTED);
     world.trace.reachIf(!zone.view().alarms().isEmpty(), Rarity.ALARM_RAISED);
   }

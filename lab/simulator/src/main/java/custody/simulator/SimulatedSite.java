@@ -193,11 +193,11 @@ abstract class SimulatedSite<T extends Term> {
       depose().loop().kill();
     }
     world.trace.note("%s is restored from a backup", name);
-    world.lineages.expectForks();
     world.answers.onRestored(name);
     log.clear();
     log.addAll(backup.log());
     var _ = restart(backup.rows());
+    world.expectForks();
     elect();
   }
 

@@ -28,11 +28,15 @@ public final class Simulation {
   private final World world;
   private final Dice dice;
 
+  /** Whether a restored zone and the others race with two branches of one job. */
+  private final boolean forks;
+
   private Simulation(long seed, @Nullable Consumer<String> printer) {
     var shape = new Dice(~seed);
     int zones = shape.between(2, 4);
     int tickMs = shape.between(Leader.TICK_MS, 100);
     var shards = shape.percent(30) ? new Shards(shape.between(2, 3)) : Shards.ONE;
+    forks = shape.percent(10);
     world = new World(seed, zones, shards, tickMs, printer);
     dice = world.dice;
   }
@@ -85,6 +89,14 @@ public final class Simulation {
     scatter(crowding * dice.spread(2, 30), durationMs, someOf(faults.kinds()));
     if (dice.percent(10)) {
       scatter(1, durationMs, List.of(faults::restoreFromBackup));
+    }
+    if (forks) {
+      world.time.after(
+          dice.between(1000, durationMs / 2),
+          () -> {
+            faults.restoreWhileTheSinkIsSilent(workload.holderOfFirstJob());
+            workload.tourEveryBranch(dice.spread(10, 60));
+          });
     }
     if (dice.percent(5)) {
       scatter(dice.spread(1, 30), durationMs, List.of(new Liar(world)::lie));

@@ -106,6 +106,20 @@ final class Workload {
     }
   }
 
+  /** Every zone that holds the job, on whichever branch, moves it on as soon as it can. */
+  void tourEveryBranch(int looks) {
+    String job = jobs.getFirst();
+    if (!stopped && looks > 0) {
+      for (SimulatedZone zone : world.zones()) {
+        if (zone.view().holds(job) && dice.percent(40)) {
+          zone.operator.move(job, anyZone().name);
+        }
+        zone.operator.getJob(job);
+      }
+      world.time.after(200, () -> tourEveryBranch(looks - 1));
+    }
+  }
+
   private void retire() {
     String job = dice.pick(jobs);
     holderOf(job).operator.retire(job);
@@ -185,6 +199,10 @@ final class Workload {
     operator.call(
         Request.newBuilder()
             .setGetRecords(GetRecordsRequest.newBuilder().addJobs(job).setWithCopies(true)));
+  }
+
+  SimulatedZone holderOfFirstJob() {
+    return holderOf(jobs.getFirst());
   }
 
   private SimulatedZone holderOf(String job) {

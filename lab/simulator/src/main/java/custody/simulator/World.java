@@ -105,6 +105,14 @@ final class World {
     return sites;
   }
 
+  /** A zone has been restored, or is about to lie. */
+  void expectForks() {
+    lineages.expectForks();
+    if (!zones().stream().allMatch(zone -> zone.view().usesFormat4())) {
+      answers.excuseFalseBranches();
+    }
+  }
+
   /** Ends every fault. */
   void heal() {
     network.heal();

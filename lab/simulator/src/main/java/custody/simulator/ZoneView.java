@@ -3,6 +3,7 @@ package custody.simulator;
 import com.google.protobuf.ByteString;
 import custody.api.Advert;
 import custody.api.Alarm;
+import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.Head;
 import custody.api.LeftJob;
@@ -17,6 +18,7 @@ import custody.lineage.Roster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a zone has committed, in the API's terms. Only this class knows how a zone stores it. */
@@ -107,6 +109,15 @@ final class ZoneView {
         .toList();
   }
 
+  /** The Seals of the moves that the drain has counted. */
+  List<CustodyRecord> countedBy(String drain) {
+    return LongStream.range(0, state.drains().get(drain).getCounts())
+        .boxed()
+        .flatMap(number -> state.drains().counted(drain, number).getLeavesList().stream())
+        .map(state.archive()::record)
+        .toList();
+  }
+
   /** The jobs that the drain was meant to take, and that the zone has not finished with. */
   List<String> remainingOf(String drain) {
     DrainRow started = state.drains().get(drain);
@@ -130,6 +141,10 @@ final class ZoneView {
             state.otherZones().stream().anyMatch(to -> state.routing().obstacle(head, to) == null))
         .map(Head::getJob)
         .toList();
+  }
+
+  boolean usesFormat4() {
+    return state.usesFormat4();
   }
 
   boolean isClosed() {

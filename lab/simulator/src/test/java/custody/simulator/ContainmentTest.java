@@ -1,9 +1,11 @@
 package custody.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.CustodyRecord;
@@ -15,17 +17,21 @@ import custody.api.LeftJob;
 import custody.api.Limits;
 import custody.api.MoveReply;
 import custody.api.PeerAnswer;
+import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.api.Written;
+import custody.core.Committed;
+import custody.core.log.Command;
 import custody.knownbug.KnownBug;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -151,9 +157,11 @@ class ContainmentTest extends Script {
     moveAndWait(z1, z3);
   }
 
-  @Test
-  @KnownBug("displaced-seal-hears-done")
-  void norIfTheTrueBranchComesBeforeTheSinkHasRefusedTheFalseOne() {
+  /** Whichever branch reaches the sink first is the true one. */
+  @ParameterizedTest
+  @CsvSource({"z2, DISPUTED, z1", "z1, DONE, z3"})
+  void norIfAnotherBranchComesBeforeTheSinkHasJudgedEither(
+      String first, MoveReply.Outcome expected, String holder) {
     seconds(2);
     SimulatedSite.Backup backup = z1.backUp();
     Network.Tap advances = network.hold(Packet::isAdvance);
@@ -165,12 +173,178 @@ class ContainmentTest extends Script {
     z2.operator.move(JOB, 2, "z1", 60_000);
     until(() -> holds(z1));
     advances.remove();
-    Network.Tap falseBranch = network.hold(it -> it.isAdvance() && it.from().equals("z3"));
+    Network.Tap rival = network.hold(it -> it.isAdvance() && it.from().equals("z3"));
+    Network.Tap later = network.hold(it -> it.isAdvance() && !it.from().equals(first));
+    until(() -> world.books.endedEpoch(JOB) > 0);
+    later.remove();
 
     MoveReply.Outcome outcome = second.outcome();
-    falseBranch.deliver();
+    rival.deliver();
 
-    assertThat(outcome).isEqualTo(MoveReply.Outcome.DISPUTED);
+    assertThat(outcome).isEqualTo(expected);
+    assertPaysIn(world.zone(holder));
+    assertThat(second.again().outcome()).isEqualTo(expected);
+  }
+
+  /** Returns what keeps z1's records from the sink, which has taken the job's move to z2. */
+  private Network.Tap restoreZ1AfterAMove() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    z1.workers().getFirst().kill();
+    z1.restore(backup);
+    return network.hold(packet -> packet.isAdvance() && packet.from().equals("z1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theTrueBranchPaysThoughItComesAfterAnUnjudgedFalseSeal(boolean leaderChanges) {
+    Network.Tap advances = restoreZ1AfterAMove();
+    Call second = z1.operator.move(JOB, "z3");
+    awaitDispute(z3);
+    z1.addWorker();
+    moveAndWait(z2, z1);
+    if (leaderChanges) {
+      z1.replaceLeader();
+    }
+
+    advances.remove();
+
+    assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    assertPaysIn(z1);
+    assertThat(second.again().outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+  }
+
+  @Test
+  void aDrainDoesNotCountAFalseSealThatTheTrueBranchOvertook() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z1.restore(backup);
+    z1.operator.drain(DrainPlan.newBuilder().setId("cure").putLabels("region", "eu").addTo("z3"));
+    until(() -> holds(z3));
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    Network.Tap others = network.hold(it -> it.isAdvance() && !it.from().equals("z2"));
+    advances.remove();
+    until(() -> world.books.endedEpoch(JOB) == 2);
+
+    others.remove();
+
+    assertPaysIn(z1);
+    assertThat(awaitEnd(z1, "cure").getDrain().getMoved()).isZero();
+  }
+
+  @Test
+  void aRepeatHearsNoDoneWhileTheTrueBranchAwaitsTheSinkThere() {
+    Network.Tap advances = restoreZ1AfterAMove();
+    advances.remove();
+    Network.Tap verdicts = network.hold(it -> it.isVerdict() && it.from().equals("z3"));
+    Call second = z1.operator.move(JOB, "z3");
+    assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    advances = network.hold(packet -> packet.isAdvance() && packet.from().equals("z1"));
+    z1.addWorker();
+    moveAndWait(z2, z1);
+
+    Call repeat = second.again();
+    seconds(1);
+    advances.deliver();
+    seconds(1);
+    verdicts.deliver();
+
+    assertThat(repeat.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+  }
+
+  /** The backup is from before z1 took format 4, so the refusal is logged as 0.3.0 logged it. */
+  @Test
+  void norForADisputeFromBeforeTheUpgrade() {
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    z1.restore(backup);
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    Call second = z1.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    advances.deliver();
+    assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    assertThat(z1.view().usesFormat4()).isFalse();
+    until(() -> z1.view().usesFormat4());
+
+    moveAndWait(z2, z1);
+
+    assertPaysIn(z1);
+    assertThat(second.again().outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+  }
+
+  /** That release logged the sink's ended epoch as it came, whichever branch had ended it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norByAnEndThatAnEarlierReleaseLogged(boolean isDrain) {
+    Network.Tap advances = restoreZ1AfterAMove();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call second =
+        isDrain
+            ? z1.operator.drain(DrainPlan.newBuilder().setId("cure").addTo("z3"))
+            : z1.operator.move(JOB, "z3");
+    awaitPacket(verdicts);
+    var ended =
+        AdvanceReply.newBuilder().addJobs(Advanced.newBuilder().setJob(JOB).setEndedEpoch(1));
+    z1.depose().loop().kill();
+    z1.commit(
+        Committed.entry(
+            World.START_OF_TIME_MS, List.of(Command.newBuilder().setConfirm(ended).build())),
+        z1.restart(z1.store().rows()));
+    z1.elect();
+    seconds(3);
+    verdicts.deliver();
+    seconds(3);
+    assertThat(statusIn(z1)).isEqualTo(JobInfo.Status.SEALED);
+
+    advances.remove();
+
+    if (isDrain) {
+      assertCureLeft(JOB);
+    } else {
+      assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    }
+  }
+
+  @Test
+  void nobodyHearsReturnedFromAZoneThatHasForgottenItsAdmit() {
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    assertPaysIn(z2);
+    z1.operator.abort(JOB).await();
+
+    z2.restore(backup);
+    verdicts.remove();
+
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    assertThat(move.again().outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+  }
+
+  @Test
+  @KnownBug("restored-receiver-admits-what-it-aborted")
+  void norDoneFromOneThatHasForgottenItsAbort() {
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call move = z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    network.cutOneWay("z2", "z1");
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    envelopes.deliver();
+    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.ABORT);
+
+    z2.restore(backup);
+    network.heal();
+
+    assertThat(move.outcome()).isNotEqualTo(MoveReply.Outcome.DONE);
   }
 
   @Test
