@@ -1,0 +1,101 @@
+// The whole worker, with this file in the place of its zone and its sink.
+import assert from 'node:assert/strict';
+import { X509Certificate } from 'node:crypto';
+import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { mock } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { rootCertificates } from 'node:tls';
+import { fileURLToPath } from 'node:url';
+import { LeaderStream } from './leader-stream.js';
+
+/** @type {LeaderStream<any, any>[]} */
+const streams = [];
+/** @type {any[]} */
+const requests = [];
+/** @type {any[]} */
+const reports = [];
+mock.method(
+  LeaderStream.prototype,
+  'keepOpen',
+  /** @this {LeaderStream<any, any>} */ function () {
+    streams.push(this);
+  },
+);
+mock.method(LeaderStream.prototype, 'send', (/** @type {any} */ message) => {
+  requests.push(...(message.requests ?? []));
+  reports.push(...(message.jobs ?? []));
+});
+mock.method(X509Certificate.prototype, 'toLegacyObject', () => ({ subject: { O: 'z01' } }));
+mock.method(console, 'log', () => {});
+
+const directory = mkdtempSync(join(tmpdir(), 'node-worker-'));
+const federation = join(directory, 'federation.json');
+writeFileSync(federation, JSON.stringify({ zones: [{ name: 'z01' }], sink: { name: 'sink' } }));
+writeFileSync(join(directory, 'tls.crt'), rootCertificates[0]);
+const protos = fileURLToPath(new URL('../../api/src/main/protobuf', import.meta.url));
+process.argv.splice(2, Infinity, protos, directory, federation);
+await import('./worker.js');
+rmSync(directory, { recursive: true });
+const [zone, sink] = streams;
+
+let sequence = 0;
+/**
+ * @param {string} job
+ * @param {unknown} everyMs
+ */
+function start(job, everyMs) {
+  const state = Buffer.from(JSON.stringify({ owed: 9, instalment: 1, everyMs }));
+  const run = { job, epoch: 1, step: 0, waitMs: 0, state, salt: Buffer.alloc(1) };
+  zone.onMessage({ term: 1, sequence: ++sequence, marks: [], orders: [{ start: run }] });
+}
+
+/** @param {any[]} sent */
+async function next(sent) {
+  for (let turn = 0; sent.length === 0; turn++) {
+    assert.ok(turn < 3000, 'the worker sent nothing');
+    await sleep(5);
+  }
+  return sent.shift();
+}
+
+/**
+ * @param {{ id: number }} request
+ * @param {string} result
+ * @param {string} problem
+ */
+function answer({ id }, result, problem = '') {
+  sink.onMessage({ replies: [{ id, write: { results: [{ result, problem, waitMs: 0 }] } }] });
+}
+
+// A step that cannot be encoded fails, and none of it is sent.
+start('flawed', '12');
+assert.deepEqual(requests, []);
+assert.match((await next(reports)).problem, /a delay must be a number/);
+
+// Of these two texts, one is cut inside a character.
+for (const padding of ['', ' ']) {
+  start(`wordy${padding}`, 1);
+  answer(await next(requests), 'INVALID', padding + '😀'.repeat(1024));
+  const { problem } = await next(reports);
+  assert.doesNotMatch(problem, /\p{Surrogate}/u);
+}
+
+// A late write is sent again only on a new stream.
+start('sound', 1);
+let request = await next(requests);
+for (let second = 0; second < 3; second++) await sleep(1000);
+assert.deepEqual(requests, []);
+sink.onConnected();
+assert.equal((await next(requests)).id, request.id);
+
+// The pauses after NOT_YET grow: these come to 1.2 s.
+const beganMs = performance.now();
+for (let round = 0; round < 6; round++) {
+  answer(request, 'NOT_YET');
+  request = await next(requests);
+}
+assert.ok(performance.now() - beganMs > 1000, 'the worker asked too often');
+
+process.exit(0); // A worker never ends.
