@@ -56,7 +56,7 @@ class DrainTest extends Script {
     z1.operator.drain(plan("night"));
     awaitEnd(z1, "night");
     z1.replaceLeader();
-    z1.operator.getJob(JOB).await();
+    long end = z1.operator.watchDrain("night").await().getWatchDrain().getCursor();
     var heard = new ArrayList<Reply>();
 
     z1.deliver(term -> {
@@ -67,10 +67,15 @@ class DrainTest extends Script {
       term.leader().onRequest(first, Request.newBuilder().setWatchDrain(watch).build(), heard::add);
       var policy = Request.newBuilder().setGetPolicy(GetPolicyRequest.getDefaultInstance());
       term.leader().onRequest(second, policy.build(), _ -> heard.add(Reply.getDefaultInstance()));
+      // That read gets its turn before any watcher's. This one is behind the first watcher.
+      var upToDate = Request.newBuilder().setWatchDrain(watch.setCursor(end));
+      term.leader().onRequest(second, upToDate.build(), heard::add);
     });
-    until(() -> heard.size() == 2);
+    until(() -> heard.size() == 3);
 
-    assertThat(heard).map(reply -> reply.getWatchDrain().getDoneCount()).containsExactly(0, jobs);
+    assertThat(heard)
+        .map(reply -> reply.getWatchDrain().getDoneCount())
+        .containsExactly(0, 0, jobs);
   }
 
   @Test
