@@ -42,8 +42,13 @@ final class DueTimesTest {
     Written early = sink.write(step("a", 2, DAY_MS).setEpoch(2));
     assertThat(early.getResult()).isEqualTo(EARLY);
     assertThat(early.getWaitMs()).isEqualTo(7);
+    // A leader's first look at the clocks logs a note about them, whatever it was asked.
     assertThat(sink.log).flatMap(Entry::getCommandsList).noneMatch(Command::hasSinkCall);
-    sink.pass(7);
+    sink.log.clear();
+    sink.pass(3);
+    assertThat(sink.write(step("a", 2, DAY_MS).setEpoch(2)).getWaitMs()).isEqualTo(4);
+    assertThat(sink.log).isEmpty();
+    sink.pass(4);
     assertThat(sink.write(step("a", 2, DAY_MS).setEpoch(2)).getResult()).isEqualTo(PAID);
   }
 

@@ -86,6 +86,14 @@ final class StepsTest {
   }
 
   @Test
+  void aLoggedStepWithNoHashInAnEpochThatIsNotYetOpenStillCountsAsStale() {
+    sink.payUnhashed("unknown", 1);
+
+    assertThat(sink.ledger.totals().getPayments()).isZero();
+    assertThat(sink.ledger.totals().getStaleRejected()).isEqualTo(1);
+  }
+
+  @Test
   void aStepWithNoHashIsComparedByItsEffects() {
     sink.payUnhashed("a", 1);
     assertThat(results(sink.call(step("a", 1, 0), step("a", 1, 0).setEffects(0, effect(2)))))
