@@ -10,6 +10,7 @@ import custody.api.Shards;
 import custody.drill.scenario.Op.Harm;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -20,7 +21,7 @@ final class Troubles {
           Harm.Kind.KILL, Harm.Kind.PAUSE, Harm.Kind.ISOLATE, Harm.Kind.WIPE, Harm.Kind.ROLLBACK);
   private static final int BAD_DAY_HARMS = 100;
 
-  /** A site that is harmed more often than this loses only one disk, lest it lack two at once. */
+  /** Between two lost disks of one site, so that it never lacks both. */
   private static final int RECOVERY_MS = 24_000;
 
   private static final List<String> Z01 = List.of("z01");
@@ -124,13 +125,19 @@ final class Troubles {
     double fromMs = draft.endMs() - drainMs;
     Loads.drainFirstZone(draft, fromMs, (int) (drained * 60_000.0 / drainMs));
     Collections.shuffle(sites, random);
-    boolean recovers = sites.size() * drainMs / BAD_DAY_HARMS >= RECOVERY_MS;
+    var recoveredMs = new HashMap<String, Double>();
     for (int index = 0; index < BAD_DAY_HARMS; index++) {
-      int kinds = recovers || index < sites.size() ? 4 : 2;
+      String site = sites.get(index % sites.size());
+      double slotMs = index * drainMs / BAD_DAY_HARMS;
+      double atMs = fromMs + (index + random.nextDouble()) * drainMs / BAD_DAY_HARMS;
+      int kind = random.nextInt(slotMs >= recoveredMs.getOrDefault(site, 0.0) ? 4 : 2);
+      if (kind >= 2) {
+        recoveredMs.put(site, slotMs + RECOVERY_MS);
+      }
       script.harm(
-          fromMs + (index + random.nextDouble()) * drainMs / BAD_DAY_HARMS,
-          List.of("kill", "pause", "wipe", "rollback").get(random.nextInt(kinds)),
-          sites.get(index % sites.size()),
+          atMs,
+          List.of("kill", "pause", "wipe", "rollback").get(kind),
+          site,
           random.nextBoolean() ? LEADER : FOLLOWER,
           random.nextInt(500, 5000));
     }

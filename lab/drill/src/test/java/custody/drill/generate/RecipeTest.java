@@ -6,6 +6,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import custody.drill.scenario.Line;
 import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
 import custody.drill.scenario.ScenarioReader;
@@ -78,16 +82,20 @@ class RecipeTest {
   }
 
   @Test
-  void aSmallBadDayHasItsHundredHarmsAndTakesNoSitesSecondDisk() {
-    List<Op.Harm> harms =
-        ScenarioReader.parse(text(Recipe.BAD_DAY, SMALL, 1)).ops(Op.Harm.class).toList();
+  void aSmallBadDayHasItsHundredHarmsAndTakesASitesNextDiskOnceItHasHadTimeToRecover() {
+    Scenario scenario = ScenarioReader.parse(text(Recipe.BAD_DAY, SMALL, 1));
+    ListMultimap<List<String>, Double> lossesMs = ArrayListMultimap.create();
+    for (Line line : scenario.timed()) {
+      if (line.op() instanceof Op.Harm harm
+          && (harm.kind() == Op.Harm.Kind.WIPE || harm.kind() == Op.Harm.Kind.ROLLBACK)) {
+        lossesMs.put(harm.sites(), line.atMs());
+      }
+    }
 
-    assertThat(harms).hasSize(SMALL.siteNames().size() + 100);
-    assertThat(harms)
-        .filteredOn(it -> it.kind() == Op.Harm.Kind.WIPE || it.kind() == Op.Harm.Kind.ROLLBACK)
-        .extracting(Op.Harm::sites)
-        .isNotEmpty()
-        .doesNotHaveDuplicates();
+    assertThat(scenario.ops(Op.Harm.class)).hasSize(SMALL.siteNames().size() + 100);
+    assertThat(Multimaps.asMap(lossesMs).values())
+        .hasSameSizeAs(SMALL.siteNames())
+        .allMatch(times -> times.size() == 2 && times.getLast() - times.getFirst() >= 24_000);
   }
 
   private static String text(Recipe recipe, Knobs knobs, long seed) {
