@@ -14,17 +14,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The real launcher and JVM, with releases that only print their names. */
 class StartUpCacheIT {
-  @TempDir Path home;
+  private final Path home;
+  private final Path lib;
+  private final Custody custody;
 
-  @Test
-  void aReleaseThatWasBuiltBeforeTheCacheWasMadeRunsItsOwnCode() throws IOException {
+  StartUpCacheIT(@TempDir Path home) throws IOException {
+    this.home = home;
     Path bin = Files.createDirectory(home.resolve("bin"));
-    Path lib = Files.createDirectory(home.resolve("lib"));
+    lib = Files.createDirectory(home.resolve("lib"));
     for (String script : List.of("custody", "find-jdk.sh")) {
       Files.copy(Custody.ROOT.resolve("cli/src/main/sh").resolve(script), bin.resolve(script));
     }
-    var custody = new Custody(bin.resolve("custody"), home);
+    custody = new Custody(bin.resolve("custody"), home);
     install("old", "2020-01-01T00:00:00Z");
+  }
+
+  @Test
+  void aReleaseThatWasBuiltBeforeTheCacheWasMadeRunsItsOwnCode() throws IOException {
     custody.ok("init").says("preparing", "the old release");
     assertThat(lib)
         .isDirectoryContaining(
@@ -35,6 +41,33 @@ class StartUpCacheIT {
     custody.ok("node", "x").says("the new release");
     custody.ok("init").says("preparing", "the new release");
     assertThat(custody.ok("init").err()).doesNotContain("preparing");
+  }
+
+  @Test
+  void aLocaleThatSortsTheJarsAnotherWayKeepsTheCache() throws IOException {
+    for (String jar : List.of("a.jar", "b.jar")) {
+      Files.copy(lib.resolve("custody-cli.jar"), lib.resolve(jar));
+    }
+    // The machine may have no second locale, so this one is made from nothing.
+    Files.writeString(
+        home.resolve("letters"),
+        "<code_set_name> AB\nCHARMAP\n<U0061> \\x61\n<U0062> \\x62\nEND CHARMAP\n");
+    Files.writeString(
+        home.resolve("order"),
+        "LC_COLLATE\norder_start forward\n<U0062>\n<U0061>\nUNDEFINED\norder_end\nEND LC_COLLATE\n");
+    custody.ok("init").says("preparing");
+
+    Result backwards =
+        custody.script(
+            """
+            localedef -c --quiet -f ./letters -i ./order ./backwards || [ $? = 1 ]
+            unset "${!LC_@}"
+            export LOCPATH=$PWD
+            LANG=C.UTF-8 LC_COLLATE=backwards bash -c 'echo lib/?.jar; custody init'
+            """);
+
+    backwards.exits(0).says("lib/b.jar lib/a.jar", "the old release");
+    assertThat(backwards.err()).doesNotContain("preparing");
   }
 
   /** As {@code tar} does, it gives the jar the time of its build. */
