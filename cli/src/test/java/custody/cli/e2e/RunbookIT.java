@@ -87,7 +87,7 @@ class RunbookIT {
         .forEach((loan, zone) -> lend(loan, zone, MANY));
     assertThat(totals.keySet().stream().map(client.directory().shards()::siteOf).distinct())
         .hasSize(2);
-    writeOff("z02", "--timeout=3s", "--federation=" + without("z02"))
+    writeOff("z02", "--federation=" + without("z02"))
         .exits(1)
         .says("z02 may be running", "Nothing was changed");
 
@@ -97,11 +97,11 @@ class RunbookIT {
     sealToZ02("c", "z03");
     replicas("z01").forEach(processes::kill);
 
-    writeOff("z02", "--timeout=10s", "--federation=" + without("z03"))
+    writeOff("z02", "--federation=" + without("z03"))
         .exits(1)
         .says("z03 may be running", "Nothing was changed");
-    writeOff("z02", "--timeout=10s").exits(3).says("z01 is left out", "Run this again");
-    List<JsonObject> ofZ01 = writeOff("z01", "--timeout=10s").exits(0).jsonLines();
+    writeOff("z02").exits(3).says("z01 is left out", "Run this again");
+    List<JsonObject> ofZ01 = writeOff("z01").exits(0).jsonLines();
     List<JsonObject> ofZ02 = writeOff("z02").exits(0).jsonLines();
     assertThat(ofZ01).map(row -> text(row, "job")).containsExactly("d");
     assertThat(ofZ02).map(row -> text(row, "job")).containsExactly("a", "b", "c", "e");
@@ -145,10 +145,10 @@ class RunbookIT {
     processes.startAll();
 
     cluster
-        .run("lineage", "show", "forked", "--timeout=5s")
+        .run("lineage", "show", "forked")
         .exits(1)
         .says("seal to z03 (false branch)", "By the sink's head it is", " z02");
-    cluster.run("audit", "--timeout=5s").exits(1).says("z01");
+    cluster.run("audit").exits(1).says("z01");
     for (String zone : List.of("z02", "z03")) {
       cluster.ok("policy", "set", zone, "--leave", "to != \"z01\"");
     }
@@ -158,7 +158,7 @@ class RunbookIT {
 
     assertEveryLoanPaysItsTotal();
     eventually(() -> cluster.ok("status"));
-    cluster.run("audit", "--timeout=10s").exits(3).says("z01 is written off");
+    cluster.run("audit").exits(3).says("z01 is written off");
     cluster.ok("up").says("2 zones");
   }
 
