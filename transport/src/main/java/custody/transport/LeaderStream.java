@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A stream to a site's leader that heals itself. It promises no delivery: after each {@code
  * onConnected} the owner sends again whatever is unanswered. Between sites it runs over QUIC
- * wherever UDP gets through, and there small messages overtake big ones. Thread-safe.
+ * wherever enough UDP gets through, and there small messages overtake big ones. Thread-safe.
  */
 public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     implements AutoCloseable {
@@ -69,6 +69,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private final Heartbeats heartbeats;
   private final Standbys<O, I> standbys;
   private final LeaderSearch<O, I> search;
+  private final Detour detour = new Detour(System.nanoTime());
   private @Nullable UdpStandbys<O, I> udp;
   private volatile @Nullable Attempt<O, I> current;
   private volatile boolean closed;
@@ -94,7 +95,8 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());
     this.heartbeats = new Heartbeats(timing);
     this.standbys = new Standbys<>(this::replicas, this::dial);
-    Predicate<String> udpReaches = address -> dialer.udp().reaches(site, address);
+    Predicate<String> udpReaches =
+        address -> !detour.isTaken() && dialer.udp().reaches(site, address);
     this.search = new LeaderSearch<>(this::replicas, this::dial, standbys::covers, udpReaches);
     this.udp =
         dialer.udp().mayReach(site)
@@ -189,7 +191,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       boolean isNews = !address.equals(hinted);
       hinted = address;
       if (started) {
-        if (udp != null && isNews) {
+        if (udp != null && isNews && !detour.isTaken()) {
           udp.ask(address);
         }
         search.narrowTo(address, System.nanoTime());
@@ -253,8 +255,9 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     }
     long now = System.nanoTime();
     long sleep = attempt == null ? Long.MAX_VALUE : watch(attempt, now);
-    if (udp != null) {
-      boolean isOverdue = attempt != null && heartbeats.nanosUntilOverdue(now) <= 0;
+    boolean isOverdue = attempt != null && heartbeats.nanosUntilOverdue(now) <= 0;
+    detour.tick(attempt != null && !isOverdue, now);
+    if (udp != null && !detour.isTaken()) {
       // Where UDP is blocked each call means endless dials, and one is enough to see it return.
       boolean isBlocked = attempt != null && attempt.isGrpc() && !isOverdue;
       List<String> called = isBlocked ? List.of(requireNonNull(attempt).address) : replicas();
@@ -277,6 +280,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       present.write(heartbeat);
       heartbeats.beat(now);
     }
+    gaugeIfLagging(present, now);
     long overdue = heartbeats.nanosUntilOverdue(now);
     long suspect = heartbeats.nanosUntilSuspect(now);
     long sleep = heartbeats.nanosUntilHeartbeat(now);
@@ -292,6 +296,35 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       }
     }
     return sleep;
+  }
+
+  private void gaugeIfLagging(Attempt<O, I> present, long now) {
+    CodedLink.Health health = present.health();
+    if (health != null && health.lags() && detour.isTrialDue(now) && dialer.udp().mayGauge()) {
+      detour.onTrial(now);
+      Gauge.race(
+          dialer.dial(site, present.address, loop, () -> {}),
+          health,
+          () -> loop.execute(() -> takeDetour(present)));
+    }
+  }
+
+  /** The loser may have been replaced meanwhile, as when the far end has hung up first. */
+  private void takeDetour(Attempt<O, I> loser) {
+    CodedLink.Health health = loser == current ? loser.health() : null;
+    if (udp == null || closed || (health != null && !health.lags())) {
+      return;
+    }
+    LOG.info("Using gRPC to {} for a while, since it has proved much faster than UDP", site);
+    detour.take(System.nanoTime());
+    udp.clear();
+    if (isOverQuic()) {
+      disconnect();
+    }
+    dialer.udp().hangUp(site, loser.address);
+    search.end();
+    search.setFallback(false);
+    tick();
   }
 
   private List<String> replicas() {

@@ -162,6 +162,7 @@ public final class Listener implements AutoCloseable {
             .executor(Listener::runCallOrHandshake)
             .addStreamTracerFactory(buffers.meters())
             .addServices(guarded)
+            .addServices(guard(List.of(new Gauge().bindService()), directory))
             .intercept(origins)
             .build();
     Dialer dialer = options.dialer();

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicas that a process reaches over QUIC. Thread-safe. */
 final class UdpPeers implements AutoCloseable {
   private static final int QUESTIONS_PER_SECOND = 5;
+  private static final int TRIALS_PER_SECOND = 2;
 
   private record Replica(String site, String address) {}
 
@@ -36,6 +37,7 @@ final class UdpPeers implements AutoCloseable {
   private final Map<Replica, QuicPeer> peers = new ConcurrentHashMap<>();
   private final Map<String, QuicSslContext> tlsBySite = new ConcurrentHashMap<>();
   private final RateLimiter questions = RateLimiter.create(QUESTIONS_PER_SECOND);
+  private final RateLimiter trials = RateLimiter.create(TRIALS_PER_SECOND);
   private final Methods served = new Methods();
   private @Nullable QuicDialer socket;
 
@@ -51,6 +53,10 @@ final class UdpPeers implements AutoCloseable {
     return Epoll.isAvailable() && Quic.isAvailable();
   }
 
+  static boolean usesUdp(Caller caller) {
+    return caller.role() == Caller.Role.PEER || caller.role() == Caller.Role.WORKER;
+  }
+
   /** What those that it dials may call in return. */
   Methods served() {
     return served;
@@ -59,7 +65,7 @@ final class UdpPeers implements AutoCloseable {
   /** Replicas and workers use UDP between sites, unless a proxy is in its way. */
   boolean mayReach(String site) {
     Caller self = credentials.caller();
-    return (self.role() == Caller.Role.PEER || self.role() == Caller.Role.WORKER)
+    return usesUdp(self)
         && !self.site().equals(site)
         && (route.proxy() == null || route.proxyUdp())
         && isAvailable();
@@ -67,7 +73,7 @@ final class UdpPeers implements AutoCloseable {
 
   String whyNot(String site) {
     if (mayReach(site)) {
-      return "UDP does not get through";
+      return "UDP does not get through, or too little does";
     }
     return isAvailable() ? "--proxy is set" : "this machine lacks the QUIC library";
   }
@@ -82,6 +88,16 @@ final class UdpPeers implements AutoCloseable {
    */
   boolean mayAskFollowers() {
     return questions.tryAcquire();
+  }
+
+  /** Nor may one whose links all lag make many handshakes to compare them with gRPC. */
+  boolean mayGauge() {
+    return trials.tryAcquire();
+  }
+
+  /** Drops what is queued for that replica, which would hold up the calls that it makes to us. */
+  void hangUp(String site, String address) {
+    peer(site, address).hangUp();
   }
 
   Connection connection(String site, String address) {

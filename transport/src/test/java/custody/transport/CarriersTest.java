@@ -9,11 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import custody.api.CreateJobRequest;
+import custody.api.Refusal;
 import custody.api.Replies;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
-import custody.knownbug.KnownBug;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -40,6 +41,7 @@ class CarriersTest {
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private final Random random = new Random(1);
   private Fixture zone;
+  private BlackHole tcp;
   private UdpRelay relay;
   private Route route;
 
@@ -47,7 +49,8 @@ class CarriersTest {
   void start(@TempDir Path home) throws Exception {
     zone = new Fixture(home);
     zone.startReplica(3);
-    InetSocketAddress proxy = requireNonNull(zone.keep(new BlackHole()).route().proxy());
+    tcp = zone.keep(new BlackHole());
+    InetSocketAddress proxy = requireNonNull(tcp.route().proxy());
     relay = zone.keep(new UdpRelay(proxy));
     route = new Route(proxy, false, true);
   }
@@ -143,15 +146,65 @@ class CarriersTest {
   }
 
   @Test
-  @KnownBug("udp-policer-holds-a-link")
   void aStreamLeavesUdpThatIsPolicedToATrickle() throws Exception {
     var stream = overQuic(open(route, ofMillis(500)));
-    var policer = RateLimiter.create(16_000);
-    relay.tamper = packet -> policer.tryAcquire(packet.length) ? List.of(packet) : List.of();
+    police(16_000);
 
     stream.send(request(1, 1 << 20));
 
     assertThat(events.poll(10, SECONDS)).as("the reply, or a new stream").isNotNull();
+    assertThat(ask(stream, request(1, 1 << 20))).isEqualTo("1");
+    assertThat(stream.isOverQuic()).isFalse();
+  }
+
+  @Test
+  void soDoesOneWhoseRepliesAre() throws Exception {
+    var stream = overQuic(open(route, NEVER));
+    var refusal = Refusal.newBuilder().setMessage("x".repeat(1 << 20));
+    zone.reply = Reply.newBuilder().setRefusal(refusal).build();
+    police(16_000);
+
+    assertThat(ask(stream, request(1, 1))).isEqualTo("1");
+    assertThat(stream.isOverQuic()).isFalse();
+  }
+
+  @Test
+  void itReturnsToThatTrickleIfTcpThenFails() throws Exception {
+    var stream = overQuic(open(route, ofMillis(500)));
+    police(16_000);
+    ask(stream, request(1, 1 << 20));
+
+    tcp.cut();
+
+    assertThat(ask(stream, request(2, 1))).isEqualTo("2");
+    assertThat(stream.isOverQuic()).isTrue();
+  }
+
+  @Test
+  void aStreamStaysOnSlowUdpIfTcpIsNoFaster() throws Exception {
+    var stream = overQuic(open(route, NEVER));
+    police(32_000);
+    tcp.narrow(1000);
+
+    stream.send(request(1, 300_000));
+
+    assertThat(events.poll(120, SECONDS)).isEqualTo("1");
+  }
+
+  private void police(int bytesPerSecond) {
+    var policer = RateLimiter.create(bytesPerSecond);
+    relay.tamper = packet -> policer.tryAcquire(packet.length) ? List.of(packet) : List.of();
+  }
+
+  /** Asks again on each new stream, and returns the id of the first reply. */
+  private String ask(LeaderStream<Requests, Replies> stream, Requests request)
+      throws InterruptedException {
+    String event;
+    do {
+      stream.send(request);
+      event = next(events);
+    } while (event.equals("connected"));
+    return event;
   }
 
   @Test

@@ -44,6 +44,10 @@ final class Arrivals {
     return early.isEmpty() ? Long.MAX_VALUE : early.firstEntry().getValue().at + reorderUs;
   }
 
+  long bytes() {
+    return totals.getBytes();
+  }
+
   long gaps() {
     return totals.getGaps();
   }

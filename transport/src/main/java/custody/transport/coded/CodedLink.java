@@ -15,12 +15,21 @@ public final class CodedLink {
   /** Of IP, UDP and QUIC. */
   private static final int HEADER_BYTES = 60;
 
-  /** What the link has shown of itself, from this end. */
-  public record Health(long roundTripUs, double loss, double mbitPerSecond) {}
+  /**
+   * What the link has shown of itself, from this end.
+   *
+   * @param laggingBytesPerSecond what a direction that {@linkplain Lag lags} carries, or zero
+   */
+  public record Health(long roundTripUs, double loss, double mbitPerSecond, long laggingBytesPerSecond) {
+    public boolean lags() {
+      return laggingBytesPerSecond > 0;
+    }
+  }
 
   private final Crowd crowd;
   private final Sender sender;
   private final Receiver receiver;
+  private long heardAt;
 
   public CodedLink(Crowd crowd, Consumer<Datagram> out) {
     this.crowd = crowd;
@@ -53,6 +62,11 @@ public final class CodedLink {
   public void receive(Datagram datagram, long now) {
     receiver.accept(datagram, now);
     sender.onHeard(datagram, now);
+    // A cut is no lag.
+    long heardUs = isSilent(now) ? 0 : Math.min(now - heardAt, Sender.SILENT_US);
+    heardAt = now;
+    sender.noteLag(heardUs);
+    receiver.noteLag(heardUs);
   }
 
   /** The next whole message. While it is not taken, the sender has that much less room. */
@@ -83,7 +97,7 @@ public final class CodedLink {
 
   public Health health(long now) {
     Path path = sender.path;
-    return new Health(path.leastTripUs(), path.lostShare(), path.rate(now) / Pace.MBIT);
+    return new Health(path.leastTripUs(), path.lostShare(), path.rate(now) / Pace.MBIT, Math.max(sender.lag.bytesPerSecond(), receiver.lag.bytesPerSecond()));
   }
 
   public void close() {

@@ -160,6 +160,10 @@ final class Path {
     return Math.min(1, counted.share(0, 1));
   }
 
+  long arrivedBytes() {
+    return reported.bytes();
+  }
+
   long flightBytes() {
     return newest.bytes() - reported.sent().bytes();
   }

@@ -43,6 +43,8 @@ final class Receiver {
     }
   }
 
+  final Lag lag = new Lag();
+
   private final Crowd crowd;
   private final Arrivals arrivals = new Arrivals();
   private final TreeSet<Long> shortPieces = new TreeSet<>();
@@ -180,6 +182,10 @@ final class Receiver {
       takenWeight += Cut.weight(message.length);
     }
     return message;
+  }
+
+  void noteLag(long heardUs) {
+    lag.note(lacksPieces() ? shortPieces.first() : pieces, pieces, arrivals.bytes(), heardUs);
   }
 
   boolean lacksPieces() {

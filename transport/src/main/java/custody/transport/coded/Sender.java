@@ -20,7 +20,7 @@ final class Sender {
   private static final long PROBE_US = 100_000;
 
   /** After this long a silence only probes and urgent messages are sent. */
-  private static final long SILENT_US = 1_000_000;
+  static final long SILENT_US = 1_000_000;
 
   /** Sending without a break for this long is a backlog, and so is having this much to send. */
   private static final long BACKLOG_US = 60_000;
@@ -34,6 +34,7 @@ final class Sender {
 
   final Path path;
   final Undelivered undelivered = new Undelivered();
+  final Lag lag = new Lag();
   boolean waitsForPeer;
 
   private final Crowd crowd;
@@ -248,6 +249,12 @@ final class Sender {
       int held = report.getShardsHeldCount() == 0 ? 0 : report.getShardsHeld(0);
       blockage.onReport(oldest, held, wasCut, now);
     }
+  }
+
+  /** What waits for a slow reader would be no faster by another way. */
+  void noteLag(long heardUs) {
+    boolean hasRoom = room() >= Cut.weight(CodedLink.MESSAGE_BYTES);
+    lag.note(hasRoom ? undelivered.oldestOr(messages) : messages, messages, path.arrivedBytes(), heardUs);
   }
 
   boolean isSilent(long now) {

@@ -30,6 +30,10 @@ final class Undelivered {
     release();
   }
 
+  long oldestOr(long serial) {
+    return bytes.isEmpty() ? serial : bytes.firstEntry().getKey();
+  }
+
   boolean isAwaited() {
     return !waiters.isEmpty();
   }
@@ -40,8 +44,7 @@ final class Undelivered {
   }
 
   private void release() {
-    while (isAwaited()
-        && (bytes.isEmpty() || bytes.firstEntry().getKey() > waiters.element().lastSerial)) {
+    while (isAwaited() && oldestOr(Long.MAX_VALUE) > waiters.element().lastSerial) {
       waiters.remove().action.run();
     }
   }

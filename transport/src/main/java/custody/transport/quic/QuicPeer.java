@@ -101,6 +101,11 @@ public final class QuicPeer extends Channel {
     return Udp.nowUs() >= unreachableAtUs;
   }
 
+  /** Closes its connections, which ends the calls of both ends. Any thread may call this. */
+  public void hangUp() {
+    Udp.LOOP.execute(() -> List.copyOf(present).forEach(QuicConnection::close));
+  }
+
   void open(MadeCall<?, ?> call) {
     if (present.isEmpty()) {
       waiting.add(call);

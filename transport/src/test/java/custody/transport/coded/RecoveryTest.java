@@ -116,6 +116,37 @@ class RecoveryTest {
     assertThat(all.tookUs.size()).isEqualTo(all.sent);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.064,true", "1,true", "4,false"})
+  void aTrickleLagsUntilItWidens(double mbit, boolean lags) {
+    out.mbit = mbit;
+    End end = wan.connect(new Crowd(), out, new Crowd(), wan.new Wire(), 100 * MS);
+    end.sendBacklog(new Flow(), 8 << 20);
+    wan.run(12 * SECOND);
+
+    assertThat(end.link.health(wan.now).lags()).isEqualTo(lags);
+    assertThat(end.link.health(wan.now).laggingBytesPerSecond() * 8e-6).isLessThan(1.1 * mbit);
+    out.mbit = 100;
+    wan.run(30 * SECOND);
+    assertThat(end.link.health(wan.now).lags()).isFalse();
+    assertThat(end.peer().link.health(wan.now).lags()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void neitherACutNorAReaderThatStopsIsALag(boolean isCut) {
+    End end = wan.connect(new Crowd(), out, new Crowd(), wan.new Wire(), 100 * MS);
+    out.cutUntil = isCut ? wan.now + 20 * SECOND : 0;
+    end.peer().reads = isCut;
+    end.sendBacklog(new Flow(), 40 << 20);
+    end.peer().sendFor(30 * SECOND, 5, () -> 100);
+
+    for (int tenth = 0; tenth < 300; tenth++) {
+      wan.run(100 * MS);
+      assertThat(end.link.health(wan.now).lags()).isFalse();
+    }
+  }
+
   /** At 20 Mbit/s it would take 8 s, which leaves 15 for the pace to notice. */
   @ParameterizedTest
   @CsvSource({"60", "300"})

@@ -1,0 +1,66 @@
+package custody.transport;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Decides when a stream goes round a path that lets little UDP through, as a policer does. To QUIC
+ * that looks like a narrow or lossy link, on which gRPC would do no better. So gRPC is tried beside
+ * it, and taken only if it proves much faster. Confined to its stream's thread.
+ */
+final class Detour {
+  /** A trial takes some of a narrow link from the stream, so those that fail grow rare. */
+  private static final long LEAST_PAUSE_NANOS = SECONDS.toNanos(10);
+
+  private static final long MOST_PAUSE_NANOS = SECONDS.toNanos(160);
+
+  /** Its end restarts the messages under way, so each in a row is longer. */
+  private static final long SHORTEST_NANOS = SECONDS.toNanos(30);
+
+  private static final long LONGEST_NANOS = MINUTES.toNanos(10);
+
+  /** If gRPC is silent for this long, any UDP is better. */
+  private static final long SILENT_NANOS = SECONDS.toNanos(5);
+
+  private long trialNanos;
+  private long pauseNanos = LEAST_PAUSE_NANOS;
+  private long lengthNanos = SHORTEST_NANOS;
+  private long endNanos;
+  private long wellNanos;
+  private boolean isTaken;
+
+  Detour(long now) {
+    trialNanos = now;
+    endNanos = now - 2 * LONGEST_NANOS;
+  }
+
+  /** Whether the stream, which lags, is due a trial. */
+  boolean isTrialDue(long now) {
+    return now - trialNanos >= 0;
+  }
+
+  void onTrial(long now) {
+    pauseNanos = now - trialNanos > pauseNanos ? LEAST_PAUSE_NANOS : pauseNanos;
+    trialNanos = now + pauseNanos;
+    pauseNanos = Math.min(2 * pauseNanos, MOST_PAUSE_NANOS);
+  }
+
+  void take(long now) {
+    boolean repeats = now - endNanos < LONGEST_NANOS;
+    lengthNanos = repeats ? Math.min(4 * lengthNanos, LONGEST_NANOS) : SHORTEST_NANOS;
+    endNanos = now + lengthNanos;
+    wellNanos = now;
+    pauseNanos = LEAST_PAUSE_NANOS;
+    isTaken = true;
+  }
+
+  boolean isTaken() {
+    return isTaken;
+  }
+
+  /** Ends it if that is due. The stream is well if it is open, and owed no overdue answer. */
+  void tick(boolean isWell, long now) {
+    wellNanos = isWell ? now : wellNanos;
+    isTaken &= now - endNanos < 0 && now - wellNanos < SILENT_NANOS;
+  }
+}

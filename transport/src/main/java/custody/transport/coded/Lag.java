@@ -1,0 +1,41 @@
+package custody.transport.coded;
+
+/**
+ * Notices that one direction of a link lags: it is heard, but carries so little that what was under
+ * way five seconds ago still is. Messages or pieces count as under way by their serial numbers.
+ */
+final class Lag {
+  static final long PERIOD_US = 5_000_000;
+
+  /** At this rate the biggest state crosses well within promise 4. */
+  private static final double ENOUGH_BYTES = 2 * Pace.MBIT * PERIOD_US;
+
+  private long awaited;
+  private long bytesBefore;
+  private long heardUs;
+  private long bytesPerSecond;
+
+  /**
+   * Takes news of the link.
+   *
+   * @param oldest the first that is under way, or {@code next} if none is
+   * @param bytes all that has crossed until now
+   * @param sinceUs for how long the link has been heard, since the last call
+   */
+  void note(long oldest, long next, long bytes, long sinceUs) {
+    heardUs += sinceUs;
+    long crossed = bytes - bytesBefore;
+    boolean keepsUp = oldest >= awaited || crossed > ENOUGH_BYTES;
+    if (keepsUp || heardUs >= PERIOD_US) {
+      bytesPerSecond = keepsUp ? 0 : Math.max(1, crossed * 1_000_000 / heardUs);
+      awaited = next;
+      bytesBefore = bytes;
+      heardUs = 0;
+    }
+  }
+
+  /** What it has lately carried, or zero if it does not lag. */
+  long bytesPerSecond() {
+    return bytesPerSecond;
+  }
+}

@@ -1,0 +1,55 @@
+package custody.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DetourTest {
+  private final Detour detour = new Detour(0);
+  private long second;
+
+  @Test
+  void trialsThatFailGrowRareUntilTheLagIsOver() {
+    assertThat(trialsUntil(500)).containsExactly(0L, 10L, 30L, 70L, 150L, 310L, 470L);
+
+    second = 1000;
+    assertThat(trialsUntil(1040)).containsExactly(1000L, 1010L, 1030L);
+  }
+
+  @Test
+  void eachDetourInARowIsLongerSoThatAnyMessageFitsOne() {
+    assertThat(List.of(lasts(true), lasts(true), lasts(true), lasts(true)))
+        .containsExactly(30L, 120L, 480L, 600L);
+
+    second += 600;
+    assertThat(lasts(true)).isEqualTo(30);
+  }
+
+  @Test
+  void itEndsOnceGrpcIsSilent() {
+    assertThat(lasts(false)).isEqualTo(5);
+  }
+
+  private List<Long> trialsUntil(long end) {
+    var trials = new ArrayList<Long>();
+    for (; second < end; second++) {
+      if (detour.isTrialDue(SECONDS.toNanos(second))) {
+        detour.onTrial(SECONDS.toNanos(second));
+        trials.add(second);
+      }
+    }
+    return trials;
+  }
+
+  private long lasts(boolean isWell) {
+    long began = second;
+    detour.take(SECONDS.toNanos(second));
+    while (detour.isTaken()) {
+      detour.tick(isWell, SECONDS.toNanos(++second));
+    }
+    return second - began;
+  }
+}
