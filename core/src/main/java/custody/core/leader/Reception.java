@@ -53,7 +53,7 @@ final class Reception {
       case FENCE -> arrivals.fence(answerer(call, reply));
       case RELAY -> {
         if (sink.has(call.getShard())) {
-          relay(call.getRelay(), sink.get(call.getShard()), reply);
+          relay(zone, call.getRelay(), sink.get(call.getShard()), reply);
         }
       }
       case WITNESS -> witness(zone, call.getWitness(), reply);
@@ -106,7 +106,7 @@ final class Reception {
   }
 
   /** Only an advance is passed on: it carries its own proof, whoever brings it. */
-  private static void relay(Request request, SinkLink to, Consumer<PeerAnswer> reply) {
+  private static void relay(String zone, Request request, SinkLink to, Consumer<PeerAnswer> reply) {
     var answer =
         new Answer(
             request.getId(),
@@ -115,7 +115,8 @@ final class Reception {
                     PeerAnswer.newBuilder().setRelayed(said).setShard(to.shard()).build()));
     if (request.hasAdvance()) {
       // A late reply that named leaves would be taken to mean this zone's own.
-      to.ask(
+      to.passOn(
+          zone,
           request.toBuilder().setAdvance(request.getAdvance().toBuilder().clearByLeaf()).build(),
           said -> answer.send(said.toBuilder()),
           () -> answer.send(Refused.unavailable("the relay cannot reach the sink").reply()));

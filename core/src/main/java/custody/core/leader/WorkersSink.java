@@ -14,11 +14,24 @@ import custody.core.term.JobView;
 import custody.core.workers.SinkView;
 import custody.core.zone.Job;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Shows the workers' side of the leader what it needs of the sink. */
-record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
+final class WorkersSink implements SinkView {
+  private final JobView jobs;
+  private final SinkLinks sink;
+
+  /** The jobs whose heads it awaits. A second question would only queue behind the first. */
+  private final Set<String> asking = new HashSet<>();
+
+  WorkersSink(JobView jobs, SinkLinks sink) {
+    this.jobs = jobs;
+    this.sink = sink;
+  }
+
   @Override
   public JobRow row(Job job) {
     return jobs.row(job);
@@ -50,9 +63,9 @@ record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
         .asMap()
         .forEach((link, asked) -> {
           if (link.isReachable()) {
-            Iterables.partition(asked, Limits.PAGE_ITEMS)
-                .forEach(
-                    page -> ask(link, GetHeadsRequest.newBuilder().addAllJobs(page), onAnswer));
+            List<String> fresh = asked.stream().filter(job -> !asking.contains(job)).toList();
+            Iterables.partition(fresh, Limits.PAGE_ITEMS)
+                .forEach(page -> ask(link, page, onAnswer));
           }
         });
   }
@@ -69,10 +82,15 @@ record WorkersSink(JobView jobs, SinkLinks sink) implements SinkView {
         });
   }
 
-  private static void ask(SinkLink link, GetHeadsRequest.Builder page, Consumer<SinkJob> onAnswer) {
+  private void ask(SinkLink link, List<String> page, Consumer<SinkJob> onAnswer) {
+    asking.addAll(page);
+    Runnable over = () -> page.forEach(asking::remove);
     link.ask(
-        Request.newBuilder().setGetHeads(page).build(),
-        reply -> reply.getGetHeads().getJobsList().forEach(onAnswer),
-        () -> {});
+        Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addAllJobs(page)).build(),
+        reply -> {
+          over.run();
+          reply.getGetHeads().getJobsList().forEach(onAnswer);
+        },
+        over);
   }
 }

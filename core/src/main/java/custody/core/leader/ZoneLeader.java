@@ -191,6 +191,9 @@ public final class ZoneLeader implements Leader {
 
   public void onPeerConnected(String zone, Lane lane) {
     neighbours.get(zone).onConnected(lane);
+    if (lane == Lane.EXPRESS) {
+      sink.all().forEach(link -> link.onPeerConnected(zone));
+    }
   }
 
   public void onPeerAnswer(String zone, PeerAnswer answer) {
@@ -202,7 +205,7 @@ public final class ZoneLeader implements Leader {
       moves.onVerdicts(zone, answer.getVerdicts(), () -> neighbours.get(zone).onAnswer(answer));
       return;
     } else if (answer.hasRelayed() && sink.has(answer.getShard())) {
-      sink.get(answer.getShard()).onRelayed(answer.getRelayed());
+      sink.get(answer.getShard()).onRelayed(zone, answer.getRelayed());
     }
     neighbours.get(zone).onAnswer(answer);
   }

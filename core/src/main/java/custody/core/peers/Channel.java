@@ -80,7 +80,9 @@ public final class Channel<M extends MessageLite, A> {
   private long fencedMs = Long.MIN_VALUE / 2;
   private boolean isFenceWaiting;
 
-  /** The calls up to the first id were abandoned, and those up to the second have arrived. */
+  private int replacements;
+
+  /** The calls up to the first id were abandoned, and a fence has passed those up to the second. */
   private long abandonedId;
 
   private long deliveredId;
@@ -190,10 +192,13 @@ public final class Channel<M extends MessageLite, A> {
       if (clockMs.getAsLong() - slackenedMs >= slackMs) {
         slacken();
       }
-    } else if (id % ID_STEP == lastId % ID_STEP + 1 && id - 1 <= lastId && !isRefusal) {
-      // The fence's reply may have overtaken the answers that it stands for.
-      doubtedId = Math.max(doubtedId, id - 1);
-      doubtedUntilMs = Math.min(doubtedUntilMs, clockMs.getAsLong() + GRACE_MS);
+    } else if (id % ID_STEP == lastId % ID_STEP + 1 && id - 1 <= lastId) {
+      deliveredId = Math.max(deliveredId, id - 1);
+      if (!isRefusal) {
+        // The fence's reply may have overtaken the answers that it stands for.
+        doubtedId = Math.max(doubtedId, id - 1);
+        doubtedUntilMs = Math.min(doubtedUntilMs, clockMs.getAsLong() + GRACE_MS);
+      }
     }
   }
 
@@ -201,18 +206,22 @@ public final class Channel<M extends MessageLite, A> {
     pausedUntilMs = Long.MIN_VALUE;
     patience = FIRST_PATIENCE;
     slackMs = 0;
-    replacedId = lastId;
     deliveredId = lastId;
+    replacements++;
     isFenceWaiting = false;
-    loseUpTo(lastId);
+    disown();
+  }
+
+  /** Abandons every call, and no longer counts a late answer to any. */
+  void disown() {
+    replacedId = lastId;
+    abandon();
   }
 
   /** Gives up every call, though the stream stays. */
   void abandon() {
     if (!calls.isEmpty()) {
-      long id = lastId;
-      abandonedId = id;
-      wire.afterDelivery(() -> deliveredId = Math.max(deliveredId, id));
+      abandonedId = lastId;
     }
     loseUpTo(lastId);
   }
@@ -223,6 +232,9 @@ public final class Channel<M extends MessageLite, A> {
     if (nowMs - slackenedMs > 2 * MOST_SLACK_MS) {
       slackMs /= 2;
       slackenedMs = nowMs;
+    }
+    if (carriesAbandoned() && mayFence(nowMs)) {
+      fenceAfterDelivery(abandonedId);
     }
     if (calls.isEmpty()) {
       return;
@@ -237,9 +249,7 @@ public final class Channel<M extends MessageLite, A> {
         }
         loseUpTo(doubtedId);
       }
-    } else if (!isFenceWaiting
-        && nowMs - fencedMs >= 2 * GRACE_MS
-        && isLate(oldest(), nowMs - GRACE_MS)) {
+    } else if (mayFence(nowMs) && isLate(oldest(), nowMs - GRACE_MS)) {
       long arrived = oldest().id();
       // Big calls cross one after another, so a late one says little of those behind it.
       long queuedMs = 0;
@@ -254,10 +264,15 @@ public final class Channel<M extends MessageLite, A> {
     }
   }
 
+  private boolean mayFence(long nowMs) {
+    return !isFenceWaiting && nowMs - fencedMs >= 2 * GRACE_MS;
+  }
+
   private void fenceAfterDelivery(long id) {
     isFenceWaiting = true;
+    int stream = replacements;
     wire.afterDelivery(() -> {
-      if (id > replacedId) {
+      if (stream == replacements) {
         isFenceWaiting = false;
         fencedMs = clockMs.getAsLong();
         wire.fence(id + 1);

@@ -1,5 +1,6 @@
 package custody.core.peers;
 
+import com.google.common.collect.Iterables;
 import custody.api.AdvanceRequest;
 import custody.api.Inventory;
 import custody.api.Mark;
@@ -12,15 +13,19 @@ import custody.core.Lru;
 import custody.core.term.Lane;
 import custody.core.term.Term;
 import custody.core.zone.Job;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps up with one shard of the sink, and calls it directly or through a peer. */
 public final class SinkLink {
   private static final int IDLE_PROBE_MS = 500;
   private static final int UNREACHABLE_AFTER_MS = 1500;
+  private static final String NO_RELAY = "";
 
   /** Until the shard's clock has been heard, nothing shows that this zone's is not far behind. */
   private static final int LONGEST_UNCHECKED_WAIT_MS = 10_000;
@@ -38,7 +43,13 @@ public final class SinkLink {
   private final MarkKeeper marks;
   private final Pulse pulse;
   private final Channel<Request, Said> direct;
-  private final Channel<Request, Said> relayed;
+
+  /** One for each peer, since a fence through another says nothing of the calls before it. */
+  private final Map<String, Channel<Request, Said>> relayed = new TreeMap<>();
+
+  /** The peers whose fences wait for the calls that were passed on before them. */
+  private final Set<String> fencing = new HashSet<>();
+
   private final Lru<Long, Probe> probes = new Lru<>(64);
 
   /** No channel has ids like these. */
@@ -46,7 +57,7 @@ public final class SinkLink {
 
   private ShardView view = ShardView.getDefaultInstance();
   private long viewedMs = Long.MIN_VALUE;
-  private @Nullable Neighbour relay;
+  private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
   private boolean awaited;
@@ -63,7 +74,6 @@ public final class SinkLink {
     this.pulse = new Pulse(term::nowMs, () -> UNREACHABLE_AFTER_MS);
     this.direct =
         new Channel<>(0, term::nowMs, wire(this::send, it -> term.host().afterDelivery(shard, it)));
-    this.relayed = new Channel<>(1, term::nowMs, wire(this::relay, Runnable::run));
     // A new leader tries the sink itself before it troubles a peer.
     pulse.onHeard();
   }
@@ -171,7 +181,30 @@ public final class SinkLink {
 
   /** R6: advances go through a peer while the sink cannot be reached. */
   public Channel<Request, Said> forAdvances() {
-    return isReachable() ? direct : relayed;
+    return isReachable() ? direct : relayed.computeIfAbsent(relay(), this::channelThrough);
+  }
+
+  private Channel<Request, Said> channelThrough(String peer) {
+    Consumer<Runnable> delivered =
+        peer.equals(NO_RELAY)
+            ? Runnable::run
+            : it -> term.host().afterDelivery(peer, Lane.EXPRESS, it);
+    return new Channel<>(1, term::nowMs, wire(request -> sendThrough(peer, request), delivered));
+  }
+
+  /** As {@link #ask}, for a peer that relays through this zone. Its fence overtakes no call. */
+  public void passOn(String peer, Request advance, Consumer<Reply> onReply, Runnable onLost) {
+    if (!advance.getAdvance().getFence()) {
+      ask(advance, onReply, onLost);
+    } else if (fencing.add(peer)) {
+      term.host()
+          .afterDelivery(
+              shard,
+              () -> {
+                fencing.remove(peer);
+                ask(advance, onReply, onLost);
+              });
+    }
   }
 
   /** Makes one call, which is not repeated. The listener hears its reply, or that it was lost. */
@@ -188,7 +221,12 @@ public final class SinkLink {
             onLost.run();
           }
         };
-    if (!isReachable() || !direct.isOpen() || !direct.send(request, outcome)) {
+    // Its caller asks again for what is lost, so it may be a copy of an abandoned call.
+    boolean mayBeCopy = !request.hasAdvance() || request.getAdvance().getBundlesCount() > 0;
+    if (!isReachable()
+        || !direct.isOpen()
+        || (mayBeCopy && direct.carriesAbandoned())
+        || !direct.send(request, outcome)) {
       onLost.run();
     }
   }
@@ -205,8 +243,17 @@ public final class SinkLink {
   public void onConnected() {
     pulse.onHeard();
     probedMs = Long.MIN_VALUE / 2;
+    fencing.clear();
     direct.onReplaced();
-    relayed.onReplaced();
+    relayed.values().forEach(Channel::disown);
+  }
+
+  /** The stream that carries what is relayed through this peer is new. */
+  public void onPeerConnected(String peer) {
+    Channel<Request, Said> channel = relayed.get(peer);
+    if (channel != null) {
+      channel.onReplaced();
+    }
   }
 
   public void onReply(Reply reply) {
@@ -243,14 +290,14 @@ public final class SinkLink {
     testimony.onOffered(job);
   }
 
-  public void onRelayed(Reply reply) {
+  public void onRelayed(String peer, Reply reply) {
     if (isReachable()) {
       return;
     }
     hearCalendar(reply);
     if (probes.get(reply.getId()) == null) {
       marks.onRelayed(reply);
-      answer(relayed, new Said(reply, true));
+      answer(relayed.computeIfAbsent(peer, this::channelThrough), new Said(reply, true));
     } else {
       hearInquiry(reply);
     }
@@ -276,8 +323,13 @@ public final class SinkLink {
   }
 
   public void tick() {
-    (isReachable() ? relayed : direct).abandon();
-    forAdvances().tick(pulse.roundTripMs());
+    Channel<Request, Said> used = forAdvances();
+    for (Channel<Request, Said> channel : Iterables.concat(List.of(direct), relayed.values())) {
+      if (!channel.equals(used)) {
+        channel.abandon();
+      }
+    }
+    used.tick(pulse.roundTripMs());
     if (testimony.tick() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
       probedMs = term.nowMs();
       pulse.onAsked();
@@ -288,7 +340,8 @@ public final class SinkLink {
       if (!isReachable()) {
         // A relay shows its own mark with the request.
         var _ =
-            relay(
+            sendThrough(
+                relay(),
                 Request.newBuilder()
                     .setId(lastProbeId)
                     .setAdvance(probe.clone().addHearsay(mark())));
@@ -302,12 +355,21 @@ public final class SinkLink {
     return term.host().toSink(shard, marks.showIn(request));
   }
 
-  /** It keeps to one peer, since a fence through another says nothing of the calls before it. */
-  private boolean relay(Request.Builder request) {
-    if (relay == null || !relay.canRelay(shard)) {
-      relay = neighbours.relay(shard);
+  /** It keeps to one peer until that fails and another can take over. */
+  private String relay() {
+    if (!canRelay(relay)) {
+      Neighbour other = neighbours.relay(shard);
+      relay = other == null ? relay : other.zone();
     }
+    return relay;
+  }
+
+  private boolean canRelay(String peer) {
+    return !peer.equals(NO_RELAY) && neighbours.get(peer).canRelay(shard);
+  }
+
+  private boolean sendThrough(String peer, Request.Builder request) {
     PeerCall call = PeerCall.newBuilder().setRelay(request).setShard(shard).build();
-    return relay != null && term.host().toPeer(relay.zone(), Lane.EXPRESS, call);
+    return canRelay(peer) && term.host().toPeer(peer, Lane.EXPRESS, call);
   }
 }

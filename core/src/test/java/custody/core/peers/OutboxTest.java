@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class OutboxTest {
   private final Map<Long, String> unanswered = new LinkedHashMap<>();
   private final List<String> sent = new ArrayList<>();
+  private final List<Long> fences = new ArrayList<>();
   private final List<Runnable> awaitingDelivery = new ArrayList<>();
   private final Channel<Parcel, String> channel =
       new Channel<>(
@@ -29,7 +30,7 @@ class OutboxTest {
 
             @Override
             public boolean fence(long id) {
-              return true;
+              return fences.add(id);
             }
 
             @Override
@@ -88,7 +89,13 @@ class OutboxTest {
     }
     assertThat(sent).containsExactly("a", "b", "c");
 
+    channel.tick(0);
+    assertThat(fences).isEmpty();
     awaitingDelivery.forEach(Runnable::run);
+    outbox.flush();
+    assertThat(sent).as("they may still queue at a relay").hasSize(3);
+
+    channel.onAnswer(fences.getFirst(), "", false);
     outbox.flush();
 
     assertThat(sent).containsExactly("a", "b", "c", "a", "b", "c");

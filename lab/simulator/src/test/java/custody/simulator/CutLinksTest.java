@@ -262,6 +262,72 @@ class CutLinksTest extends Script {
   }
 
   @Test
+  void noCopyQueuesBehindARelayedAdvanceHoweverOftenTheDirectWayComesAndGoes() {
+    network.cut("z3", SINK);
+    Predicate<Packet> isRelayed =
+        packet -> packet.body() instanceof PeerCall call && call.hasRelay();
+    Network.Tap queued =
+        network.hold(isRelayed.and(Packet::isAdvance).or(isRelayed.and(CutLinksTest::isFence)));
+    network.hold(packet -> packet.goes("z1", SINK) && packet.isAdvance());
+    network.cut("z1", SINK);
+    seconds(3);
+    Call move = z1.operator.move(JOB, "z3");
+
+    for (int i = 0; i < 5; i++) {
+      seconds(3);
+      network.heal("z1", SINK);
+      seconds(1);
+      network.cut("z1", SINK);
+    }
+
+    assertThat(queued.packets()).filteredOn(it -> it.goes("z1", "z2") && it.isAdvance()).hasSize(1);
+    network.heal();
+    assertThat(move.outcome()).isEqualTo(DONE);
+  }
+
+  @Test
+  void norDoesARelayPassOneOnBehindACallThatItHasGivenUp() {
+    List.of("z1", "z3").forEach(zone -> network.cut(zone, SINK));
+    seconds(3);
+    Network.Tap queued =
+        network.hold(packet -> packet.goes("z2", SINK) && (packet.isAdvance() || isFence(packet)));
+    network.hold(packet -> packet.goes("z3", "z2") && packet.isAdvance());
+    Call move = z1.operator.move(JOB, "z3");
+
+    for (int i = 0; i < 5; i++) {
+      seconds(3);
+      network.cut("z2", SINK);
+      seconds(2);
+      network.heal("z2", SINK);
+    }
+
+    assertThat(queued.packets()).filteredOn(Packet::isAdvance).hasSize(1);
+    network.heal();
+    assertThat(move.outcome()).isEqualTo(DONE);
+  }
+
+  @Test
+  void aFinishedJobIsAskedAboutOnceWhileThatQuestionIsOnItsWay() {
+    Predicate<Packet> isQuestion =
+        packet ->
+            packet.body() instanceof Request request
+                && request.hasGetHeads()
+                && request.getGetHeads().getOverdueByMs() == 0;
+    Network.Tap queued = network.hold(isQuestion.or(CutLinksTest::isFence));
+    z1.operator.create("brief", "eu", 1000, 1).await();
+    seconds(15);
+
+    assertThat(queued.packets()).filteredOn(isQuestion).hasSize(1);
+    queued.remove();
+    until(() -> !z1.view().holds("brief"));
+  }
+
+  private static boolean isFence(Packet packet) {
+    var body = packet.body() instanceof PeerCall call ? call.getRelay() : packet.body();
+    return body instanceof Request request && request.getAdvance().getFence();
+  }
+
+  @Test
   void aRelayAsksForNoReplyThatNamesAnotherZonesLeaves() {
     Network.Tap passedOn =
         network.record(packet ->
