@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,9 +151,6 @@ class CarriersTest {
     var stream = overQuic(open(route, ofMillis(500)));
     police(16_000);
 
-    stream.send(request(1, 1 << 20));
-
-    assertThat(events.poll(10, SECONDS)).as("the reply, or a new stream").isNotNull();
     assertThat(ask(stream, request(1, 1 << 20))).isEqualTo("1");
     assertThat(stream.isOverQuic()).isFalse();
   }
@@ -189,6 +187,29 @@ class CarriersTest {
     stream.send(request(1, 300_000));
 
     assertThat(events.poll(120, SECONDS)).isEqualTo("1");
+  }
+
+  @Test
+  void aNewStreamDoesNotWaitBehindWhatAClosedOneHadQueued() throws Exception {
+    var dialer = zone.dialer("z02/worker", route);
+    var old = overQuic(open(dialer, NEVER));
+    var next = overQuic(open(dialer, NEVER));
+    tcp.cut();
+    relay.tamper = _ -> List.of();
+    for (int id = 1; id <= 60; id++) {
+      assertThat(old.send(request(id, 200_000))).isTrue();
+    }
+    old.close();
+    next.send(request(61, 200_000));
+    var carried = new AtomicLong();
+    relay.tamper =
+        packet -> {
+          carried.addAndGet(packet.length);
+          return List.of(packet);
+        };
+
+    assertThat(next(events)).isEqualTo("61");
+    assertThat(carried.get()).as("of 12 MB, a first flight may have begun").isLessThan(8 << 20);
   }
 
   private void police(int bytesPerSecond) {
@@ -250,6 +271,11 @@ class CarriersTest {
 
   private LeaderStream<Requests, Replies> open(Route route, Duration suspectAfter)
       throws InterruptedException {
+    return open(zone.dialer("z02/worker", route), suspectAfter);
+  }
+
+  private LeaderStream<Requests, Replies> open(Dialer dialer, Duration suspectAfter)
+      throws InterruptedException {
     var handler =
         new LeaderStream.Handler<Replies>() {
           @Override
@@ -266,9 +292,7 @@ class CarriersTest {
           public void onDisconnected() {}
         };
     var timing = new LeaderStream.Timing(ofMillis(50), suspectAfter);
-    var stream =
-        new LeaderStream<>(
-            zone.dialer("z02/worker", route), "z01", SessionGrpc.getOpenMethod(), timing, handler);
+    var stream = new LeaderStream<>(dialer, "z01", SessionGrpc.getOpenMethod(), timing, handler);
     zone.keep(stream).start();
     assertThat(next(events)).isEqualTo("connected");
     return stream;

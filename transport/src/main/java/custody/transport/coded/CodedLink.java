@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class CodedLink {
   public static final int MESSAGE_BYTES = Limits.MESSAGE_BYTES + (64 << 10);
 
+  public static final long NO_TOPIC = 0;
+
   /** Of IP, UDP and QUIC. */
   private static final int HEADER_BYTES = 60;
 
@@ -20,7 +22,8 @@ public final class CodedLink {
    *
    * @param laggingBytesPerSecond what a direction that {@linkplain Lag lags} carries, or zero
    */
-  public record Health(long roundTripUs, double loss, double mbitPerSecond, long laggingBytesPerSecond) {
+  public record Health(
+      long roundTripUs, double loss, double mbitPerSecond, long laggingBytesPerSecond) {
     public boolean lags() {
       return laggingBytesPerSecond > 0;
     }
@@ -44,7 +47,17 @@ public final class CodedLink {
 
   /** Queues a message that is not empty. The caller bounds {@link #unsentBytes}. */
   public void send(byte[] message, long now) {
-    sender.add(message, now);
+    send(message, NO_TOPIC, now);
+  }
+
+  /** The same, for one that may be withdrawn. */
+  public void send(byte[] message, long topic, long now) {
+    sender.add(message, topic, now);
+  }
+
+  /** Drops the queued messages on this topic, but for those that have begun to leave. */
+  public void withdraw(long topic) {
+    sender.withdraw(topic);
   }
 
   /**
@@ -97,7 +110,11 @@ public final class CodedLink {
 
   public Health health(long now) {
     Path path = sender.path;
-    return new Health(path.leastTripUs(), path.lostShare(), path.rate(now) / Pace.MBIT, Math.max(sender.lag.bytesPerSecond(), receiver.lag.bytesPerSecond()));
+    return new Health(
+        path.leastTripUs(),
+        path.lostShare(),
+        path.rate(now) / Pace.MBIT,
+        Math.max(sender.lag.bytesPerSecond(), receiver.lag.bytesPerSecond()));
   }
 
   public void close() {

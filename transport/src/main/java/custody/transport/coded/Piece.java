@@ -25,11 +25,13 @@ final class Piece {
   /** A message, whose first piece names it to the receiver. */
   static final class Message {
     final byte[] bytes;
+    final long topic;
     final long serial;
     final long queuedAt;
     private long firstPiece;
 
-    Message(byte[] bytes, long serial, long queuedAt) {
+    Message(byte[] bytes, long topic, long serial, long queuedAt) {
+      this.topic = topic;
       this.serial = serial;
       this.bytes = bytes;
       this.queuedAt = queuedAt;

@@ -65,12 +65,19 @@ final class Sender {
     path = new Path(crowd);
   }
 
-  void add(byte[] bytes, long now) {
-    var message = new Piece.Message(bytes, messages++, now);
+  void add(byte[] bytes, long topic, long now) {
+    var message = new Piece.Message(bytes, topic, messages++, now);
     undelivered.add(message);
     waiting.add(new Piece(message, 0), now);
     unsentBytes += bytes.length;
     probeIfSilent(now + FIRST_PROBE_US, now);
+  }
+
+  void withdraw(long topic) {
+    for (Piece.Message message : waiting.withdraw(topic)) {
+      unsentBytes -= message.bytes.length;
+      undelivered.remove(message);
+    }
   }
 
   /** Sends what is due, and returns when more will be. */
@@ -254,7 +261,11 @@ final class Sender {
   /** What waits for a slow reader would be no faster by another way. */
   void noteLag(long heardUs) {
     boolean hasRoom = room() >= Cut.weight(CodedLink.MESSAGE_BYTES);
-    lag.note(hasRoom ? undelivered.oldestOr(messages) : messages, messages, path.arrivedBytes(), heardUs);
+    lag.note(
+        hasRoom ? undelivered.oldestOr(messages) : messages,
+        messages,
+        path.arrivedBytes(),
+        heardUs);
   }
 
   boolean isSilent(long now) {

@@ -24,6 +24,11 @@ final class Undelivered {
     release();
   }
 
+  void remove(Piece.Message message) {
+    bytes.remove(message.serial);
+    release();
+  }
+
   /** Runs the action once none of the present messages is left. */
   void await(Runnable action) {
     waiters.add(new Waiter(bytes.isEmpty() ? -1 : bytes.lastEntry().getKey(), action));

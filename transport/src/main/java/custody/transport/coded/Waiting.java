@@ -1,5 +1,6 @@
 package custody.transport.coded;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -55,6 +56,15 @@ final class Waiting {
       piece = firstOf(line, room, now);
     }
     return piece;
+  }
+
+  /** Takes out the messages on this topic of which nothing has been sent. */
+  List<Piece.Message> withdraw(long topic) {
+    var withdrawn = new ArrayList<Piece.Message>();
+    for (Line line : lines) {
+      line.fresh.removeIf(piece -> piece.message.topic == topic && withdrawn.add(piece.message));
+    }
+    return withdrawn;
   }
 
   Piece chosen() {

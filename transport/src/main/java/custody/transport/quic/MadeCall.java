@@ -158,6 +158,7 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
   private void leave() {
     Place left = place;
     if (left != null) {
+      left.connection.wire.withdraw(left.number, /* isAnswer= */ false);
       left.connection.forget(this);
       place = null;
       // Its mailbox may have held up the other calls.

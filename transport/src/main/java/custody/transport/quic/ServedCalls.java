@@ -185,6 +185,7 @@ final class ServedCalls {
     private void onCancel() {
       calls.remove(number);
       isCancelled = true;
+      connection.wire.withdraw(number, /* isAnswer= */ true);
       listener.onCancel();
     }
 

@@ -85,11 +85,29 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     int bytes = Frames.sizeOf(frame, message);
     postedBytes.addAndGet(bytes);
     Udp.LOOP.execute(() -> {
-      link.send(Frames.encode(frame, message), Udp.nowUs());
+      long topic =
+          message == null ? CodedLink.NO_TOPIC : topicOf(frame.getCall(), frame.getAnswer());
+      link.send(Frames.encode(frame, message), topic, Udp.nowUs());
       unsentBytes = link.unsentBytes();
       postedBytes.addAndGet(-bytes);
       workSoon();
     });
+  }
+
+  /**
+   * Drops what a cancelled call has yet to send. Its caller sends all that again on its next call,
+   * which would wait behind it.
+   */
+  void withdraw(int call, boolean isAnswer) {
+    // After the messages that have been posted.
+    Udp.LOOP.execute(() -> {
+      link.withdraw(topicOf(call, isAnswer));
+      workSoon();
+    });
+  }
+
+  private static long topicOf(int call, boolean isAnswer) {
+    return 2L * Integer.toUnsignedLong(call) + (isAnswer ? 1 : 2);
   }
 
   /** As {@link CodedLink#afterDelivery}. Any thread may call this. */
