@@ -22,6 +22,6 @@ The last has the trace's figures: a share of 1.75 Mbit/s, of which 0.25 is used.
 
 **Turned down.** Ageing the calls by the oldest message in the link's queue needs three threads' clocks to agree on when a call was sent. Holding copies only while the link is "not ready" leaves 256 KiB to be copied for ever on a slow one.
 
-**Cost.** A call that really was lost goes again only after whatever was queued with it. A late sender's burst can delay a small message by 16 KiB's time on a narrow link. Calls through a relay are still copied at each change between the two ways.
+**Cost.** A call that really was lost goes again only after whatever was queued with it. A late sender's burst can delay a small message by 16 KiB's time on a narrow link. Calls through a relay were [fixed later](copies-behind-their-originals.md).
 
 **The tester of the fix** (a model) tried slow links, one-way cuts, a slow relay and a killed leader, with 3,000 moves each and no delay on the links. All settled. It found [an older bug of relays](relays-late-reply-hangs-moves.md).
