@@ -462,6 +462,14 @@ final class RaftReplica<E> implements Replica {
     }
 
     @Override
+    public void afterInput(Runnable action) {
+      threads.afterInput(() -> {
+        action.run();
+        publish();
+      });
+    }
+
+    @Override
     public Set<Member> listed() {
       return toMembers(peers.listed());
     }

@@ -67,6 +67,13 @@ final class Threads {
     return raft.submit(task);
   }
 
+  /** Runs a task on the Raft thread, once that has read its sockets again. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
+  void afterInput(Runnable task) {
+    // Unlike a plain task, one that is scheduled never runs in the present turn.
+    raft.schedule(() -> onRaft(task), 0, NANOSECONDS);
+  }
+
   /** Repeats a task on the Raft thread. A pause or a slow sync is not made up for. */
   @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
   void repeat(Duration period, Runnable task) {

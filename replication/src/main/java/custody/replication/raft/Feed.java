@@ -40,6 +40,9 @@ final class Feed {
   /** The last entry streamed, or 0 while the library searches. */
   private long streamed;
 
+  /** The search has sent entries, and until some answer comes it sends only heartbeats. */
+  private boolean awaitsAnswer;
+
   private long askedRound;
   private boolean wantsFloor;
   private long announced;
@@ -67,8 +70,12 @@ final class Feed {
     progress.responseReceived(-1, nowMillis);
   }
 
+  /** The library would wait for an answer for as long as the follower waits for a heartbeat. */
   void tick() {
     quietTicks++;
+    if (isHeartbeatDue()) {
+      stopBackingOff();
+    }
   }
 
   /** Whether to send it: a heartbeat right behind another append would only wake the follower. */
@@ -84,6 +91,7 @@ final class Feed {
 
   /** Call before the library sees the acknowledgement. */
   void onStored(long index) {
+    awaitsAnswer = false;
     if (streamed > 0 || index > stored() || index == node.log.last().getIndex()) {
       streamed = Math.max(Math.max(streamed, stored()), index);
     }
@@ -117,6 +125,7 @@ final class Feed {
 
   /** Goes back to where the logs may agree, and says whether the refusal was news. */
   boolean onGap(Gap gap) {
+    awaitsAnswer = false;
     boolean wasStreaming = streamed > 0;
     stopStreaming();
     if (gap.getRefused() != progress.nextIndex()) {
@@ -147,7 +156,9 @@ final class Feed {
       stopStreaming();
     }
     if (streamed == 0) {
-      return between(progress.nextIndex(), last).setReadRound(readRound).setSequence(sequence);
+      Append.Builder probe = between(progress.nextIndex(), awaitsAnswer ? 0 : last);
+      awaitsAnswer |= probe.getRecordsCount() > 0;
+      return probe.setReadRound(readRound).setSequence(sequence);
     }
     // So the library offers to send again at the next entry, commit, read or heartbeat.
     progress.resetRequestBackoff();

@@ -12,6 +12,9 @@ public interface Host {
   /** Sends a reply, which may be lost, to the start of that member that was last heard from. */
   void reply(Member to, Message message);
 
+  /** Runs the action, which may call Raft, once the messages that have arrived are passed in. */
+  void afterInput(Runnable action);
+
   /** Those whom the site's own description lists. The log may lag behind it. */
   Set<Member> listed();
 

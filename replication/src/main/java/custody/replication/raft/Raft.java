@@ -276,8 +276,19 @@ public final class Raft {
         node.fitness.onInvited();
         passIf(mayCampaign(), from, message);
       }
-      case APPENDED, VOTE -> passIf(gate.hasFloor(), from, message);
+      case APPENDED -> passIf(gate.hasFloor(), from, message);
+      case VOTE -> onVote(from, message);
       case KIND_NOT_SET -> {}
+    }
+  }
+
+  /** After a stall, the heartbeat that makes a trial needless may be waiting on another socket. */
+  private void onVote(Member from, Message message) {
+    Runnable count = () -> passIf(gate.hasFloor(), from, message);
+    if (message.getVote().getTrial()) {
+      node.host.afterInput(count);
+    } else {
+      count.run();
     }
   }
 

@@ -1,5 +1,6 @@
 package custody.replication.raft;
 
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +12,14 @@ import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.proto.Snapshot;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -195,6 +198,22 @@ final class World {
         };
   }
 
+  /** Blocks the replica's thread until it is woken. Its links stay open. */
+  void stall(Run run) {
+    stalled.add(run);
+  }
+
+  /** It reads all that has been waiting for it, replies first, before it does anything else. */
+  void wake(Run run) {
+    stalled.remove(run);
+    List<Packet> waiting = awaitingStalled.stream().filter(it -> it.to.equals(run)).toList();
+    awaitingStalled.removeAll(waiting);
+    run.hasBacklog = true;
+    waiting.stream().sorted(comparing(it -> !it.isReply())).forEach(this::deliver);
+    run.hasBacklog = false;
+    run.onInputRead();
+  }
+
   /** Proposes until a new entry is committed. */
   void write() {
     int before = committed.size();
@@ -280,6 +299,7 @@ final class World {
         renew(to);
         return;
       }
+      to.onInputRead();
       to.syncSoon();
     }
   }
@@ -325,6 +345,8 @@ final class World {
     private long leadingTerm;
     private int copySource;
     private boolean unsynced;
+    private final Queue<Runnable> afterInput = new ArrayDeque<>();
+    private boolean hasBacklog;
 
     Run(int number) {
       this.number = number;
@@ -361,6 +383,17 @@ final class World {
       if (!syncsLag || random.nextBoolean()) {
         sync();
       }
+    }
+
+    private void onInputRead() {
+      while (!hasBacklog && !afterInput.isEmpty()) {
+        afterInput.remove().run();
+      }
+    }
+
+    @Override
+    public void afterInput(Runnable action) {
+      afterInput.add(action);
     }
 
     @Override
