@@ -49,6 +49,10 @@ final class Fitness {
   private double working;
   private double waitingNow;
   private double waiting;
+
+  /** As much of that as came with the stalls. Waits from before they began excuse none. */
+  private double waitingInStalls;
+
   private long leftAt;
   private double heirSlowdown = 1;
   private double lostOnLeaving;
@@ -116,8 +120,10 @@ final class Fitness {
     double late = Math.max(delayTicks, stallTicks);
     delayed = average(delayed, late);
     // Quicker, since work that was done before a shortage would excuse the waits in it.
-    working += (workingNow - working) * weight(late, MEMORY_TICKS / 2);
-    waiting += (waitingNow - waiting) * weight(late, MEMORY_TICKS / 2);
+    double weight = weight(late, MEMORY_TICKS / 2);
+    working += (workingNow - working) * weight;
+    waiting += (waitingNow - waiting) * weight;
+    waitingInStalls = Math.min(stalled, waitingInStalls + (waitingNow - waitingInStalls) * weight);
     delayTicks = 0;
     stallTicks = 0;
     now++;
@@ -157,7 +163,7 @@ final class Fitness {
    * that waits for a core waits about as long again for others that do: for locks, and for syncs.
    */
   double lost(double otherSlowdown) {
-    double shared = Math.min(waiting, (otherSlowdown - 1) * working);
+    double shared = Math.min(waitingInStalls, (otherSlowdown - 1) * working);
     return Math.max(0, stalled - shared) + Math.max(0, waiting - MARGIN * otherSlowdown * working);
   }
 

@@ -2,7 +2,6 @@ package custody.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.knownbug.KnownBug;
 import custody.replication.raft.World.Run;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -42,23 +41,13 @@ class IllLeaderTest {
   }
 
   @Test
-  void aLeaderThatAloneIsStalledOnABusyMachineIsReplacedWithinTwoSeconds() {
-    assertReplacedOnABusyMachine(2 * SECOND);
-  }
-
-  @Test
-  @KnownBug("K28")
   void aLeaderThatAloneIsStalledOnABusyMachineIsReplacedAsQuicklyAsOnAnIdleOne() {
-    assertReplacedOnABusyMachine(3 * SECOND / 2);
-  }
-
-  private void assertReplacedOnABusyMachine(int withinTicks) {
     world.runs().forEach(run -> run.slowdown = 6);
     world.pass(5 * SECOND);
 
     first.stallsPerTick = () -> 4;
     // Each of its ticks now lasts five.
-    world.pass(withinTicks / 5);
+    world.pass(3 * SECOND / 2 / 5);
 
     assertThat(elections()).isEqualTo(1);
   }
