@@ -490,6 +490,11 @@ final class RaftReplica<E> implements Replica {
     }
 
     @Override
+    public boolean condemns(ByteString command) {
+      return machine.condemns(command);
+    }
+
+    @Override
     public void onCommitted(long index) {
       applier.applyThrough(index);
     }

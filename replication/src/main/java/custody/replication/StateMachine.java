@@ -41,6 +41,11 @@ public interface StateMachine<E> {
     return false;
   }
 
+  /** Whether applying the entry would make it {@link #isCondemned}. Called on any thread. */
+  default boolean condemns(ByteString entry) {
+    return false;
+  }
+
   /**
    * Higher if this replica's settings let it do more of a leader's work. A leader hands over to a
    * follower that has more, and is well. Called on any thread.

@@ -35,6 +35,11 @@ public interface Machine {
     return false;
   }
 
+  /** See {@link custody.replication.StateMachine#condemns}. Called on any thread. */
+  default boolean condemns(Committed entry) {
+    return false;
+  }
+
   /** See {@link custody.replication.StateMachine#equipment}. Called on any thread. */
   default int equipment() {
     return 0;

@@ -237,6 +237,11 @@ final class Seat implements StateMachine<Committed>, Siblings {
   }
 
   @Override
+  public boolean condemns(ByteString entry) {
+    return machine.condemns(Committed.parse(entry));
+  }
+
+  @Override
   public void onDeposed() {
     if (reign != null) {
       LOG.info("No longer leading {}", site);

@@ -10,6 +10,7 @@ import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Store;
 import custody.core.Trust;
+import custody.core.log.Command;
 import custody.core.log.SinkMessage;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
@@ -119,6 +120,12 @@ public final class SinkMachine implements Machine {
   @Override
   public boolean isCondemned() {
     return halted;
+  }
+
+  /** A leader logs only a mark that it gave and has lost, so each that is committed halts. */
+  @Override
+  public boolean condemns(Committed entry) {
+    return entry.commands().stream().anyMatch(Command::hasJudgeMark);
   }
 
   @Override

@@ -3,12 +3,16 @@ package custody.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Federation;
+import custody.core.Committed;
 import custody.core.Key;
 import custody.core.MemoryStore;
+import custody.core.log.Command;
 import custody.core.log.HistoryRow;
+import custody.core.log.JudgeMark;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +33,16 @@ final class SinkMachineTest {
     machine.load(rows);
 
     assertThat(machine.isCondemned()).isTrue();
+  }
+
+  @Test
+  void aHaltIsKnownByItsEntryBeforeThatIsApplied() {
+    Command halt = Command.newBuilder().setJudgeMark(JudgeMark.getDefaultInstance()).build();
+    Command other = Command.newBuilder().setFreePayments(1).build();
+    SinkMachine machine = machine(null, null);
+
+    assertThat(machine.condemns(new Committed(Committed.entry(0, List.of(other, halt))))).isTrue();
+    assertThat(machine.condemns(new Committed(Committed.entry(0, List.of(other))))).isFalse();
   }
 
   private static SinkMachine machine(@Nullable String ledger, @Nullable Path archive) {

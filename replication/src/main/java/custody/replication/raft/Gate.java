@@ -189,7 +189,8 @@ final class Gate {
               joining(
                   " and ",
                   "",
-                  " to start with an empty data directory, since a halt there would replace its own data"));
+                  " to start with an empty data directory, since a halt there would replace its own"
+                      + " data; if that was not put back from before a restore, empty this replica instead"));
     }
     if (survey == null) {
       return "its start";

@@ -1,5 +1,6 @@
 package custody.replication.raft;
 
+import com.google.protobuf.ByteString;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import java.util.Set;
@@ -26,6 +27,9 @@ public interface Host {
 
   /** Whether the next sync will cost less than one more message to each follower, and back. */
   boolean isSyncQuick();
+
+  /** Whether applying the command would show that this history is false. */
+  boolean condemns(ByteString command);
 
   /** The entries up to the index are to be applied. */
   void onCommitted(long index);

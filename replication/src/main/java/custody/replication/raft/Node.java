@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica knows, whether or not the library is running. */
@@ -27,6 +28,7 @@ final class Node {
   private final Store store;
   private final Membership configured;
   private long committed;
+  private Position searched = Position.getDefaultInstance();
   private @Nullable Membership committedMembership;
 
   Node(Member self, Set<Member> configured, Store store, Host host) {
@@ -57,6 +59,22 @@ final class Node {
   void condemn() {
     if (!isCondemned()) {
       store.save(store.state().toBuilder().setCondemned(true).build());
+    }
+  }
+
+  /**
+   * Call when another replica is condemned. This one would shun it, and so might never learn that
+   * the same entry is committed in its own log.
+   */
+  void lookForCondemnation() {
+    if (isCondemned() || log.last().equals(searched)) {
+      return;
+    }
+    searched = log.last();
+    if (LongStream.iterate(searched.getIndex(), index -> index > committed, index -> index - 1)
+        .mapToObj(log::read)
+        .anyMatch(it -> it != null && it.hasCommand() && host.condemns(it.getCommand()))) {
+      condemn();
     }
   }
 

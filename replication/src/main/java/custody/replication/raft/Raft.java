@@ -29,7 +29,7 @@ public final class Raft {
   private long spareThrough;
   private boolean retired;
 
-  /** It is condemned, and the last leader that called it was not. */
+  /** It is condemned, and the last leader that called it said that it was not. */
   private boolean disowned;
 
   /**
@@ -253,8 +253,11 @@ public final class Raft {
     if (!message.hasSurvey() && !message.hasInquiry() && !isMember(from)) {
       return;
     }
-    if (message.getCondemned() && shuns(from, message)) {
-      return;
+    if (message.getCondemned()) {
+      node.lookForCondemnation();
+      if (shuns(from, message)) {
+        return;
+      }
     }
     Leadership leading = leadership();
     if (leading != null && Messages.isAnswer(message)) {
@@ -331,7 +334,7 @@ public final class Raft {
   }
 
   private void onAppend(Member leader, Message message) {
-    disowned = node.isCondemned() && !message.getCondemned();
+    disowned = node.isCondemned() && message.hasCondemned() && !message.getCondemned();
     if (disowned) {
       return;
     }

@@ -284,6 +284,49 @@ class StandingTest {
     assertThat(world.disk(a.number).last()).isEqualTo(last);
   }
 
+  @Test
+  void aCondemnedReplicaFollowsALeaderOfAReleaseThatDoesNotSayWhetherItIs() {
+    world.cut = it -> it.message().hasCondemned() && world.packets.add(asIn030(it));
+    c.raft.condemn();
+    world.write();
+    world.pass(LONG);
+
+    assertThat(c.raft.waitingFor()).isEmpty();
+    assertThat(c.disk.last()).isEqualTo(a.disk.last());
+  }
+
+  private static Packet asIn030(Packet packet) {
+    return new Packet(
+        packet.from(), packet.to(), packet.message().toBuilder().clearCondemned().build());
+  }
+
+  @Test
+  void aReplicaThatHasTheHaltInItsLogButNotInItsRowsJoinsThoseThatAppliedIt() {
+    a.raft.propose(a.raft.term(), World.HALT);
+    world.write();
+    a.raft.condemn();
+    b.raft.condemn();
+    world.crash(c.number);
+
+    Run back = world.start(c.number);
+
+    world.await("it serves", () -> back.raft.waitingFor().isEmpty());
+    assertThat(back.disk.state().getCondemned()).isTrue();
+  }
+
+  @Test
+  void oneThatMissedTheHaltAsksToBeEmptiedItselfUnlessItsDataWasPutBack() {
+    world.crash(c.number);
+    a.raft.condemn();
+    b.raft.condemn();
+
+    Run back = world.start(c.number);
+    world.pass(LONG);
+
+    assertThat(back.raft.waitingFor())
+        .endsWith("if that was not put back from before a restore, empty this replica instead");
+  }
+
   private void condemnInALaterTerm() {
     for (int i = 0; i < 3; i++) {
       world.runs().forEach(run -> world.crash(run.number));

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class World {
   static final int ELECTION_TICKS = 8;
   static final int SUSPEND_TICKS = 300 * ELECTION_TICKS;
+  static final ByteString HALT = ByteString.copyFromUtf8("halt");
 
   record Packet(Run from, Run to, Message message) {
     boolean isReply() {
@@ -478,6 +479,11 @@ final class World {
     @Override
     public boolean isRetired(Member member) {
       return retired.contains(member);
+    }
+
+    @Override
+    public boolean condemns(ByteString command) {
+      return command.equals(HALT);
     }
 
     @Override

@@ -65,6 +65,11 @@ public final class MigratingSink implements Machine {
   }
 
   @Override
+  public boolean condemns(Committed entry) {
+    return sink.condemns(entry);
+  }
+
+  @Override
   public void onDeposed() {
     sink.onDeposed();
   }
