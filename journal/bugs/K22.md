@@ -11,7 +11,7 @@ A source of 0.3.0 does not know the call, and the copy then begins again as befo
 **Tests.** `CopyTest.aComparisonGoesOnFromWhereItsLinkBroke`. As an expected failure it could never have passed, since its differing span held a row bigger than a connection could carry. It now has a small row there.
 `aCopyEndsWholeThoughItsLinkKeepsBreakingAndWritesGoOn` checks the rows after breaks in the fill.
 
-**Cost.** Up to 16 MiB of heap for each of a source's four copies. The caller tries a source for 30 s, [or 2 s if another replica leads](copy-waits-for-a-dead-source.md).
+**Cost.** Up to 16 MiB of heap for each of a source's four copies. The caller tries a source for 30 s, [unless it is silent and another replica leads](copy-waits-for-a-dead-source.md).
 
 **What remains.** A link that refuses connections for over 30 s, or is silent for over a minute, still costs a new comparison. What was fetched is kept.
 

@@ -27,9 +27,6 @@ final class CopyCall {
 
   private static final Duration REDIAL_AFTER = Duration.ofMillis(200);
 
-  /** How long to try a source that may have died, while another replica is in touch. */
-  private static final Duration BRIEFLY = Duration.ofSeconds(2);
-
   /** What only the source says. A link that breaks may give any other code. */
   private static final Set<Status.Code> VERDICTS =
       EnumSet.of(
@@ -41,15 +38,15 @@ final class CopyCall {
   private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final Supplier<Channel> dial;
   private final Duration patience;
-  private final BooleanSupplier hearsAnother;
+  private final BooleanSupplier isGone;
   private BlockingClientCall<Spans, Part> call;
   private Spans last = Spans.getDefaultInstance();
   private long written;
   private long parts;
 
-  /** The patience is for a source that cannot be reached again, when no other replica can be. */
-  CopyCall(Supplier<Channel> dial, Duration patience, BooleanSupplier hearsAnother) {
-    this.hearsAnother = hearsAnother;
+  /** The patience is for a source that cannot be reached again, and is not known to be gone. */
+  CopyCall(Supplier<Channel> dial, Duration patience, BooleanSupplier isGone) {
+    this.isGone = isGone;
     this.dial = dial;
     this.patience = patience;
     call = ReplicationGrpc.newBlockingV2Stub(dial.get()).copy();
@@ -98,10 +95,8 @@ final class CopyCall {
         }
         return part;
       } catch (StatusException | TimeoutException e) {
-        boolean seemsDead =
-            e instanceof TimeoutException || broken.elapsed().compareTo(BRIEFLY) > 0;
         if (parts == 0
-            || (seemsDead && hearsAnother.getAsBoolean())
+            || isGone.getAsBoolean()
             || VERDICTS.contains(Status.fromThrowable(e).getCode())
             || broken.elapsed().compareTo(patience) > 0) {
           throw e;

@@ -331,7 +331,8 @@ final class RaftReplica<E> implements Replica {
 
   private void tick() {
     mesh.linkTo(raft.contacts());
-    mesh.tick(2 * raft.timeoutTicks());
+    int graceTicks = 2 * raft.timeoutTicks();
+    mesh.tick(graceTicks);
     StallMeter.Lateness late = stalls.read();
     raft.onCpu(late.working(), late.waiting());
     raft.onDelay(late.delay());
@@ -347,7 +348,7 @@ final class RaftReplica<E> implements Replica {
     raft.tick();
     stragglers = raft.stragglers();
     compactor.tick();
-    copier.tick();
+    copier.tick(mesh.silent(graceTicks));
     scrubber.tick();
     if (applier.leadingTerm() != 0) {
       threads.loop().execute(machine::onTick);

@@ -79,9 +79,13 @@ final class RowCopier {
   /** A copy that has begun, and outlasts the attempts to complete it. */
   private record Copy(Incoming rows, Stopwatch age) {}
 
+  private record Line(Member source, ManagedChannel channel) {}
+
+  private volatile Set<Member> silent = Set.of();
+
   // These change under this object's lock.
   private volatile @Nullable Copy copy;
-  private @Nullable ManagedChannel channel;
+  private volatile @Nullable Line line;
 
   RowCopier(
       Storage storage,
@@ -125,7 +129,14 @@ final class RowCopier {
     }
   }
 
-  void tick() {
+  /** Takes those whose links for Raft are silent. */
+  void tick(Set<Member> silent) {
+    this.silent = silent;
+    Line open = line;
+    if (open != null && isGone(open.source)) {
+      // This ends any wait for it.
+      open.channel.shutdownNow();
+    }
     Copy current = copy;
     if (applier.appliedIndex() > stuckAt && busy.compareAndSet(false, true)) {
       // What is left of a copy that was not needed after all holds job state.
@@ -201,7 +212,7 @@ final class RowCopier {
                 return dial(source);
               },
               Comparators.min(CopyCall.STALL, retention.copyAge()),
-              () -> hearsALeaderOtherThan(source));
+              () -> isGone(source));
       compare(call, rows);
       uncompared.reset();
       boolean isComplete = fill(call, rows);
@@ -221,9 +232,11 @@ final class RowCopier {
     }
   }
 
-  private boolean hearsALeaderOtherThan(Member source) {
+  /** A source that is only slow still answers pings. With no other, there is nothing to gain. */
+  private boolean isGone(Member source) {
     Prompt prompt = latest;
-    return prompt != null
+    return silent.contains(source)
+        && prompt != null
         && !prompt.leader.equals(source)
         && System.nanoTime() - prompt.nanos < RECENT.toNanos();
   }
@@ -358,14 +371,16 @@ final class RowCopier {
   private synchronized ManagedChannel dial(Member source) {
     checkRunning();
     hangUp();
-    channel = peers.dial(source.getNumber(), source.getAddress());
+    ManagedChannel channel = peers.dial(source.getNumber(), source.getAddress());
+    line = new Line(source, channel);
     return channel;
   }
 
   private synchronized void hangUp() {
-    if (channel != null) {
-      channel.shutdownNow();
-      channel = null;
+    Line open = line;
+    line = null;
+    if (open != null) {
+      open.channel.shutdownNow();
     }
   }
 

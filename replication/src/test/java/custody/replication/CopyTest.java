@@ -194,6 +194,26 @@ class CopyTest {
   }
 
   @Test
+  void norForOneThatHasFrozen() throws IOException {
+    try (Group group = filled()) {
+      int source = group.leader().number();
+      int number = stopAFollower(group);
+      group.wipe(number);
+      group.network.callBytesPerSecond = MIB;
+      Node copying = group.start(number);
+      await("the copy is under way", () -> group.network.callBytes.get() > MIB);
+      group.network.isolate(source);
+      group.network.callBytesPerSecond = Long.MAX_VALUE;
+      long sent = group.network.callBytes.get();
+      await("it copies from the other", () -> group.network.callBytes.get() > sent + MIB);
+      await("it has its copy", () -> copying.waitingFor().isEmpty());
+      group.network.heal();
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
   void aValueThatIsErasedAsACopyEndsLeavesItOnceItIsAdopted() throws IOException {
     try (Group group = new Group(root, 3, Group.BRIEF).startAll()) {
       group.write(SECRET, NOTE_BYTES);

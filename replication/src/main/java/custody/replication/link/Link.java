@@ -26,6 +26,10 @@ final class Link {
   private @Nullable Call call;
   private @Nullable Call greeted;
   private int silentTicks;
+
+  /** As those, but a new dial does not end them. */
+  private long unheardTicks;
+
   private int patienceTicks = COLD_PATIENCE_TICKS;
   private String lastProblem = "";
 
@@ -40,13 +44,20 @@ final class Link {
   }
 
   void tick(int graceTicks) {
-    silentTicks = call != null && call.takeHeard() ? 0 : silentTicks + 1;
+    boolean heard = call != null && call.takeHeard();
+    silentTicks = heard ? 0 : silentTicks + 1;
+    unheardTicks = heard ? 0 : unheardTicks + 1;
     boolean down = call == null || call.isClosed();
     if (silentTicks >= (down ? REDIAL_TICKS : Math.max(patienceTicks, graceTicks))) {
       dial();
     } else if (call != null && silentTicks % PING_TICKS == PING_TICKS - 1) {
       call.send(Connection.PING);
     }
+  }
+
+  /** Whether the peer has answered no ping, on any socket, for as long as one socket gets. */
+  boolean isSilent(int graceTicks) {
+    return unheardTicks >= Math.max(PATIENCE_TICKS, graceTicks);
   }
 
   /** The peer has just called, so it is up: there is no need to wait for a tick. */

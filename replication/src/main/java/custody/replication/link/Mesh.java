@@ -1,5 +1,6 @@
 package custody.replication.link;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
@@ -81,6 +82,11 @@ public final class Mesh {
   /** Redials silent links, but none silent for less than the grace. */
   public void tick(int graceTicks) {
     links.values().forEach(link -> link.tick(graceTicks));
+  }
+
+  /** Those that seem dead or frozen, but none that has been silent for less than the grace. */
+  public Set<Member> silent(int graceTicks) {
+    return Set.copyOf(Maps.filterValues(links, link -> link.isSilent(graceTicks)).keySet());
   }
 
   /** Sends a request, or drops it if no socket is open. */
