@@ -108,7 +108,9 @@ final class Archiver {
       current.blocks.add(bytes);
       current.bytes += bytes.size();
     }
-    if (current.next == null && (page.getNext() == 0 || current.bytes >= FILE_BYTES)) {
+    // A plan holds whatever the size, since another release may have ended its blocks elsewhere.
+    boolean isFull = current.bytes >= FILE_BYTES && current.file.getLast() >= planned;
+    if (current.next == null && (page.getNext() == 0 || isFull)) {
       current.next = page.getNext() == 0 ? Next.NOTHING : Next.MORE;
     }
   }

@@ -293,6 +293,31 @@ final class ArchiveTest {
     assertThat(payments("")).hasSize(100);
   }
 
+  /** Its blocks of payrolls were bigger, so its files could end further past their limit. */
+  @Test
+  void aFileThatRelease030PlannedIsFinishedThoughThisOneWouldEndItSooner() {
+    for (int step = 1; step <= 1000; step++) {
+      sink.write(step("j1", step, 0).setEffects(0, effect(1).setReference("x".repeat(3000))));
+    }
+    var payroll = nCopies(999, effect(1).setReference("x".repeat(20)).build());
+    long blockBytes = 0;
+    int step = 0;
+    // That release's first block has the 1,000, and each of the next eight just over 4 MiB.
+    for (int blocks = 0; blocks < 8; ) {
+      sink.write(step("j2", ++step, 0).addAllEffects(payroll));
+      blockBytes +=
+          call(listing("", 999 + step)).getListPayments().getPayments(0).getSerializedSize();
+      if (blockBytes > 4 << 20) {
+        blocks++;
+        blockBytes = 0;
+      }
+    }
+    var plan = Command.newBuilder().setPlanArchiveFile(1000 + step).build();
+    var _ = sink.state.apply(new Committed(Committed.entry(0, List.of(plan))));
+
+    assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(1000 + step);
+  }
+
   @Test
   void aBigLedgerTakesSeveralFiles() {
     String wide = "x".repeat(60_000);
