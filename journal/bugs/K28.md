@@ -11,16 +11,15 @@ A reviewer (a model) who wrote none of them judged each, and tried the old stric
 | `CopySimulationTest.aCrashAtAnyStepCostsOnlyTime` | ea57e529 lowered the least number of plays from 9 to 7, under another subject | Each of 24 seeds has 9 to 13. The usual four must have 9 again. Others may have 7, which by reading is the shortest possible copy |
 | `CodedLinkTest.aReceiverThatStallsBrieflyEachSecondHoldsNoMessageLong` | 1fa56d22 replaced it with a harsher scenario, and raised the bound from 1.5 s to 3 | The slowest message takes 638 ms, so it is back beside the harsher one, where that takes 1.6 to 1.9 s |
 | `ReshapeIT.aZoneComesBackWithItsDisksAtOtherAddresses` | 5e87d197 took its traffic away, since that client never learned the new addresses | The traffic is back, with a client that follows the federation file while its moves wait |
-| `IllLeaderTest.aLeaderThatAloneIsStalledOnABusyMachineIsReplacedAsQuicklyAsOnAnIdleOne` | 197a1231 [stopped needless handovers](../failover.md) on starved machines, and raised the bound from 1.5 s to 2 | The bound is back, by a fix: waits for a core from before a leader's stalls began no longer excuse them. The cost is that a starved leader gives way more readily after a second of long stalls. In a throwaway model of the rule under 22 kinds of noise, 561 of 6,600 minutes had a handover, against 495. It was not measured on processes |
+| `IllLeaderTest.aLeaderThatAloneIsStalledOnABusyMachineIsReplacedAsQuicklyAsOnAnIdleOne` | 197a1231 [stopped needless handovers](../failover.md) on starved machines, and raised the bound from 1.5 s to 2 | The bound is back, by a fix: waits for a core from before a leader's stalls began no longer excuse them. The cost is that a starved leader gives way more readily after a second of long stalls. In a throwaway model of the rule under 22 kinds of noise, 545 of 6,600 minutes had a handover, against 495. It was not measured on processes |
 | A small `bad-day` | 17b45ec0 thinned all its harms, since two lost disks are outside the promises | It has its hundred again, and a site loses one disk. With three zones and 3,000 jobs the promises held, and the longest stall was 7 s. The full-size scenario is unchanged to the byte |
 
 ## Open
 
-Both old bounds fail, and each has a test marked `@KnownBug`. They are in simulated time. Each was traded for something else, and costs only time.
+One old bound fails, and has a test marked `@KnownBug`. It is in simulated time. It was traded for something else, and costs only time.
 
 | Test | Old bound | Today | Traded for |
 | --- | --- | --- | --- |
-| `IllLeaderTest.aLeaderThatAloneIsStalledOnABusyMachineIsReplacedAsQuicklyAsOnAnIdleOne` | 1.5 s | 1.75 s | 197a1231 [stopped needless handovers](../failover.md) on starved machines |
 | `CodedLinkTest.burstsCostAQuietLinkNoMoreThanSingleLosses` | p99.75 under 25 ms over the trip | 30 ms | 87c574d2 spread parity over 30 ms, to outlast a burst |
 
 ## Left as they are
