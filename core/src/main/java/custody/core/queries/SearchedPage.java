@@ -2,7 +2,9 @@ package custody.core.queries;
 
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
+import custody.api.DrainPlan;
 import custody.api.GetDrainReply;
+import custody.api.Head;
 import custody.api.Limits;
 import custody.api.RecordType;
 import custody.api.Reply;
@@ -23,6 +25,7 @@ final class SearchedPage implements Work {
   private final ZoneState state;
   private final Answer answer;
   private final GetDrainReply.Builder page = GetDrainReply.newBuilder();
+  private final long horizon;
   private final long end;
   private long next;
 
@@ -30,10 +33,11 @@ final class SearchedPage implements Work {
     DrainRow row = state.drains().get(drain);
     this.state = state;
     this.answer = answer;
+    this.horizon = row.getHorizon();
     page.setDrain(row.getInfo());
     long size = state.archive().tree().size();
     // An eviction's horizon moves each time that it starts again.
-    this.next = Math.clamp(from, Governance.isEviction(drain) ? 0 : row.getHorizon(), size);
+    this.next = Math.clamp(from, Governance.isEviction(drain) ? 0 : horizon, size);
     this.end = Math.min(size, next + LEAVES_PER_PAGE);
   }
 
@@ -58,7 +62,9 @@ final class SearchedPage implements Work {
 
   /** R6: a job has not moved until the sink has ended its epoch. */
   private void add(CustodyRecord seal, long leaf) {
-    if (!Drains.mayHaveWritten(page.getDrain(), seal)) {
+    if (!Drains.mayHaveWritten(page.getDrain(), seal)
+        || state.arrivedSince(seal.getJob(), seal.getEpoch(), horizon)
+        || isSpared(seal)) {
       return;
     }
     Job job = state.jobs().find(seal.getJob());
@@ -69,5 +75,12 @@ final class SearchedPage implements Work {
         && !job.wasRefusedAt(leaf)) {
       page.addMovedJobs(MovedPage.movedBy(seal));
     }
+  }
+
+  /** 0.2.0 also took the jobs on which the rule failed. */
+  private boolean isSpared(CustodyRecord seal) {
+    DrainPlan plan = page.getDrain().getPlan();
+    Head job = Head.newBuilder().setKind(seal.getKind()).setLabels(seal.getLabels()).build();
+    return !plan.getUnless().isEmpty() && state.routing().unless(plan, job).allows();
   }
 }

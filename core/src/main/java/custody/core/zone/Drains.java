@@ -75,6 +75,7 @@ public final class Drains {
         && record.getRequestId().equals(plan.getId())
         && record.getRequestedBy().equals(drain.getRequestedBy())
         && record.getReason().equals(reasonOf(plan))
+        && (plan.getToCount() == 0 || plan.getToList().contains(record.getPeer()))
         && Labels.decode(record.getLabels()).entrySet().containsAll(plan.getLabelsMap().entrySet());
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,20 @@ public final class History {
     return hop == null || (other != null && other.getRecords(0).getIndex() > hop.leaf())
         ? other
         : hop.episode();
+  }
+
+  /** Whether the stay in which the job had this epoch began at or after the leaf. */
+  boolean arrivedSince(Job job, long epoch, long leaf) {
+    long opening = epoch - 1;
+    while (opening > 0 && ending(job, opening) != null) {
+      opening--;
+    }
+    // A Create or an Admit. A peer that lies can make the zone judge one epoch twice.
+    var openings = new ArrayList<Episode>();
+    store.forEach(Keys.ending(job.id, opening), Episode.parser(), (_, it) -> openings.add(it));
+    Stream.ofNullable(hop(job, Hop.rank(opening, false))).map(Hop::episode).forEach(openings::add);
+    return !openings.isEmpty()
+        && openings.stream().allMatch(it -> it.getRecords(0).getIndex() >= leaf);
   }
 
   @Nullable Hop hop(Job job, long rank) {

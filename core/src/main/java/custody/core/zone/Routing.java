@@ -149,7 +149,8 @@ public final class Routing {
     };
   }
 
-  private Ruling unless(DrainPlan plan, Head job) {
+  /** What the plan's {@code unless} rule says of the job. */
+  public Ruling unless(DrainPlan plan, Head job) {
     return rules.judge(plan.getUnless(), job, zone.name(), zone.name());
   }
 

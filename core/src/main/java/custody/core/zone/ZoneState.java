@@ -357,6 +357,11 @@ public final class ZoneState {
     return history.ending(jobs.find(job), epoch);
   }
 
+  /** Whether the job, as it was at an epoch that it had here, came at or after this leaf. */
+  public boolean arrivedSince(String job, long epoch, long leaf) {
+    return history.arrivedSince(jobs.find(job), epoch, leaf);
+  }
+
   public Workforce workers() {
     return workers;
   }

@@ -40,34 +40,80 @@ class DrainAnswersTest extends Script {
 
   /** A cursor of 1 asks for the search of history that a drain of 0.2.0 gets. */
   @ParameterizedTest
-  @CsvSource({"0, us, drain", "1, us, by hand", "1, eu, drain"})
+  @CsvSource({"0, us, drain", "1, us, by hand", "1, eu, drain", "1, us, drain"})
   void aMoveWithTheDrainsIdIsNotAmongItsJobs(long cursor, String region, String reason) {
     List<String> jobs = createJobs(z1, "us", 3, 5000);
     z1.operator.drain(DrainPlan.newBuilder().setId("ticket").putLabels("region", "us"));
     awaitEnd(z1, "ticket");
     z1.operator.create("other", region).await();
-    var move = MoveRequest.newBuilder().setJob("other").setEpoch(1).setTo("z2").setReason(reason);
-    assertThat(
-            z1.operator.call(Request.newBuilder().setMove(move.setRequestId("ticket"))).outcome())
-        .isEqualTo(DONE);
-    seconds(2);
+    moveWithTicket("other", 1, "z2", reason);
 
-    var moved = GetDrainRequest.newBuilder().setId("ticket").setMovedFrom(cursor);
+    assertThat(movedByTicket(cursor)).containsExactlyInAnyOrderElementsOf(jobs);
+  }
 
-    assertThat(
-            z1.operator
-                .call(Request.newBuilder().setGetDrain(moved))
-                .await()
-                .getGetDrain()
-                .getMovedJobsList())
-        .extracting(DrainedJob::getJob)
-        .containsExactlyInAnyOrderElementsOf(jobs);
+  @Test
+  void norIsASecondMoveOfAJobThatWasSentBackThoughAllHaveChangedWorkers() {
+    List<String> jobs = createJobs(z1, "us", 3, 5000);
+    z1.operator.drain(ticket().setPerMinute(4)).await();
+    seconds(3);
+    String first = movedByTicket(1).getFirst();
+    assertThat(z2.operator.move(first, "z1").outcome()).isEqualTo(DONE);
+    worker(z1).leave();
+    z1.addWorker();
+    seconds(5);
+    moveWithTicket(first, 4, "z2", "drain");
+    awaitEnd(z1, "ticket");
+
+    assertThat(movedByTicket(1)).containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
+  @Test
+  void norOneThatItsRuleSparesOrThatGoesElsewhere() {
+    List<String> jobs = createJobs(z1, "us", 3, 5000);
+    z1.operator.drain(ticket().clearLabels().setUnless("labels.region == 'eu'").setPerMinute(6));
+    seconds(1);
+    moveWithTicket(JOB, 1, "z2", "drain");
+    moveWithTicket(jobs.getLast(), 1, "z3", "drain");
+    awaitEnd(z1, "ticket");
+
+    assertThat(movedByTicket(1)).containsExactlyInAnyOrderElementsOf(jobs.subList(0, 2));
   }
 
   @Test
   @KnownBug("drain-jobs-lists-other-moves")
-  void butASearchCannotTellOneThatIsJustLikeTheDrainsOwn() {
-    aMoveWithTheDrainsIdIsNotAmongItsJobs(1, "us", "drain");
+  void butASearchCannotTellAMoveThatTheDrainWasAboutToMake() {
+    List<String> jobs = createJobs(z1, "us", 3, 5000);
+    z1.operator.drain(ticket().setPerMinute(6));
+    seconds(1);
+    moveWithTicket(jobs.getLast(), 1, "z2", "drain");
+    awaitEnd(z1, "ticket");
+
+    assertThat(movedByTicket(1)).containsExactlyInAnyOrderElementsOf(jobs.subList(0, 2));
+  }
+
+  private static DrainPlan.Builder ticket() {
+    return DrainPlan.newBuilder().setId("ticket").putLabels("region", "us").addTo("z2");
+  }
+
+  private void moveWithTicket(String job, long epoch, String to, String reason) {
+    var move = MoveRequest.newBuilder().setJob(job).setEpoch(epoch).setTo(to).setReason(reason);
+    assertThat(
+            z1.operator.call(Request.newBuilder().setMove(move.setRequestId("ticket"))).outcome())
+        .isEqualTo(DONE);
+    seconds(2);
+  }
+
+  private List<String> movedByTicket(long cursor) {
+    var moved = GetDrainRequest.newBuilder().setId("ticket").setMovedFrom(cursor);
+    return z1
+        .operator
+        .call(Request.newBuilder().setGetDrain(moved))
+        .await()
+        .getGetDrain()
+        .getMovedJobsList()
+        .stream()
+        .map(DrainedJob::getJob)
+        .toList();
   }
 
   @Test
