@@ -60,5 +60,4 @@ which checks only that does not report success.
 ## Old logs
 
 The translator of format 1 entries must give 0.2.0's verdicts, so it skips the check of the tree, and bounds each pattern as
-it is reached. It differs from 0.2.0 only for a pattern that is estimated at over 50,000 and compiles to under 1,000, such as
-`((a{1000}){1000}){0}`, or that has those nine letters anywhere after `(?i)`.
+it is reached. A pattern that is estimated at over 50,000 is then [sized by RE2J's own parser](bugs/K14.md), so the verdict is exact.

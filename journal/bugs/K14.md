@@ -2,15 +2,22 @@
 
 **Found by** the project's own records.
 
-## The rules: both kinds fixed, and a third open
+## The rules: fixed
 
-Replaying a log of 0.2.0 bounds each pattern before it compiles it. The bound refused two kinds that 0.2.0 had compiled cheaply, so a replay gave other verdicts: a huge repeat that is repeated no times, and one of nine old Cyrillic letters after a `(?i)` whose scope had ended. `PatternCost` now drops a part that has `{0}`, and ends a flag with its group or at `(?-i)`.
+**How it showed.** A replay of 0.2.0's log bounds each pattern before it compiles it, since a log can hold one whose compiling ended 0.2.0's replicas at every start. The bound refused patterns that 0.2.0 had compiled, so the replay gave other verdicts.
+First two kinds were known: a huge repeat that is repeated no times, and one of nine old Cyrillic letters after a `(?i)` whose scope had ended. Mending those left thirty one-letter alternatives repeated 900 times.
+A later reading of RE2J's source (by a model) found four more: 500 nested groups, 800 Unicode classes, a very wide range under `(?i)`, and a range so wide that RE2J does not fold it.
 
-**Test.** Three more cases of `Format1Test.aRuleThatIsNowRefusedStillAllowsWhatItAllowed`. A million random patterns found no underestimate.
+**Cause.** An upper bound from the text cannot know how RE2J folds alternatives, and it also charged for work that 0.2.0 had never limited.
 
-The bound still cannot be exact. A pattern that it puts at over 50,000 instructions, and that RE2J folds to under 1,000, such as thirty one-letter alternatives repeated 900 times, replays as too big. Only compiling it would tell, and a log can hold a pattern whose compiling ended 0.2.0's replicas at every start.
+**Fix.** A pattern that is over that bound is parsed by RE2J itself, which expands nothing, and `ParsedPattern` takes a *lower* bound from the tree. Over 1,000, it was too big for 0.2.0 too. Otherwise it is compiled, and its real size decides, as then.
+Only parsing can now fail to end, on those nine letters, and `PatternCost.isEndless` tells that exactly. 0.2.0 never finished such an entry, so it has no verdict to match. Nor has one that overflows the stack, which fails.
 
-That much is **open**, and not impossible: RE2J's own parser would give the exact size without expanding anything, but it is private to the library. `Format1Test.soDoesOneThatLooksFarCostlierThanItIs` shows it, and is marked as a known bug.
+**Test.** `Format1Test.soDoesOneThatLooksFarCostlierThanItIs`, whose six cases failed before, and `aRuleThatAllowedNothingStillDoesNot`. `PatternCostTest` holds both bounds against RE2J's own size on random patterns.
+
+**Cost.** The parser is not exported, so it is reached by reflection, and a new release of RE2J may break those tests. No new rule gets that far. An old one may take as long to compile as it did on 0.2.0.
+
+**Turned down.** Copying RE2J's four rounds of folding would be hundreds of lines that must agree with it exactly.
 
 ## The database: no fix is possible
 

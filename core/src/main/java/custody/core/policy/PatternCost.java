@@ -25,6 +25,11 @@ final class PatternCost {
 
   private static final int LAST_UNFOLDABLE = 0x1c88;
 
+  /** RE2J does not fold a range that has all of these already. */
+  private static final int FIRST_WITH_CASE = 'A';
+
+  private static final int LAST_WITH_CASE = 0x1044f;
+
   private static final String CHAR = "\\\\x\\{[^}]*}|\\\\x..|\\\\[0-7]{1,3}|\\\\.|.";
   private static final Pattern ONE_CHAR = token("(" + CHAR + ")");
   private static final Pattern RANGE = token("(" + CHAR + ")(?:-(?!])(" + CHAR + "))?");
@@ -48,6 +53,7 @@ final class PatternCost {
   private final Deque<Outer> outer = new ArrayDeque<>();
   private int at;
   private boolean ignoresCase;
+  private boolean endless;
 
   /** Of the open group so far, and of its last part, which is what a repeat copies. */
   private long size;
@@ -60,15 +66,20 @@ final class PatternCost {
   private PatternCost(String pattern) {
     found = ONE_CHAR.matcher(pattern);
     end = pattern.length();
+    while (at < end) {
+      next();
+    }
   }
 
   /** A part counts up to just over {@link #MAX}, since a repeat of none may yet drop it. */
   static long of(String pattern) {
     var cost = new PatternCost(pattern);
-    while (cost.at < cost.end && cost.tables <= MAX) {
-      cost.next();
-    }
     return 3 + cost.size + cost.tables;
+  }
+
+  /** Whether RE2J would never finish parsing it. This is exact, unless it is malformed. */
+  static boolean isEndless(String pattern) {
+    return new PatternCost(pattern).endless;
   }
 
   private void next() {
@@ -98,7 +109,7 @@ final class PatternCost {
     } else if (take(OPEN_CLASS)) {
       do {
         nextInClass();
-      } while (at < end && tables <= MAX && !take(CLOSE_CLASS));
+      } while (at < end && !take(CLOSE_CLASS));
       add(1);
     } else if (take(PROPERTY)) {
       tables += UNICODE_CLASS;
@@ -131,8 +142,9 @@ final class PatternCost {
 
   private void fold(int low, int high) {
     if (ignoresCase && low <= high) {
-      boolean endless = low <= LAST_UNFOLDABLE && high >= FIRST_UNFOLDABLE;
-      tables += endless ? TOO_MUCH : (high - low) / FOLDS_PER_INSTRUCTION;
+      boolean unfoldable = low <= LAST_UNFOLDABLE && high >= FIRST_UNFOLDABLE;
+      endless |= unfoldable && (low > FIRST_WITH_CASE || high < LAST_WITH_CASE);
+      tables += unfoldable ? TOO_MUCH : (high - low) / FOLDS_PER_INSTRUCTION;
     }
   }
 
@@ -152,16 +164,16 @@ final class PatternCost {
     return taken;
   }
 
-  /**
-   * Exact only beyond the first few hundred code points, which are all that other escapes reach.
-   */
+  /** An escaped control character, such as a tab, counts as 0. */
   private static int codePoint(String character) {
-    if (!character.startsWith("\\x{")) {
-      return character.codePointBefore(character.length());
-    }
+    int last = character.codePointBefore(character.length());
     try {
-      return Integer.parseUnsignedInt(character, 3, character.length() - 1, 16);
-    } catch (NumberFormatException | IndexOutOfBoundsException _) {
+      if (character.startsWith("\\x")) {
+        return Integer.parseInt(character.replaceAll("[\\\\x{}]", ""), 16);
+      }
+      boolean isCoded = character.startsWith("\\") && last < 128 && Character.isLetterOrDigit(last);
+      return isCoded ? Integer.parseInt(character.substring(1), 8) : last;
+    } catch (NumberFormatException _) {
       return 0;
     }
   }

@@ -37,12 +37,19 @@ final class Patterns {
   private static Compiled tryCompile(String text) {
     try {
       long cost = PatternCost.of(text);
-      Pattern pattern = cost > PatternCost.MAX ? null : Pattern.compile(text);
+      Pattern pattern = cost <= PatternCost.MAX || mayFit(text) ? Pattern.compile(text) : null;
       return pattern == null || pattern.programSize() > MAX_INSTRUCTIONS
           ? new Compiled(null, TOO_BIG, 0)
-          : new Compiled(pattern, "", cost);
+          : new Compiled(pattern, "", Math.min(cost, PatternCost.MAX));
     } catch (PatternSyntaxException e) {
       return new Compiled(null, "is not valid RE2: " + e.getDescription(), 0);
+    } catch (StackOverflowError _) {
+      return new Compiled(null, TOO_BIG, 0);
     }
+  }
+
+  /** No new rule has so costly a pattern, but a log of 0.2.0 needs that release's exact verdict. */
+  private static boolean mayFit(String text) {
+    return !PatternCost.isEndless(text) && ParsedPattern.leastSize(text) <= MAX_INSTRUCTIONS;
   }
 }

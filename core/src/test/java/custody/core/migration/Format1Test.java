@@ -20,7 +20,6 @@ import custody.core.zone.Changes;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
 import custody.core.zone.ZoneState;
-import custody.knownbug.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -33,6 +32,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -70,6 +70,10 @@ class Format1Test {
         DrainRow drain = one.zone().drains().find(record.getRequestId());
         if (drain != null && record.getType() == RecordType.SEAL) {
           assertThat(Drains.mayHaveWritten(drain.getInfo(), record)).isTrue();
+          assertThat(
+                  one.zone().arrivedSince(record.getJob(), record.getEpoch(), drain.getHorizon()))
+              .isFalse();
+          assertThat(one.zone().arrivedSince(record.getJob(), record.getEpoch(), 0)).isTrue();
           ids.add(record.getRequestId());
         }
       }
@@ -118,15 +122,42 @@ class Format1Test {
     assertThat(zone.jobs().activeIds()).containsExactly("job");
   }
 
-  /** RE2J folds the letters into one class, so 0.2.0 compiled this to about 900 instructions. */
-  @Test
-  @KnownBug("K14")
-  void soDoesOneThatLooksFarCostlierThanItIs() {
+  /** 0.2.0 compiled each of these to under 1,000 instructions. */
+  static Stream<String> foldedPatterns() {
     String letters = String.join("|", "abcdefghijklmnopqrstuvwxyz0123456789".split("", 36));
-    setStay("kind.matches('loan|(?:" + letters + "){900}')");
+    return Stream.of(
+        "(?:" + letters + "){900}",
+        "(?:".repeat(600) + "x" + ")".repeat(600),
+        "[" + "\\pN".repeat(800) + "]",
+        "(?i)[\\x{2000}-\\x{10ffff}]",
+        "x(?i)[\\x41-\\x{1044f}]",
+        "x(?i)[\\t-\\x{10ffff}]");
+  }
+
+  @ParameterizedTest
+  @MethodSource("foldedPatterns")
+  void soDoesOneThatLooksFarCostlierThanItIs(String pattern) {
+    setStay("kind.matches(r'loan|" + pattern + "')");
     create("job");
 
     assertThat(zone.jobs().activeIds()).containsExactly("job");
+  }
+
+  /** The first is just too big, and RE2J would never finish with the others. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(?:a|b|c|d|e|f|g|h|i|j|k|l|m|n|o|p|q|r|s|t|u|v|w|x|y|z){995}",
+        "(?i)[\\x42-\\x{10ffff}]",
+        "(?i)[\\102-\\x{10ffff}]",
+        "(?i)[A-\\x{1044e}]",
+        "(?i)[\\x{2000}-\\x{10ffff}]\\x{1c88}"
+      })
+  void aRuleThatAllowedNothingStillDoesNot(String pattern) {
+    setStay("kind.matches(r'loan|" + pattern + "')");
+    create("job");
+
+    assertThat(zone.jobs().activeIds()).isEmpty();
   }
 
   private void create(String job) {

@@ -23,7 +23,7 @@ class PatternCostTest {
               .split(" ", -1));
 
   @Test
-  void itIsNeverBelowTheSizeThatRe2jCompiles() {
+  void theSizeThatRe2jCompilesIsBetweenTheTwoBounds() {
     var random = new Random(1);
     int valid = 0;
     for (int tried = Integer.getInteger("patterns", 50_000); tried > 0; tried--) {
@@ -35,6 +35,9 @@ class PatternCostTest {
       long cost = PatternCost.of(text);
       int size = cost > PatternCost.MAX ? 0 : sizeOf(text);
       assertThat(cost).as(text).isGreaterThanOrEqualTo(size);
+      if (size > 0) {
+        assertThat(ParsedPattern.leastSize(text)).as(text).isBetween(size / 20L, (long) size);
+      }
       valid += Integer.signum(size);
     }
     assertThat(valid).isGreaterThan(5000);
