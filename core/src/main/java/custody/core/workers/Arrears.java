@@ -6,8 +6,11 @@ import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import custody.core.zone.Job;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -15,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the jobs that are late by the sink's due times, whatever their workers say. It asks about
- * all in turn, a page at a time, and again about each that was late.
+ * all in turn, a page at a time, and again about the latest of those that were late.
  */
 final class Arrears {
   private static final int PAGE_JOBS = 256;
   private static final int ASK_EVERY_MS = 1000;
+
+  /** Besides the page of the latest, so that one worker's arrears hide no other's. */
+  private static final int KEPT_FOR_A_WORKER = 8;
 
   /** The sink leaves out jobs that are less late than this. */
   private static final int GRACE_MS = 2000;
@@ -78,14 +84,31 @@ final class Arrears {
     if (round.isEmpty()) {
       round.addAll(pool.state.jobs().activeJobs());
     }
+    keepTheLatest();
     var page = new LinkedHashSet<>(late.keySet());
-    while (page.size() < PAGE_JOBS && !round.isEmpty()) {
+    while (page.size() < late.size() + PAGE_JOBS && !round.isEmpty()) {
       Job job = round.remove();
       if (shouldPay.test(job)) {
         page.add(job.id());
       }
     }
     sink.askOverdue(page, GRACE_MS);
+  }
+
+  /** The others are seen again in their turn. Those not yet judged are a few seconds' pages. */
+  private void keepTheLatest() {
+    List<Sighting> judged =
+        late.values().stream()
+            .filter(it -> it.overdueMs > 0)
+            .sorted(Comparator.comparingLong(it -> -it.overdueMs))
+            .toList();
+    var byWorker = new HashMap<String, Integer>();
+    for (int rank = 0; rank < judged.size(); rank++) {
+      Sighting seen = judged.get(rank);
+      if (byWorker.merge(seen.worker, 1, Integer::sum) > KEPT_FOR_A_WORKER && rank >= PAGE_JOBS) {
+        late.remove(seen.head.getJob());
+      }
+    }
   }
 
   private @Nullable Job watched(SinkJob head) {

@@ -159,6 +159,24 @@ final class StalledJobsTest extends Script {
   }
 
   @Test
+  void andOneBehindPagesOfJobsThatAreLateForWantOfRoom() {
+    createJobs(z1, "eu", 700, 5000);
+    worker(z1).kill();
+    z1.addWorker(20 * Footprint.of(PayingJob.SMALL));
+    SimulatedWorker small = z1.workers().getLast();
+    small.setMistake(StalledJobsTest::admittingNothing);
+    seconds(40);
+    assertThat(describe().getWithoutWorker()).isGreaterThan(600);
+    assertThat(describe().getWorkers(0).getOverdueMs()).isZero();
+
+    small.cutFromSink();
+    seconds(25);
+    assertThat(describe().getWorkers(0).getOverdueMs()).isGreaterThan(10_000);
+    small.resume();
+    z1.addWorker();
+  }
+
+  @Test
   void aBacklogThatAWorkerInheritsShowsUntilItIsPaid() {
     String job = createJobs(z1, "eu", 1, 500).getFirst();
     worker(z1).kill();
