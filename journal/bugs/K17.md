@@ -2,19 +2,31 @@
 
 **Found by:** a reader of the project's records (a model).
 
-## Stuck threads: open
+## Stuck threads: fixed for steps that sleep, and open for those that compute
 
-**How it shows:** Once 192 of a kind's threads ignore interrupts, its newly started jobs wait, and `status` names the worker. Jobs that have paid there go on. After a restart every job is newly started, and the same steps take the threads again, so that can stop the kind's sound jobs too.
+**How it showed:** Once 192 of a kind's threads ignored interrupts, its newly started jobs waited, and at 256 all did. After a restart every job is newly started, and the same steps took the threads again, so that stopped the kind's sound jobs too.
 
 **Cause:** Java cannot end a thread, and a sound job cannot be told from the next that hangs without giving it one.
 
-**Test:** `StepRunnerTest.aNewJobStepsHoweverManyOthersIgnoreInterrupts`, marked as a known bug.
+**Fix:** Two changes, both inside the worker.
+
+- Tasks whose threads are lost go to a spare runner with virtual threads. One that sleeps for ever, on a lock or a socket, costs only its stack, so any number may. Each is failed as hung in its turn, and the sound jobs behind it step.
+- Jobs that have never paid may hold 192 threads, and those that have paid elsewhere 64 more. A Start already says which a job is. So jobs that hang at their first step, in whatever way, stop no job that has ever paid, after a restart or a move.
+
+**Test:** `StepRunnerTest.aJobStepsHoweverManyOthersSleepThroughInterrupts` and `aJobThatHasPaidElsewhereStepsHoweverManyNewOnesComputeForEver`, which failed before.
+
+**Cost:** A kind may lose 320 threads in place of 256, and all but one of the carriers of virtual threads. The worker needs that one, so with one processor there is no spare. The spare begins two timeouts after the threads were lost, and gets through at most 320 hanging jobs in each timeout.
+Jobs behind a lock that never opens now all fail, where most used to wait. The JVM gives no processor time for a virtual thread, so one that computes is charged its least share, and is failed up to fifty times later.
+
+**Still open:** 192 steps that compute for ever stop their kind's jobs that have never paid. If they had paid before, 256 stop those that are newly started, and 320 stop all. `status` names the worker. `StepRunnerTest.soDoesANewOne` is marked as a known bug.
+No limit on threads can cure that: each such step takes a share of the cores for good, so only ending its process frees anything.
 
 **What failed:** The worker reported the jobs that held its threads as ending its process, so that the zone held them, and then exited to be restarted. With 300 such jobs and one worker, five sound ones then paid.
 The tester of the fix (a model) gave two workers 1,500: after each round of exits, sound jobs that had been paying queued behind those not yet held, and paused for 21 s where 0.3.0 paused for one.
 It also noted from reading that one job which hangs with a lock would get the sound jobs that wait for it held, and that nothing restarts a worker of `custody up`. That is worse than the bug, so it was undone.
 
-**Left to try:** Have the zone start first the jobs that were paying, and keep those that hung from a new worker until they have had their turn. Only a process for each step would remove the limit.
+**Turned down:** The zone could remember which jobs hung, but of 1,500 it knows only those that got a thread. A debugger's interface can stop a thread, but at any instruction, which could leave shared data wrong and so pay a wrong amount.
+A helper process for the overflow would have to start beside hundreds of spinning threads. Computing every step outside the worker would work, and is another design of worker.
 
 ## Four deaths
 

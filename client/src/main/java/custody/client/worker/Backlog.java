@@ -1,63 +1,109 @@
 package custody.client.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tasks that wait for a thread. Newcomers, which have yet to pay here, take every other turn, so
- * that a backlog of periodic steps does not lengthen their blackout, nor a flood of them starve the
- * rest. They never hold every thread, since any of them may hang. Thread-safe.
+ * Tasks that wait for a thread. The lines take turns, so that a backlog of periodic steps does not
+ * lengthen a newcomer's blackout, nor a flood of newcomers starve the rest. Thread-safe.
  */
 final class Backlog {
-  static final int MAX_NEWCOMERS = 192;
+  /**
+   * Any job may hang, so those that have shown less leave threads for those that have shown more.
+   */
+  enum Line {
+    NEVER_PAID(192),
+    PAID_ELSEWHERE(256),
+    PAID_HERE(StepRunner.MAX_THREADS);
 
-  private final Queue<Task> newcomers = new ArrayDeque<>();
-  private final Queue<Task> periodic = new ArrayDeque<>();
-  private boolean newcomerWentLast;
+    static final List<Line> ALL = List.of(values());
+
+    /** Its tasks wait while the jobs that have yet to pay here hold so many threads. */
+    final int mostNewcomers;
+
+    Line(int mostNewcomers) {
+      this.mostNewcomers = mostNewcomers;
+    }
+
+    static Line of(Run run) {
+      return run.hasPaid
+          ? PAID_HERE
+          : run.step > 0 || run.lastStep > 0 ? PAID_ELSEWHERE : NEVER_PAID;
+    }
+
+    boolean isOfNewcomers() {
+      return this != PAID_HERE;
+    }
+  }
+
+  private final Map<Line, Queue<Task>> lines = new EnumMap<>(Line.class);
+  private final boolean reserves;
+  private int turn;
   private int newcomersRunning;
 
+  /** Unless it {@code reserves} threads, any task may have one. */
+  Backlog(boolean reserves) {
+    this.reserves = reserves;
+    Line.ALL.forEach(line -> lines.put(line, new ArrayDeque<>()));
+  }
+
   synchronized void add(Task task) {
-    (task.newcomer ? newcomers : periodic).add(task);
+    waitingIn(task.line).add(task);
   }
 
   /** Call {@link #onEnded} when the task's thread is free again. */
   synchronized @Nullable Task poll() {
-    newcomerWentLast = hasNewcomer() && (!newcomerWentLast || periodic.isEmpty());
-    newcomersRunning += newcomerWentLast ? 1 : 0;
-    return (newcomerWentLast ? newcomers : periodic).poll();
+    for (int tried = 0; tried < Line.ALL.size(); tried++) {
+      Queue<Task> line = waitingIn(Line.ALL.get(turn));
+      turn = (turn + 1) % Line.ALL.size();
+      if (!line.isEmpty() && tryStart(line.element())) {
+        return line.remove();
+      }
+    }
+    return null;
   }
 
   /** Counts a task that did not come from {@link #poll} as running, if it may. */
   synchronized boolean tryStart(Task task) {
-    if (task.newcomer && newcomersRunning == MAX_NEWCOMERS) {
-      return false;
-    }
-    newcomersRunning += task.newcomer ? 1 : 0;
-    return true;
+    boolean may = mayStart(task.line);
+    newcomersRunning += may && task.line.isOfNewcomers() ? 1 : 0;
+    return may;
   }
 
   synchronized void onEnded(Task task) {
-    newcomersRunning -= task.newcomer ? 1 : 0;
+    newcomersRunning -= task.line.isOfNewcomers() ? 1 : 0;
   }
 
   synchronized boolean hasWork() {
-    return hasNewcomer() || !periodic.isEmpty();
+    for (Line line : Line.ALL) {
+      if (!waitingIn(line).isEmpty() && mayStart(line)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Moves the waiting tasks of one sort to another queue. */
-  synchronized void moveTo(boolean newcomer, Queue<Task> other) {
-    Queue<Task> line = newcomer ? newcomers : periodic;
-    other.addAll(line);
-    line.clear();
+  /** Moves the waiting tasks of one line to another queue. */
+  synchronized void moveTo(Line line, Queue<Task> other) {
+    other.addAll(waitingIn(line));
+    waitingIn(line).clear();
   }
 
   synchronized void clear() {
-    newcomers.clear();
-    periodic.clear();
+    lines.values().forEach(Queue::clear);
   }
 
-  private boolean hasNewcomer() {
-    return !newcomers.isEmpty() && newcomersRunning < MAX_NEWCOMERS;
+  private boolean mayStart(Line line) {
+    return !reserves || newcomersRunning < line.mostNewcomers;
+  }
+
+  private Queue<Task> waitingIn(Line line) {
+    return requireNonNull(lines.get(line));
   }
 }

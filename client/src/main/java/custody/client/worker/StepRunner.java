@@ -18,27 +18,37 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Slow steps may keep only some of the threads. Any more are interrupted, and begin again when
  * it is their turn, which does no harm to a pure function. Only the worker's thread calls this.
+ *
+ * <p>Once a line has lost its threads to steps that hang, its tasks go to a spare runner. That has
+ * virtual threads, any number of which may sleep for ever. Only a few of them may compute.
  */
 final class StepRunner implements AutoCloseable {
   static final long CHECK_EVERY_MS = 50;
   static final String THREAD_NAME = "step-";
 
   /** Java cannot end a thread that ignores interrupts, so those count for as long as they run. */
-  static final int MAX_THREADS = 256;
+  static final int MAX_THREADS = 320;
 
-  /** For newcomers, and as many again for jobs that have paid here. */
+  /** For each line. */
   private static final int SLOW_THREADS = 64;
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  /** The slow steps of newcomers, or of the rest. */
+  /** The worker's own virtual threads need a carrier too. */
+  private static final int SPARE_CARRIERS = CORES - 1;
+
+  /** What a virtual thread, whose processor time is unknown, gets of a check beside lost ones. */
+  private static final long LEAST_SHARE_MS =
+      Math.clamp(CHECK_EVERY_MS * CORES / MAX_THREADS, 1, CHECK_EVERY_MS);
+
+  /** The slow steps of one line. */
   private static final class SlowLine {
-    final boolean newcomers;
+    final Backlog.Line of;
     final Queue<Task> waiting = new ConcurrentLinkedQueue<>();
     int running;
 
-    SlowLine(boolean newcomers) {
-      this.newcomers = newcomers;
+    SlowLine(Backlog.Line of) {
+      this.of = of;
     }
   }
 
@@ -46,21 +56,34 @@ final class StepRunner implements AutoCloseable {
   private final Duration timeout;
   private final Runnable wake;
   private final ExecutorService pool;
-  private final Backlog tasks = new Backlog();
-  private final Results results = new Results();
+  private final Backlog tasks;
+  private final Results results;
+
+  /** Null in the spare itself. */
+  private final @Nullable StepRunner spare;
+
   private final List<StepThread> threads = new ArrayList<>();
-  private final List<SlowLine> slowLines = List.of(new SlowLine(false), new SlowLine(true));
+  private final List<SlowLine> slowLines = Backlog.Line.ALL.stream().map(SlowLine::new).toList();
   private long checkAtMs;
   private long vacancies;
 
   /** {@code wake} is called, on any thread, when it is worth polling. */
   StepRunner(Job job, Duration timeout, Runnable wake) {
+    this(job, timeout, wake, new Results(), /* isSpare= */ false);
+  }
+
+  private StepRunner(Job job, Duration timeout, Runnable wake, Results results, boolean isSpare) {
+    String name = THREAD_NAME + job.kind() + "-";
     this.job = job;
     this.timeout = timeout;
     this.wake = wake;
+    this.results = results;
+    this.tasks = new Backlog(!isSpare);
+    this.spare = isSpare ? null : new StepRunner(job, timeout, wake, results, /* isSpare= */ true);
     this.pool =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name(THREAD_NAME + job.kind() + "-", 1).factory());
+        isSpare
+            ? Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name(name, 1).factory())
+            : Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name, 1).factory());
   }
 
   void add(Task task) {
@@ -74,11 +97,16 @@ final class StepRunner implements AutoCloseable {
 
   /** Starts threads for waiting tasks and gives up on hung ones. Returns when to call again. */
   long supervise(long nowMs) {
+    long nextMs = superviseOwn(nowMs);
+    return spare == null ? nextMs : Math.min(nextMs, spare.supervise(nowMs));
+  }
+
+  private long superviseOwn(long nowMs) {
     threads.forEach(this::freePlaceIfDone);
     threads.stream()
         .filter(it -> it.hasEnded() && it.abandoned == null)
         .forEach(StepRunner::noteTime);
-    threads.removeIf(thread -> thread.hasEnded() && thread.waitedFor == null);
+    threads.removeIf(thread -> costsNothing(thread) && thread.waitedFor == null);
     if (threads.isEmpty()) {
       checkAtMs = nowMs + CHECK_EVERY_MS;
     }
@@ -90,21 +118,34 @@ final class StepRunner implements AutoCloseable {
       Supplier<StepClock.Crowd> crowd = Suppliers.memoize(this::crowd);
       threads.forEach(thread -> check(thread, crowd));
       vacancies = Math.max(vacancies, countMoving() < CORES ? 1 : 0);
-      slowLines.forEach(this::stallIfNoThreadIsLeft);
+      slowLines.forEach(this::giveUpIfNoThreadIsLeft);
     }
     if (!tasks.hasWork()) {
       vacancies = 0;
     } else {
       vacancies = Math.max(vacancies, countMoving() == 0 ? 1 : 0);
-      for (; vacancies > 0 && threads.size() < MAX_THREADS; vacancies--) {
+      for (; vacancies > 0 && mayHire(); vacancies--) {
         hire(null);
       }
     }
     return threads.isEmpty() ? Long.MAX_VALUE : checkAtMs;
   }
 
+  private boolean costsNothing(StepThread thread) {
+    return thread.hasEnded() || (spare == null && thread.abandoned != null && !thread.isRunnable());
+  }
+
+  private boolean mayHire() {
+    return threads.size() < MAX_THREADS
+        && (spare != null
+            || threads.stream().filter(StepThread::isRunnable).count() < SPARE_CARRIERS);
+  }
+
   /** Names the jobs that are ending the process. */
   void findExits() {
+    if (spare != null) {
+      spare.findExits();
+    }
     for (StepThread thread : threads) {
       StepThread.Call call = thread.call();
       if (call != null && thread.isExiting()) {
@@ -117,12 +158,17 @@ final class StepRunner implements AutoCloseable {
   public void close() {
     tasks.clear();
     pool.shutdownNow();
+    if (spare != null) {
+      spare.close();
+    }
   }
 
   /** Counts checks rather than reading a clock, so a paused process does not blame its jobs. */
   @SuppressWarnings("ReferenceEquality") // Equal calls are still two calls.
   private void check(StepThread thread, Supplier<StepClock.Crowd> crowd) {
     StepThread.Call call = thread.call();
+    boolean isBusy = spare == null && thread.isRunnable();
+    thread.busyMs = isBusy && thread.stuckMs > 0 ? thread.busyMs + CHECK_EVERY_MS : 0;
     if (thread.abandoned != null) {
       thread.stuckMs += CHECK_EVERY_MS;
       return;
@@ -139,7 +185,7 @@ final class StepRunner implements AutoCloseable {
       thread.clock = new StepClock(call.thread());
     }
     StepClock clock = thread.clock;
-    clock.tick(CHECK_EVERY_MS, crowd.get());
+    clock.tick(isBusy ? LEAST_SHARE_MS : CHECK_EVERY_MS, crowd.get());
     vacancies++;
     Task task = call.task();
     if (clock.hasOutlasted(timeout.toMillis())) {
@@ -197,29 +243,42 @@ final class StepRunner implements AutoCloseable {
   private void resume(SlowLine line) {
     while (!line.waiting.isEmpty()
         && line.running < SLOW_THREADS
-        && threads.size() < MAX_THREADS
+        && mayHire()
         && tasks.tryStart(line.waiting.element())) {
       line.running++;
       hire(line.waiting.remove());
     }
   }
 
+  private void giveUpIfNoThreadIsLeft(SlowLine line) {
+    if (spare == null ? hasLostItsCarriers() : hasLostTheThreadsOf(line.of)) {
+      tasks.moveTo(line.of, line.waiting);
+      for (Task task = line.waiting.poll(); task != null; task = line.waiting.poll()) {
+        if (spare == null || SPARE_CARRIERS == 0) {
+          answer(new Computed.Stalled(task, 0));
+        } else {
+          answer(new Computed.Slow(task));
+          spare.add(task);
+        }
+      }
+    }
+  }
+
   /** A thread that was interrupted only just now may yet come back, so it is not lost. */
-  private void stallIfNoThreadIsLeft(SlowLine line) {
+  private boolean hasLostTheThreadsOf(Backlog.Line line) {
     long lost = 0;
     long lostToNewcomers = 0;
     for (StepThread thread : threads) {
       if (thread.abandoned != null && thread.stuckMs >= 2 * timeout.toMillis()) {
         lost++;
-        lostToNewcomers += thread.abandoned.newcomer ? 1 : 0;
+        lostToNewcomers += thread.abandoned.line.isOfNewcomers() ? 1 : 0;
       }
     }
-    if (lost == MAX_THREADS || (line.newcomers && lostToNewcomers == Backlog.MAX_NEWCOMERS)) {
-      tasks.moveTo(line.newcomers, line.waiting);
-      while (!line.waiting.isEmpty()) {
-        answer(new Computed.Stalled(line.waiting.remove(), 0));
-      }
-    }
+    return lost == MAX_THREADS || lostToNewcomers >= line.mostNewcomers;
+  }
+
+  private boolean hasLostItsCarriers() {
+    return threads.stream().filter(it -> it.busyMs >= timeout.toMillis()).count() >= SPARE_CARRIERS;
   }
 
   private long countMoving() {
@@ -236,7 +295,7 @@ final class StepRunner implements AutoCloseable {
   }
 
   private SlowLine lineOf(Task task) {
-    return slowLines.get(task.newcomer ? 1 : 0);
+    return slowLines.get(Backlog.Line.ALL.indexOf(task.line));
   }
 
   private void answer(Computed result) {

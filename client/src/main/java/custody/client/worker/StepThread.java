@@ -33,6 +33,9 @@ final class StepThread implements Job {
   long stuckMs;
   boolean wasPutOff;
 
+  /** How long it has been stuck without being seen asleep. */
+  long busyMs;
+
   /** Of the call that was last seen, once it has been seen twice. */
   @Nullable StepClock clock;
 
@@ -57,6 +60,12 @@ final class StepThread implements Job {
 
   boolean hasEnded() {
     return ended;
+  }
+
+  /** Whether it has a core or waits for one. */
+  boolean isRunnable() {
+    Thread running = thread;
+    return !ended && (running == null || running.getState() == Thread.State.RUNNABLE);
   }
 
   synchronized boolean has(Task task) {

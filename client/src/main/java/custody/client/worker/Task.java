@@ -29,8 +29,7 @@ public final class Task {
 
   final Run run;
 
-  /** Whether its job has yet to pay on this worker. */
-  final boolean newcomer;
+  final Backlog.Line line;
 
   private final Room room;
 
@@ -54,7 +53,7 @@ public final class Task {
     this.run = run;
     this.room = room;
     this.window = fromStep == run.step ? run.window : null;
-    this.newcomer = !run.hasPaid;
+    this.line = Backlog.Line.of(run);
     this.fromState = fromState;
     this.fromStep = fromStep;
     this.toStep = Math.max(run.lastStep, run.step + 1);

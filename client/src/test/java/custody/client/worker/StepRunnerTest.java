@@ -25,12 +25,17 @@ import java.util.zip.Deflater;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class StepRunnerTest {
   private static final ByteString HANG = ByteString.copyFromUtf8("hang");
   private static final ByteString SLEEP = ByteString.copyFromUtf8("sleep");
+  private static final ByteString SPIN = ByteString.copyFromUtf8("spin");
+  private static final ByteString SOUND = ByteString.copyFromUtf8("sound");
 
+  private final AtomicLong soundSteps = new AtomicLong();
   private final CompletableFuture<Step> release = new CompletableFuture<>();
   private final Semaphore hanging = new Semaphore(0);
   private final Semaphore wakes = new Semaphore(0);
@@ -42,14 +47,25 @@ class StepRunnerTest {
             if (state.equals(SLEEP)) {
               return release.get();
             }
-            if (!state.equals(HANG)) {
+            if (state.equals(SOUND)) {
+              soundSteps.incrementAndGet();
+              return new Step.Finish(List.of());
+            }
+            if (!state.equals(HANG) && !state.equals(SPIN)) {
               return Counter.every(1).step(state, number);
+            }
+            // A platform thread is lost either way, and hundreds that spun would slow the test.
+            while (state.equals(SPIN) && Thread.currentThread().isVirtual() && !release.isDone()) {
+              Thread.onSpinWait();
             }
             hanging.release();
             return release.join(); // Deaf to interrupts.
           });
   private StepRunner runner = new StepRunner(job, Duration.ofDays(1), wakes::release);
   private long nowMs;
+
+  /** As a worker does. On a slow machine, a thread that waits for a core can seem to compute. */
+  private boolean retriesStalled;
 
   @AfterEach
   void endThreads() {
@@ -87,24 +103,61 @@ class StepRunnerTest {
   @Test
   void whenEveryThreadIsLostTheRestWait() throws Exception {
     runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
-    for (int i = 0; i <= StepRunner.MAX_THREADS; i++) {
-      add("hung-" + i, HANG);
-    }
-    superviseUntil(StepRunner.MAX_THREADS + 1);
-    assertThat(results.getLast()).isInstanceOf(Computed.Stalled.class);
+    loseEveryThreadOfNewJobs();
+    assertThat(outcomeOf(Start.newBuilder())).isInstanceOf(Computed.Stalled.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobStepsHoweverManyOthersSleepThroughInterrupts(boolean havePaid) throws Exception {
+    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    retriesStalled = true;
+    int hung = 3 * StepRunner.MAX_THREADS;
+    IntStream.range(0, hung).forEach(i -> add("hung-" + i, HANG, havePaid));
+    superviseUntil(hung);
+    assertThat(results).hasOnlyElementsOfType(Computed.Failed.class);
+
+    assertThat(outcomeOf(Start.newBuilder())).isInstanceOf(Computed.Stepped.class);
+  }
+
+  /** As after a restart, which gives the worker the jobs that hang again. */
+  @Test
+  void aJobThatHasPaidElsewhereStepsHoweverManyNewOnesComputeForEver() throws Exception {
+    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    loseEveryThreadOfNewJobs();
+
+    assertThat(outcomeOf(Start.newBuilder().setLastStep(1))).isInstanceOf(Computed.Stepped.class);
   }
 
   @Test
   @KnownBug("K17")
-  void aNewJobStepsHoweverManyOthersIgnoreInterrupts() throws Exception {
+  void soDoesANewOne() throws Exception {
     runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
-    for (int i = 0; i < Backlog.MAX_NEWCOMERS; i++) {
-      add("hung-" + i, HANG);
+    loseEveryThreadOfNewJobs();
+
+    assertThat(outcomeOf(Start.newBuilder())).isInstanceOf(Computed.Stepped.class);
+  }
+
+  private void loseEveryThreadOfNewJobs() throws InterruptedException {
+    IntStream.range(0, 1000).forEach(i -> add("endless-" + i, SPIN));
+    superviseWhile(() -> results.stream().noneMatch(Computed.Stalled.class::isInstance));
+    superviseWhile(() -> results.size() < 1000);
+  }
+
+  /**
+   * Once its step has begun the clock stands still, or a slow machine could make it seem to hang.
+   */
+  private Computed outcomeOf(Start.Builder sound) throws InterruptedException {
+    var run = new Run(sound.setJob("sound").setState(SOUND).build(), Counter.KIND, 0);
+    results.clear();
+    runner.add(new Task(run, new Room(Long.MAX_VALUE)));
+    while (results.isEmpty()) {
+      nowMs += soundSteps.get() == 0 ? StepRunner.CHECK_EVERY_MS : 0;
+      runner.supervise(nowMs);
+      wakes.tryAcquire(5, TimeUnit.MILLISECONDS);
+      collect();
     }
-    superviseUntil(Backlog.MAX_NEWCOMERS);
-    add("new", Counter.stateAfter(0), false);
-    superviseUntil(Backlog.MAX_NEWCOMERS + 1);
-    assertThat(results.getLast()).isInstanceOf(Computed.Stepped.class);
+    return results.getFirst();
   }
 
   @Test
@@ -282,7 +335,13 @@ class StepRunnerTest {
   }
 
   private void collect() {
-    runner.collect(results::add);
+    runner.collect(computed -> {
+      if (retriesStalled && computed instanceof Computed.Stalled) {
+        runner.add(computed.task());
+      } else {
+        results.add(computed);
+      }
+    });
     results.removeIf(Computed.Slow.class::isInstance);
   }
 
