@@ -31,12 +31,11 @@ export class Operator {
     await this.client.call(zone, 'setPolicy', { policy: {} });
   }
 
-  /** A zone refuses a second drain of the same jobs while the first runs. */
+  /** A zone refuses a second drain of any of the same jobs while the first runs. */
   drain(zone: string, whole: boolean, colour = pick(COLOURS)): Promise<void> {
-    const jobs = whole ? zone : `${zone} ${colour}`;
     const run = () => this.drainNow(zone, whole, colour);
-    const drain = (this.lastDrains.get(jobs) ?? Promise.resolve()).then(run, run);
-    this.lastDrains.set(jobs, drain);
+    const drain = (this.lastDrains.get(zone) ?? Promise.resolve()).then(run, run);
+    this.lastDrains.set(zone, drain);
     return drain;
   }
 

@@ -118,14 +118,16 @@ class DrainIT {
   }
 
   @Test
-  void crossingAndOverlappingDrainsAllEnd() throws IOException {
+  void crossingDrainsEndAndOneThatOverlapsIsRefused() throws IOException {
     create("z01", "east", 300);
     create("z02", "west", 300);
-    CLUSTER.ok("drain", "z01", "--id", "some", "-l", "set=east", "--per-minute", 1200, "--detach");
+    CLUSTER.ok("drain", "z01", "--id", "some", "-l", "set=east", "--per-minute", 1, "--detach");
+    CLUSTER.run("drain", "z01", "--id", "all-z01").exits(1).says("drain some", "such as east-");
+    CLUSTER.ok("drain", "cancel", "z01");
     CLUSTER.ok("drain", "z01", "--id", "all-z01", "--per-minute", 1200, "--detach");
     CLUSTER.ok("drain", "z02", "--id", "all-z02", "--per-minute", 2400, "--detach");
 
-    CLUSTER.ok("drain", "watch", "z01", "some");
+    CLUSTER.run("drain", "watch", "z01", "some").exits(1).says("east-", "was cancelled");
     CLUSTER.ok("drain", "watch", "z01", "all-z01");
     CLUSTER.ok("drain", "watch", "z02", "all-z02");
     assertThat(held("z03")).isEqualTo(600);

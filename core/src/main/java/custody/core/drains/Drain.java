@@ -52,10 +52,14 @@ final class Drain implements Move.Listener {
 
   private static final int JOBS_BETWEEN_CLOCK_READS = 16;
 
+  private static final String CANCELLED = "the drain was cancelled";
+
   private enum Stage {
     MOVING,
     /** It has given up, and goes through the jobs once more to say why each is left. */
     NAMING,
+    /** It does the same because it is being cancelled, and then waits for that. */
+    WINDING_UP,
     FINISHING,
     FINISHED
   }
@@ -80,6 +84,7 @@ final class Drain implements Move.Listener {
   private final Map<String, String> blocked = new LinkedHashMap<>();
   private final Map<String, LeftJob> ruleFailed = new LinkedHashMap<>();
   private final Map<String, Map<String, Abort>> aborts = new HashMap<>();
+  private final Deque<Runnable> awaitingNames = new ArrayDeque<>();
   private Stage stage = Stage.MOVING;
   private int sitesRevision = -1;
   private int underWay;
@@ -123,7 +128,39 @@ final class Drain implements Move.Listener {
 
   /** An eviction that has been restarted needs a new one of these. */
   boolean isOver() {
-    return stage == Stage.FINISHED || Drains.hasEnded(info());
+    return awaitingNames.isEmpty() && (stage == Stage.FINISHED || Drains.hasEnded(info()));
+  }
+
+  /** Moves no more jobs, and goes on once it has been through those that it leaves. */
+  void windUp(Runnable onNamed) {
+    beginWindingUp();
+    awaitingNames.add(onNamed);
+    flush();
+  }
+
+  private void beginWindingUp() {
+    if (stage == Stage.MOVING || stage == Stage.NAMING) {
+      beginNaming(Stage.WINDING_UP);
+    }
+  }
+
+  /** It takes long only if the drain has not wound up. */
+  void logLeftJobs() {
+    beginWindingUp();
+    if (stage == Stage.WINDING_UP) {
+      while (!todo.isEmpty()) {
+        takeTurn(term.nowMs(), this::name);
+      }
+      stage = Stage.FINISHING;
+      submitLeftJobs(false);
+    }
+  }
+
+  /** Call it when a request that wound it up has its answer. */
+  void close() {
+    if (stage == Stage.WINDING_UP && awaitingNames.isEmpty()) {
+      stage = Stage.FINISHED;
+    }
   }
 
   boolean isPacing() {
@@ -137,7 +174,12 @@ final class Drain implements Move.Listener {
   void flush() {
     DrainInfo drain = info();
     long nowMs = term.nowMs();
-    if (drain.getState() != DrainInfo.State.RUNNING) {
+    if (!awaitingNames.isEmpty()) {
+      takeTurn(nowMs, this::name);
+      while (todo.isEmpty() && !awaitingNames.isEmpty()) {
+        awaitingNames.remove().run();
+      }
+    } else if (drain.getState() != DrainInfo.State.RUNNING) {
       progressMs = nowMs;
       slotMs = (double) nowMs;
     } else if (stage == Stage.MOVING) {
@@ -148,6 +190,14 @@ final class Drain implements Move.Listener {
         finish();
       }
     }
+  }
+
+  private void beginNaming(Stage why) {
+    stage = why;
+    todo.clear();
+    term.state().jobs().activeJobs().stream()
+        .filter(job -> !blocked.containsKey(job.id()))
+        .forEach(todo::add);
   }
 
   private void move(int perMinute, long nowMs) {
@@ -168,11 +218,7 @@ final class Drain implements Move.Listener {
     if (todo.isEmpty() && later.isEmpty() && underWay == 0 && refreshing == 0) {
       conclude();
     } else if (nowMs - progressMs > term.setting(Setting.DRAIN_PATIENCE_MS)) {
-      stage = Stage.NAMING;
-      todo.clear();
-      term.state().jobs().activeJobs().stream()
-          .filter(job -> !blocked.containsKey(job.id()))
-          .forEach(todo::add);
+      beginNaming(Stage.NAMING);
     }
   }
 
@@ -372,10 +418,7 @@ final class Drain implements Move.Listener {
             : "the sink has not ended its epoch, so it may still pay here";
     return switch (job.standing()) {
       case HELD -> whyHeld(job);
-      case SEALED ->
-          moves.isAdmitted(job.head())
-              ? unfenced
-              : "sealed to " + job.head().getPeer() + ", which has given no verdict";
+      case SEALED -> moves.isAdmitted(job.head()) ? unfenced : whySealed(job.head().getPeer());
       case DEPARTED, RETIRED -> unfenced;
       case DISPUTED -> Outcomes.disputed().getDetail();
       case STRANDED -> Outcomes.stranded().getDetail();
@@ -383,8 +426,16 @@ final class Drain implements Move.Listener {
     };
   }
 
+  private String whySealed(String to) {
+    return stage == Stage.WINDING_UP
+        ? CANCELLED + " while it was sealed to " + to
+        : "sealed to " + to + ", which has given no verdict";
+  }
+
   private String whyHeld(Job job) {
-    if (!zones.sink().of(job.id()).isReachable()) {
+    if (stage == Stage.WINDING_UP) {
+      return CANCELLED;
+    } else if (!zones.sink().of(job.id()).isReachable()) {
       return "the sink is not answering";
     } else if (moves.isLeaving(job)) {
       return "another move of it is waiting; abort that, or see its transfer";
@@ -403,6 +454,10 @@ final class Drain implements Move.Listener {
 
   private void finish() {
     stage = Stage.FINISHING;
+    submitLeftJobs(true);
+  }
+
+  private void submitLeftJobs(boolean finishes) {
     var batch = LeaveBehind.newBuilder().setDrain(id);
     var left = new ArrayList<>(ruleFailed.values());
     blocked.forEach(
@@ -416,6 +471,7 @@ final class Drain implements Move.Listener {
     });
     term.proposals()
         .submit(
-            Command.newBuilder().setLeaveBehind(batch.setLast(true)), _ -> stage = Stage.FINISHED);
+            Command.newBuilder().setLeaveBehind(batch.setLast(finishes)),
+            _ -> stage = Stage.FINISHED);
   }
 }

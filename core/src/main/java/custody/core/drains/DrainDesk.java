@@ -6,6 +6,7 @@ import custody.api.Caller;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.Reply;
+import custody.api.Request;
 import custody.api.UpdateDrainRequest;
 import custody.api.WatchDrainRequest;
 import custody.core.Answer;
@@ -19,11 +20,13 @@ import custody.core.rows.DrainRow;
 import custody.core.term.Term;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers requests about drains, and runs each one that is unfinished. */
 public final class DrainDesk {
@@ -33,8 +36,8 @@ public final class DrainDesk {
   private final Map<String, Drain> active = new TreeMap<>();
   private final DrainFeed feed;
 
-  /** The plans that have been proposed and not yet applied. */
-  private final List<DrainPlan> starting = new ArrayList<>();
+  /** Whether a plan has been proposed and not yet applied. */
+  private boolean isStarting;
 
   /** These stand still, since one that finished behind its pause in the log would undo that. */
   private final Multiset<String> updating = HashMultiset.create();
@@ -54,24 +57,45 @@ public final class DrainDesk {
     }
     var drain = DrainInfo.newBuilder().setPlan(plan).setRequestedBy(caller.toString());
     // Judged here, since a log of 0.2.0 may hold rival drains that were both started.
-    queries.count(caller, plan, answer, (total, to) -> startUnlessKnown(drain.setTotal(total), to));
+    queries.count(
+        caller,
+        plan,
+        answer,
+        (total, to) -> startUnlessKnown(caller, drain.setTotal(total), new HashSet<>(), to));
   }
 
-  private void startUnlessKnown(DrainInfo.Builder drain, Answer answer) {
+  /** {@code apart} has the drains that are known to share no job with it. */
+  private void startUnlessKnown(
+      Caller caller, DrainInfo.Builder drain, Set<String> apart, Answer answer) {
     DrainPlan plan = drain.getPlan();
+    Runnable again = () -> answer.attempt(() -> startUnlessKnown(caller, drain, apart, answer));
+    if (isStarting) {
+      term.logged().after(again);
+      return;
+    }
     DrainRow known = term.state().drains().find(plan.getId());
     if (known != null) {
       checkRepeats(plan, known);
       answer.send(Reply.newBuilder().setStartDrain(known.getInfo()));
       return;
     }
-    Stream.concat(starting.stream(), term.state().drains().unfinished().map(DrainInfo::getPlan))
-        .forEach(other -> checkBeside(plan, other));
+    for (DrainInfo other : term.state().drains().unfinished().toList()) {
+      String id = other.getPlan().getId();
+      if (Drains.selectAlike(plan, other.getPlan())) {
+        throw Overlap.refusal(id, "these jobs");
+      }
+      // An eviction cannot be cancelled, so it must not keep anyone from draining the zone.
+      if (!Governance.isEviction(id) && apart.add(id)) {
+        var overlap = new Overlap(term.state(), moves, plan, term.state().drains().get(id), again);
+        queries.inTurns(caller, Request.CallCase.START_DRAIN, answer, overlap);
+        return;
+      }
+    }
     var noted =
         new Answer(
             answer.id(),
             reply -> {
-              starting.remove(plan);
+              isStarting = false;
               answer.caller().accept(reply);
             });
     term.commit(
@@ -81,7 +105,7 @@ public final class DrainDesk {
           startDrains();
           return Reply.newBuilder().setStartDrain(info(plan.getId()));
         });
-    starting.add(plan);
+    isStarting = true;
   }
 
   private static void checkRepeats(DrainPlan plan, DrainRow known) {
@@ -91,26 +115,9 @@ public final class DrainDesk {
             ? now.toBuilder().setPerMinute(known.getFirstPerMinute()).build()
             : now;
     if (!Drains.isSamePlan(plan, now) && !Drains.isSamePlan(plan, first)) {
-      throw idIsUsed(plan);
-    }
-  }
-
-  private static void checkBeside(DrainPlan plan, DrainPlan other) {
-    if (plan.getId().equals(other.getId())) {
-      if (!Drains.isSamePlan(plan, other)) {
-        throw idIsUsed(plan);
-      }
-    } else if (Drains.selectAlike(plan, other)) {
       throw Refused.notNow(
-          "drain "
-              + other.getId()
-              + " is already taking these jobs; watch it, change its pace, or cancel it first");
+          "a drain with another plan has the id " + plan.getId() + "; give this one its own");
     }
-  }
-
-  private static Refused idIsUsed(DrainPlan plan) {
-    return Refused.notNow(
-        "a drain with another plan has the id " + plan.getId() + "; give this one its own");
   }
 
   public void update(UpdateDrainRequest request, Answer answer) {
@@ -132,6 +139,56 @@ public final class DrainDesk {
       // It does nothing unless the eviction has finished, and then waits to start again.
       term.proposals().submit(Command.newBuilder().setRestartEviction(id));
     }
+    if (request.getState() != DrainInfo.State.CANCELLED) {
+      log(request, answer);
+    } else if (isStarting && term.state().drains().find(id) == null) {
+      term.logged().after(() -> answer.attempt(() -> update(request, answer)));
+    } else {
+      windUp(
+          id,
+          answer,
+          to -> {
+            logLeftJobs(id);
+            log(request, to);
+          });
+    }
+  }
+
+  /**
+   * Stops a drain that is about to be cancelled, and goes on once it has found the jobs that it
+   * leaves. If the request is then refused, so does the drain.
+   */
+  public void windUp(String id, Answer answer, Consumer<Answer> next) {
+    Drain drain = running(id);
+    if (drain == null) {
+      next.accept(answer);
+      return;
+    }
+    var noted =
+        new Answer(
+            answer.id(),
+            reply -> {
+              drain.close();
+              answer.caller().accept(reply);
+            });
+    drain.windUp(() -> noted.attempt(() -> next.accept(noted)));
+  }
+
+  /** Call it just before the command that cancels the drain is submitted. */
+  public void logLeftJobs(String id) {
+    Drain drain = running(id);
+    if (drain != null) {
+      drain.logLeftJobs();
+    }
+  }
+
+  private @Nullable Drain running(String id) {
+    startDrains();
+    return active.get(id);
+  }
+
+  private void log(UpdateDrainRequest request, Answer answer) {
+    String id = request.getId();
     updating.add(id);
     term.proposals()
         .submit(
@@ -173,11 +230,13 @@ public final class DrainDesk {
   }
 
   public void flush() {
-    active.forEach((id, drain) -> {
-      if (!updating.contains(id)) {
+    // One that has wound up goes on with its request, which may start and end others.
+    for (String id : List.copyOf(active.keySet())) {
+      Drain drain = active.get(id);
+      if (drain != null && !updating.contains(id)) {
         drain.flush();
       }
-    });
+    }
     feed.flush();
   }
 

@@ -19,6 +19,7 @@ import custody.api.UpdateDrainRequest;
 import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
+import custody.core.drains.DrainDesk;
 import custody.core.log.Command;
 import custody.core.moves.Arrivals;
 import custody.core.queries.Queries;
@@ -29,7 +30,7 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Answers operators' requests to change the zone itself. */
-record GovernanceDesk(Term term, Queries queries, Arrivals arrivals) {
+record GovernanceDesk(Term term, Queries queries, Arrivals arrivals, DrainDesk drains) {
   private static final int MAX_SITE_BYTES = 64 << 10;
 
   /** Logs what the replica's configuration says and the log does not, and then opens the zone. */
@@ -77,14 +78,26 @@ record GovernanceDesk(Term term, Queries queries, Arrivals arrivals) {
     }
     SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
     if (asked.getStay().isEmpty() || asked.getStay().equals(term.state().policy().getStay())) {
-      adoptInTurn(change, 0, answer);
+      replace(change, 0, answer);
     } else {
       queries.count(
           caller,
           Governance.eviction(asked).build(),
           answer,
-          (outOfPlace, to) -> adoptInTurn(change, outOfPlace, to));
+          (outOfPlace, to) -> replace(change, outOfPlace, to));
     }
+  }
+
+  private void replace(SetPolicyRequest change, long outOfPlace, Answer answer) {
+    drains.windUp(evictionEndedBy(change), answer, to -> adoptInTurn(change, outOfPlace, to));
+  }
+
+  /** Its id, or "". */
+  private String evictionEndedBy(SetPolicyRequest change) {
+    Policy old = term.state().policy();
+    DrainInfo eviction = term.state().drains().evictionFor(old);
+    boolean isKept = change.getPolicy().getStay().equals(old.getStay());
+    return eviction == null || isKept ? "" : eviction.getPlan().getId();
   }
 
   private void adoptInTurn(SetPolicyRequest change, long outOfPlace, Answer answer) {
@@ -117,7 +130,9 @@ record GovernanceDesk(Term term, Queries queries, Arrivals arrivals) {
       throw Refused.notNow(
           "the policy is now version " + old.getVersion() + "; read it and try again");
     } else {
-      term.commit(term.decide().policy(request, outOfPlace), answer, this::policyInForce);
+      Command.Builder adoption = term.decide().policy(request, outOfPlace);
+      drains.logLeftJobs(evictionEndedBy(request));
+      term.commit(adoption, answer, this::policyInForce);
       if (newPace != null) {
         term.proposals().submit(newPace);
       }

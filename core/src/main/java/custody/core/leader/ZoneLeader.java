@@ -105,7 +105,7 @@ public final class ZoneLeader implements Leader {
     reception = new Reception(term, sink, queries);
     jobs = new JobDesk(term, sink, catalogue, reception.arrivals());
     drains = new DrainDesk(term, moves, queries);
-    governance = new GovernanceDesk(term, queries, reception.arrivals());
+    governance = new GovernanceDesk(term, queries, reception.arrivals(), drains);
     governance.found(
         federation,
         foundingRoster,

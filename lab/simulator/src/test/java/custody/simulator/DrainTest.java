@@ -150,13 +150,13 @@ class DrainTest extends Script {
   }
 
   @Test
-  void overlappingDrainsBothEndAndMoveEachJobOnce() {
+  void aDrainAndAnEvictionThatOverlapBothEndAndMoveEachJobOnce() {
     var _ = createJobs(z1, "us", 49, 5000);
-    z1.operator.drain(plan("all").setPerMinute(1200));
-    z1.operator.drain(plan("us").putLabels("region", "us").setPerMinute(1200));
+    z1.operator.drain(plan("all").setPerMinute(1200)).await();
+    z1.operator.setPolicy(Policy.newBuilder().setStay("labels.region != 'us'")).await();
 
     long moved =
-        awaitEnd(z1, "all").getDrain().getMoved() + awaitEnd(z1, "us").getDrain().getMoved();
+        awaitEnd(z1, "all").getDrain().getMoved() + awaitEnd(z1, "policy-1").getDrain().getMoved();
 
     assertThat(moved).isEqualTo(50);
     assertThat(held(z1)).isZero();

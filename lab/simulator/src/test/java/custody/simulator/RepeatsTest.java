@@ -124,7 +124,7 @@ class RepeatsTest extends Script {
     String first = replies.getFirst().hasStartDrain() ? "one" : "two";
 
     assertThat(refusalOf(slowPlan("corrected").clearTo().addTo("z3"))).contains("drain " + first);
-    assertThat(refusalOf(slowPlan("us").putLabels("region", "us"))).isEmpty();
+    assertThat(refusalOf(slowPlan("us").putLabels("region", "us"))).contains("drain " + first);
     z1.operator.updateDrain(first, DrainInfo.State.CANCELLED).await();
     assertThat(refusalOf(slowPlan("corrected").clearTo().addTo("z3"))).isEmpty();
   }
