@@ -207,6 +207,6 @@ The price is that at a sixfold slowdown a stalled leader takes 2 s to replace, n
   12 silent ones. That was not run at 40 zones.
 - For 8 s after a restart, and while followers are held up themselves, a silent leader is still replaced slowly. That is meant.
 - Ill leaders were not measured at 40 zones or on separate machines. Spreading the shards' leaders has only unit tests.
-- A leader that only its own site's workers or clients cannot reach keeps leading.
+- A leader that only clients cannot reach [keeps leading](bugs/leader-cut-from-workers-keeps-leading.md).
 - A worker's inventory of 50,000 jobs holds the new leader's loop for about 110 ms.
 - A voter syncs its state file twice, for the term and then for the vote.

@@ -8,4 +8,4 @@
 
 **Test.** `HearingTest.anOperatorHasNoBearingOnWhoLeads` failed before the fix. In the script the leader stays.
 
-**Not changed.** A replica that gave up leading counts what it missed against itself until it hears that party, or for ten minutes. So by our reading, the same two cuts with another zone's workers in the operator's place would do the same harm.
+**Later.** With another zone's workers in the operator's place, the old leader now [notices the heal](healed-cuts-block-handover.md), and so can take the lead back.

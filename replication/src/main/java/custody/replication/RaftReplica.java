@@ -248,6 +248,11 @@ final class RaftReplica<E> implements Replica {
   }
 
   @Override
+  public void onReachedBy(String site) {
+    step(() -> raft.onReachedBy(site));
+  }
+
+  @Override
   public void askForTurn() {
     step(raft::askForTurn);
   }

@@ -149,6 +149,11 @@ final class RenewedReplica implements Replica {
   }
 
   @Override
+  public void onReachedBy(String site) {
+    current.onReachedBy(site);
+  }
+
+  @Override
   public void askForTurn() {
     current.askForTurn();
   }

@@ -70,6 +70,9 @@ public interface Replica extends AutoCloseable {
    */
   void onHeardFrom(String site);
 
+  /** Such a caller has got through, though it may have nothing to say. So a cut is over. */
+  void onReachedBy(String site);
+
   /** Has the leader hand over to this replica, once, when both have settled. */
   void askForTurn();
 

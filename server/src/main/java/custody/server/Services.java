@@ -181,7 +181,8 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
                       unparsed::isStandIn,
                       (reign, stream) -> opener.open(caller, origin, reign, stream));
                 });
-    return ServerInterceptors.intercept(service.build(), new Hearing(site, seat::onHeardFrom));
+    return ServerInterceptors.intercept(
+        service.build(), new Hearing(site, seat::onHeardFrom, seat.replica()::onReachedBy));
   }
 
   private ServerServiceDefinition only(Predicate<Caller> allowed, ServerServiceDefinition service) {

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * Reports which callers are in touch with this replica, both ways: each other site's replicas, and
  * each site's workers. A follower hears those that cannot hear its leader: they ask it for the
  * leader, or send heartbeats on their standbys.
+ *
+ * @param onStandby takes a caller that is within reach, but has a leader and so will be silent
  */
-public record Hearing(String ownSite, Consumer<String> onHeard) implements ServerInterceptor {
+public record Hearing(String ownSite, Consumer<String> onHeard, Consumer<String> onStandby)
+    implements ServerInterceptor {
   @Override
   public <I, O> ServerCall.Listener<I> interceptCall(
       ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
@@ -40,6 +43,9 @@ public record Hearing(String ownSite, Consumer<String> onHeard) implements Serve
     var watched = new Watched<>(call);
     if (headers.containsKey(Listener.STANDBY)) {
       call.request(1);
+      if (!isDeaf.getAsBoolean()) {
+        onStandby.accept(party);
+      }
     } else {
       hear.run();
     }

@@ -25,13 +25,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HearingTest {
   private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> connected = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> standbys = new LinkedBlockingQueue<>();
   private Fixture zone;
 
   @BeforeEach
   void startLeader(@TempDir Path home) throws Exception {
     zone = new Fixture(home);
     var service =
-        ServerInterceptors.intercept(zone.echo(zone.leader), new Hearing("z01", heard::add));
+        ServerInterceptors.intercept(
+            zone.echo(zone.leader), new Hearing("z01", heard::add, standbys::add));
     zone.keep(
         Listener.start(
             zone.leader, zone.credentials("z01/replica-3"), zone.directory, List.of(service)));
@@ -53,6 +55,21 @@ class HearingTest {
     connect(holder, Route.DIRECT);
 
     assertThat(next(heard)).isEqualTo(party);
+  }
+
+  @Test
+  void aFollowerLearnsFromAStandbyThatItsCallerIsWithinReach() throws Exception {
+    String follower = zone.addresses.getFirst();
+    var service =
+        ServerInterceptors.intercept(
+            zone.echo(follower), new Hearing("z01", _ -> {}, standbys::add));
+    zone.keep(
+        Listener.start(
+            follower, zone.credentials("z01/replica-1"), zone.directory, List.of(service)));
+
+    connect("z02/worker", Route.DIRECT);
+
+    assertThat(next(standbys)).isEqualTo("the workers of z02");
   }
 
   @Test

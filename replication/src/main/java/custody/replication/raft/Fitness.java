@@ -72,6 +72,10 @@ final class Fitness {
   void onHeard(String site) {
     heardAt.put(site, now);
     unreported.add(site);
+    onReached(site);
+  }
+
+  void onReached(String site) {
     missed.remove(site);
   }
 

@@ -128,8 +128,11 @@ final class Heirs {
     int gain = unheard.size() - heir.condition.getMissed();
     int equipment = heir.condition.getEquipment() - own.equipment();
     boolean isWell = gain >= 0 && Fitness.MARGIN * heir.stalled() < Fitness.SLOW;
+    // What the heir missed may have healed since. A cut that is new here cannot send the lead
+    // round.
+    boolean isNews = unheard.stream().anyMatch(site -> own.silentTicks(site) < now);
     String reason;
-    if (gain > 0
+    if (gain >= (isNews ? 0 : 1)
         && heir.stalled() < Fitness.SLOW
         && (isSettled || !own.hearsAnySiteWithin(QUIET_TICKS))) {
       reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";

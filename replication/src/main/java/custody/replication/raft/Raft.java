@@ -168,6 +168,11 @@ public final class Raft {
     node.fitness.onHeard(site);
   }
 
+  /** As {@link #onHeardFrom}, but it shows only that there is no cut, and not who is wanted. */
+  public void onReachedBy(String site) {
+    node.fitness.onReached(site);
+  }
+
   /** Since the last tick, its thread has spent these shares running, and waiting for a core. */
   public void onCpu(double working, double waiting) {
     node.fitness.onCpu(working, waiting);

@@ -228,6 +228,40 @@ class IllLeaderTest {
     assertThat(elections()).isLessThanOrEqualTo(2);
   }
 
+  /** Workers that have a leader say nothing to a follower, so it cannot tell that a cut is over. */
+  @Test
+  void cutsThatHaveHealedUnnoticedDoNotKeepALeaderThatLosesOtherWorkers() {
+    for (int turn = 1; turn <= 3; turn++) {
+      cutLeaderFromWorkersOf("z0" + turn);
+      assertThat(elections()).isEqualTo(turn);
+    }
+  }
+
+  @Test
+  void aStalledLeaderHandsOverToAReplicaThatIsReachedAgainByThoseItMissed() {
+    cutLeaderFromWorkersOf("z01");
+    Run second = world.awaitLeader();
+    cutLeaderFromWorkersOf("z02");
+    world.awaitLeader().stallsPerTick = () -> 4;
+    world.pass(5 * SECOND);
+    assertThat(elections()).isEqualTo(2);
+
+    second.raft.onReachedBy("the workers of z02");
+    world.pass(SECOND);
+
+    assertThat(second.leads()).isTrue();
+  }
+
+  private void cutLeaderFromWorkersOf(String zone) {
+    Run leader = world.awaitLeader();
+    Set<String> workers = Set.of("the workers of " + zone);
+    leader.hears = workers;
+    world.pass(15 * SECOND);
+    world.runs().forEach(run -> run.hears = run.equals(leader) ? Set.of() : workers);
+    world.pass(2 * SECOND);
+    world.runs().forEach(run -> run.hears = Set.of());
+  }
+
   @Test
   void aSiteThatIsCutOffKeepsItsLeaderThoughFollowersHearOfTheHealFirst() {
     for (int cutSeconds : new int[] {4, 10, 60}) {

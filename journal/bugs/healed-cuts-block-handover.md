@@ -1,0 +1,16 @@
+# healed-cuts-block-handover
+
+**Found by** the tester of the core (a model), as a hole in [an earlier fix](leader-cut-from-workers-keeps-leading.md). Rank 2.
+
+**How it showed.** Twice the sink's leader lost one zone's workers, handed over, and the cut healed. The third leader then lost a third zone's workers, and led on. That zone paid nothing.
+
+**Cause.** So that lasting cuts do not send the lead round, a replica remembers for five minutes whom it missed, unless it hears them. But callers that have a leader say nothing to a follower, so no heal was ever noticed.
+
+**Fix.** A caller opens a standby at the replica that it has left, and that call arrives when the cut ends. It now clears the memory. It does not count as being heard, which would say that the caller lacks a leader.
+Some workers, such as the Node example, open no standbys. So a leader that loses a party which it had heard in its own term also gives way to an heir that remembers missing as many. Each such handover takes a new cut.
+
+**Turned down.** Forgetting after some seconds, and for longer each time. It needs no evidence, but under lasting cuts the lead would go round again.
+
+**Tests.** `IllLeaderTest.cutsThatHaveHealedUnnoticedDoNotKeepALeaderThatLosesOtherWorkers` failed before. `aStalledLeaderHandsOverToAReplicaThatIsReachedAgainByThoseItMissed` and `HearingTest.aFollowerLearnsFromAStandby…` show the standby's part. In the script the third zone pays again after 3 s.
+
+**Cost.** If the heir's old cut has not healed, an election trades one outage for another. The heal of a cut from workers with no standbys still goes unnoticed for five minutes, in which that replica is no heir to a leader that is only slow.
