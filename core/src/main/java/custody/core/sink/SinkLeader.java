@@ -149,7 +149,7 @@ public final class SinkLeader implements Leader {
                         state.ledger().leaptMs())
                     ::read);
       } else if (request.hasWriteOff()) {
-        writeOffs.decide(request.getWriteOff(), answer);
+        onceNamed(caller, request, answer, it -> writeOffs.decide(request.getWriteOff(), it));
       } else if (request.hasArchivePayments()) {
         archiver.start(request.getArchivePayments().getBeforeMs(), answer);
       } else if (request.hasListPayments()) {
@@ -166,13 +166,22 @@ public final class SinkLeader implements Leader {
             () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
       } else if (SinkRequests.isProbe(request, this::rosterNote)) {
         answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
-      } else if (!request.hasSetSite() && !witnesses.areNamed()) {
-        Answer counted = deferredBytes.take(caller.site(), request.getSerializedSize(), answer);
-        deferred.add(() -> counted.attempt(() -> submit(caller, request, counted)));
-      } else {
+      } else if (request.hasSetSite()) {
         submit(caller, request, answer);
+      } else {
+        onceNamed(caller, request, answer, it -> submit(caller, request, it));
       }
     });
+  }
+
+  /** R14: until this leader knows whom it awaits, it looks as if it awaited nobody. */
+  private void onceNamed(Caller caller, Request request, Answer answer, Consumer<Answer> action) {
+    if (witnesses.areNamed()) {
+      action.accept(answer);
+    } else {
+      Answer counted = deferredBytes.take(caller.site(), request.getSerializedSize(), answer);
+      deferred.add(() -> counted.attempt(() -> action.accept(counted)));
+    }
   }
 
   private void submit(Caller caller, Request request, Answer answer) {

@@ -115,6 +115,20 @@ final class WitnessesTest {
   }
 
   @Test
+  void norBeforeTheLeaderKnowsWhomItAwaits() {
+    sink.fedBy.add(1);
+    sink.down.add(2);
+    sink = sink.restartedAs(11, 12, 13);
+    var forced = WriteOffRequest.newBuilder().setZone(ZONE).setForce(true);
+    var replies = sink.ask(Request.newBuilder().setWriteOff(forced));
+    for (int i = 0; i < 100 && replies.isEmpty(); i++) {
+      sink.settle();
+      sink.pass(10);
+    }
+    assertThat(replies.getFirst().getRefusal().getMessage()).contains("its database");
+  }
+
+  @Test
   void anOperatorCanGiveUpADatabaseAndWriteOffAZoneThatNeverAnswer() {
     sink.leader.feed(() -> 0).onCompared();
     sink.settle();
