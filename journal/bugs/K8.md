@@ -1,6 +1,6 @@
 # K8: forged metrics, resumed sessions and strangers' connections
 
-**Found by** reading this journal (a model). It has three parts, and one case of the first is open.
+**Found by** reading this journal (a model). It has three parts.
 
 ## Forged metrics
 
@@ -11,8 +11,11 @@
 `federation targets` now writes copies of the authorities with name constraints, so each vouches only for its own replicas' hosts. Prometheus checks the constraints of a root but not its signature, and reads the bundle again by itself.
 `ForgedMetricsIT.norIsItBelievedAtAnothersHost` failed before the fix. It needs nothing of the operator.
 
-**On a host that both sites list: open.** A certificate names no port (`ForgedMetricsIT.norAtAnothersPortOnAHostThatTheyShare`). A site could also put another's host, or a domain above it, in its own description, but only an operator's `federation add` brings that to Prometheus.
-One scrape job for each site would end this too. But Prometheus reads its jobs only at a start or reload, so a new zone would go unwatched, with no alert, until somebody reloaded it. That is the likelier harm, so it was not built.
+**On a host that both sites list: fixed.** A certificate names no port, and a scrape job has one bundle. One job for each site was turned down: Prometheus reads its jobs only at a start or reload, so a new zone would go unwatched, with no alert.
+But it reads targets and bundles again by itself. So `prometheus.yml` has 16 spare jobs, and `federation targets` gives different ones to sites that share a host, or of which one lists a domain above the other's.
+`ForgedMetricsIT.norAtAnothersPortOnAHostThatTheyShare` failed before the fix, and `ScrapeJobsTest` has the rule. An old `prometheus.yml` still scrapes every site, without this defence.
+
+**Limit.** With over 16 sites on one host, the rest go to the job that trusts every site, and the command names them.
 
 ## A revoked certificate's session resumes: no harm
 

@@ -2,6 +2,7 @@ package custody.cli.site;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ImmutableMap;
 import custody.api.Federation;
 import custody.api.Shards;
 import custody.api.Site;
@@ -36,7 +37,9 @@ final class TargetsCommand implements Callable<Integer> {
   /** As Prometheus's discovery by file reads it. */
   private record Group(List<String> targets, Map<String, String> labels) {}
 
-  @Parameters(paramLabel = "DIR", description = "Gets targets.json and authorities.pem.")
+  @Parameters(
+      paramLabel = "DIR",
+      description = "Gets targets.json and the authorities' .pem files.")
   Path out;
 
   @Option(names = "--follow", description = "Write them again whenever the federation changes.")
@@ -66,17 +69,32 @@ final class TargetsCommand implements Callable<Integer> {
   private void write(Federation federation) {
     List<Site> sites =
         Shards.sitesIn(federation).stream().filter(site -> !site.getWrittenOff()).toList();
-    List<Group> groups = sites.stream().map(TargetsCommand::group).toList();
-    KeyFiles.write(
-        out.resolve("authorities.pem"),
-        sites.stream().map(SiteKeys::authoritiesOfOwnHosts).collect(joining("\n")));
+    var jobs = new ScrapeJobs(sites);
+    KeyFiles.write(out.resolve("authorities.pem"), authorities(sites));
+    for (int job = 1; job <= ScrapeJobs.APART; job++) {
+      // Prometheus takes no empty file, even for a job that has no targets.
+      List<Site> trusted = jobs.sitesOf(job).isEmpty() ? sites : jobs.sitesOf(job);
+      KeyFiles.write(out.resolve("authorities-" + job + ".pem"), authorities(trusted));
+    }
+    List<Group> groups = sites.stream().map(site -> group(site, jobs.of(site))).toList();
     KeyFiles.write(out.resolve("targets.json"), Json.text(groups) + "\n");
+    if (!jobs.crowded().isEmpty()) {
+      System.err.println(
+          "Too many sites share a host with %s, so those sites could forge their metrics."
+              .formatted(String.join(", ", jobs.crowded())));
+    }
     output.say(groups, "%s lists %s.".formatted(out, Text.count(sites.size(), "site")));
   }
 
-  private static Group group(Site site) {
+  private static String authorities(List<Site> sites) {
+    return sites.stream().map(SiteKeys::authoritiesOfOwnHosts).collect(joining("\n"));
+  }
+
+  private static Group group(Site site, int job) {
     return new Group(
         site.getReplicasList().stream().map(it -> Addresses.https(it.getAddress())).toList(),
-        Map.of("site", site.getName()));
+        job == 0
+            ? Map.of("site", site.getName())
+            : ImmutableMap.of("site", site.getName(), "job", "custody", "__apart", "" + job));
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.Site;
 import custody.drill.Ports;
 import custody.keys.SiteKeys;
-import custody.knownbug.KnownBug;
 import custody.server.http.HttpListener;
 import custody.server.http.Response;
 import custody.transport.Addresses;
@@ -51,6 +50,7 @@ class ForgedMetricsIT {
         var running = new Prometheus(home, prometheus)) {
       eventually(() -> assertThat(running.query("custody_replica_leading")).isNotEmpty());
       assertThat(running.query("custody_replica_leading{site='z01',exported_site=''}")).hasSize(1);
+      assertThat(running.query("up{site='z01',job='custody'}")).hasSize(1);
     }
   }
 
@@ -70,7 +70,6 @@ class ForgedMetricsIT {
   }
 
   @Test
-  @KnownBug("K8")
   void norAtAnothersPortOnAHostThatTheyShare() throws IOException {
     assertIsNotBelievedAt(sites.get(1));
   }
