@@ -16,6 +16,7 @@ For a dispute that an earlier release logged, the zone that sent the job stands 
 ## The same mistake elsewhere
 
 - **The audit** looked for the fork's records, which are hidden once the lost zone's keys are revoked. It now goes by `forked_by` (`AuditorTest.aDisputeIsNoFaultOnceTheZoneThatBeganItIsWrittenOff`).
+  `RunbookIT.aJobIsDisputed` revokes such keys on real processes, and with the old audit put back it exited with 1 just there. That takes a job whose two branches are both the lost zone's: with another zone's Admit on each, the old audit found the fork anyway.
   That is the zone's own word, but so is the dispute. A lineage's fork is also traced back before a zone is blamed (`aForkIsTracedBackToTheZoneThatBeganIt`).
 - **An envelope that was sent again after the refusal** lacked the refused records. Its receiver could never get its verdict judged, since the sink waited for the gap to be filled. That paged as `records_unconfirmed` for ever, and no later write-off could give its list.
   A transfer now keeps those records, and they travel with its Seal (`WriteOffTest.orWasStillOnItsWayThere`, which failed before that).

@@ -15,8 +15,10 @@ import custody.lineage.Labels;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists each job once while jobs move. Zones' pages are read at different times, so a moving job
  * can be on two of them or on none. The sink's list of heads misses none, and a job that only it
- * has is looked up.
+ * has is looked up. A disputed copy is not the job, so it has a row of its own.
  */
 final class JobList {
   private static final int LOOKUPS_AHEAD = 2000;
@@ -42,7 +44,9 @@ final class JobList {
   private final Map<String, String> labels;
   private final ArrayDeque<Coming> coming = new ArrayDeque<>();
   private final Map<String, CustodyException> silentZones = new HashMap<>();
+  private final Set<String> disputing = new HashSet<>();
   private String last = "";
+  private boolean isLastFound;
 
   JobList(CustodyClient client, Map<String, String> labels) {
     this.client = client;
@@ -95,11 +99,19 @@ final class JobList {
   }
 
   private void add(JobInfo sighting, @Nullable String onlyZone) {
-    if (sighting.getJob().equals(last)) {
-      return;
+    if (!sighting.getJob().equals(last)) {
+      last = sighting.getJob();
+      isLastFound = false;
+      disputing.clear();
     }
-    last = sighting.getJob();
     String zone = sighting.getZone();
+    if (sighting.getStatus() == Status.DISPUTED) {
+      disputing.add(zone);
+    } else if (isLastFound || disputing.contains(zone)) {
+      return;
+    } else {
+      isLastFound = true;
+    }
     if (!isOnlyAHead(sighting)) {
       coming.add(new Coming(zone, true, CompletableFuture.completedFuture(sighting)));
     } else if ((onlyZone == null || onlyZone.equals(zone))

@@ -21,6 +21,8 @@ import custody.client.worker.Job;
 import custody.client.worker.Step;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
+import custody.keys.Rotation;
+import custody.keys.SiteKeys;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -118,6 +121,10 @@ class RunbookIT {
   @Test
   void aJobIsDisputed() {
     List.of("moved", "stays", "forked").forEach(loan -> lend(loan, "z01", 40));
+    for (String job : List.of("daily", "retired")) {
+      create(job, "z01", job + " 0 2 86400000");
+      eventually(() -> assertThat(client.sink().payments(job)).isNotEmpty());
+    }
     processes.nodes("z01").stream().filter(not(Node::isReplica)).forEach(processes::kill);
     // A confirmation waits up to a second to be logged. Restored without it, the zone would ask the
     // sink again, and dispute the job before it could seal a second branch.
@@ -125,7 +132,8 @@ class RunbookIT {
     replicas("z01").forEach(processes::kill);
     replicas("z01").forEach(processes::saveDisk);
     replicas("z01").forEach(processes::start);
-    cluster.ok("move", "moved", "forked", "--to=z02", "--timeout=2m");
+    cluster.ok("move", "moved", "forked", "daily", "--to=z02", "--timeout=2m");
+    cluster.ok("job", "retire", "retired", "--timeout=2m");
     long size = await(client.zone("z01").info()).getTreeSize();
     eventually(() ->
         assertThat(await(client.zone("z03").info()).getLinksList())
@@ -135,19 +143,26 @@ class RunbookIT {
     replicas("z01").forEach(processes::restoreDisk);
     replicas("z01").forEach(processes::start);
     eventually(() -> cluster.run("status", "z03").says("ALARM about z01"));
-    var second =
-        MoveRequest.newBuilder().setJob("forked").setEpoch(1).setTo("z03").setRequestId("second");
-    assertThat(
-            await(client.call("z01", Request.newBuilder().setMove(second).build()))
-                .getMove()
-                .getOutcome())
-        .isEqualTo(MoveReply.Outcome.DISPUTED);
+    for (String job : List.of("forked", "daily", "retired")) {
+      var second =
+          MoveRequest.newBuilder().setJob(job).setEpoch(1).setTo("z03").setRequestId("second");
+      assertThat(
+              await(client.call("z01", Request.newBuilder().setMove(second).build()))
+                  .getMove()
+                  .getOutcome())
+          .isEqualTo(MoveReply.Outcome.DISPUTED);
+    }
     processes.startAll();
 
     cluster
         .run("lineage", "show", "forked")
         .exits(1)
         .says("seal to z03 (false branch)", "By the sink's head it is", " z02");
+    eventually(() ->
+        assertThat(cluster.ok("job", "list", "--json").jsonLines())
+            .filteredOn(row -> text(row, "job").equals("daily"))
+            .map(row -> text(row, "zone") + " " + text(row, "status").toLowerCase(Locale.ROOT))
+            .containsExactlyInAnyOrder("z01 disputed", "z02 running", "z03 disputed"));
     cluster.run("audit").exits(1).says("z01");
     for (String zone : List.of("z02", "z03")) {
       cluster.ok("policy", "set", zone, "--leave", "to != \"z01\"");
@@ -159,7 +174,21 @@ class RunbookIT {
     assertEveryLoanPaysItsTotal();
     eventually(() -> cluster.ok("status"));
     cluster.run("audit").exits(3).says("z01 is written off");
+    // Both branches of "retired" are z01's, so then no record shows why z03 disputes it.
+    revokeKeysOf("z01");
+    cluster.run("audit").exits(3).says("z01 is written off");
     cluster.ok("up").says("2 zones");
+  }
+
+  private void revokeKeysOf(String zone) {
+    Path directory = cluster.home().resolve(zone);
+    Path file = directory.resolve(SiteKeys.SITE);
+    List<String> keys = Rotation.roster(directory).keys();
+    FederationFile.writeSite(
+        file, FederationFile.readSite(file).toBuilder().addAllRevokedKeys(keys).build());
+    cluster.ok("keys", "sign", zone);
+    assertThat(FederationFile.read(cluster.home().resolve("federation.json")).getZonesList())
+        .anyMatch(site -> site.getRevokedKeysList().containsAll(keys));
   }
 
   private void lend(String loan, String zone, long instalments) {
