@@ -31,7 +31,7 @@ Keeping replies at the leader would give the first answer instead, but not acros
 ## Every call that changes anything
 
 "Fenced" is either guard above. Tests are in `FinalAnswersTest` unless they are named otherwise.
-The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCallsTest` and `PlainGrpcIT` show it on aborts, creates and reopens.
+The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCallsTest` and `PlainGrpcIT` show it on aborts, creates and reopens, and `AnsweredCallsTest.thatHoldsForEveryKindOfChange` that no kind is left out.
 
 | Call | A copy that arrives after the answer | A copy beside the first | A repeat after a lost reply | Tests |
 | --- | --- | --- | --- | --- |
@@ -40,12 +40,12 @@ The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCal
 | `CreateJob` | The id is taken, or after a refusal it is fenced | Joins. With another request id, its refusal waits for the other create | Hears `created` | `aRepeatedCreateIsNotRefused…`, `aLateCopyOfACreate…`, `AnsweredCallsTest` |
 | `RetireJob` | The job stays retired, or after "not here" it is fenced | Joins | Hears `already` | `OpenCallsTest`, `RepeatsTest` |
 | `Abort`, `RetryJob` | Fenced | Joins | A "no" is unknown | `CustodyClientTest.aNoToTheRepeat…`, `AnsweredCallsTest` |
-| `SetPolicy`, `StartDrain` | Fenced | Joins | Hears the policy or the drain. A refusal is unknown | `RepeatsTest`; no test of their own for the fence |
+| `SetPolicy`, `StartDrain` | Fenced | Joins | Hears the policy or the drain. A refusal is unknown | `RepeatsTest`, `AnsweredCallsTest` |
 | `UpdateDrain`, `Close`, `Reopen` | Fenced | Follows it in the log | Sets the same again. A refusal is unknown | `PlainGrpcIT`, `CustodyClientTest.aNoToTheRepeat…` |
 | `SetSite`, `SetRoster` | Fenced, and a version never goes back | Follows it in the log | The same version changes nothing. A refusal is unknown | `TrustTest` for versions |
-| `WriteOff` | Fenced, and the zone stays written off | Changes nothing more | A refusal is unknown | No test of its own |
-| `ArchivePayments` | Fenced | Refused while the first runs | A refusal is unknown | No test of its own |
-| `Vouch` | Not fenced. Its connection is to one process, and ends with it, so it can vouch only for the start that was meant | Harmless | Harmless | No test of its own |
+| `WriteOff` | Fenced, and the zone stays written off | Changes nothing more | A refusal is unknown | `AnsweredCallsTest` |
+| `ArchivePayments` | Fenced | Refused while the first runs | A refusal is unknown | `AnsweredCallsTest` |
+| `Vouch` | Not fenced. Its connection is to one process, and ends with it, so it can vouch only for the start that was meant | Harmless | Harmless | `StandingTest.aRepeatedVouchStillHeeds…`, `SuspensionTest.aVouchLapsesOnceThereIsALeader` |
 | `Reserve`, `Advance`, `Write`, which no operator sends | A serial, a chain's hash, and an epoch with a step | The same | The same | `RefusedCreateTest`, and the simulator's repeated and late packets |
 
 ## What stays
@@ -58,6 +58,7 @@ The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCal
 ## On real processes
 
 A second client that records every call ran for 130 s with 13 faults, eight of them cuts between it and a leader. All 38 of its checks held, on 34,974 attempts, 4,875 Seals and 98,626 payments.
+A later run, once overlapping drains were refused, had 28 faults, with cuts of the client from leaders, and 21 drains. All 38 held again, on 48,961 attempts.
 An HTTP `Abort` that a TCP proxy held up ended the job's next move on 0.3.0, and does not now.
 
 ## Cost
@@ -80,6 +81,7 @@ These came from testers' reading.
 | It gives a false reason for a job whose own move is waiting | Real, and the reason is fixed. The drain still does not end a move that someone asked for |
 | After an election it finishes before the old epoch of a job that left and came back is fenced | Real, and fixed |
 | `SinkClient.info` hides the clocks' and the archive's trouble on all shards but the first | Real, and fixed: `ShardedSinkTest` |
+| `job create` takes ids with invisible marks, and a heading `label:` exits with 70 | [Fixed](bugs/import-takes-rounded-ids.md) |
 | `payments` of an empty id lists every job's, of a mistyped one says "No payments", and `--timeout 999999d` exits with 70 | Fixed: `JobsIT` |
 | `abort`, `job retry` and `drain cancel` exit with 1 when there is nothing to act on | Kept. That is the answer "no": the move may have been done, and an operator must not read it as called off |
 | A command that is run again is a new client, so its first run's late copy was not fenced | Real by reading, and fixed: `PlainGrpcIT.aLateCopyFromAClientThatHasGone…` |

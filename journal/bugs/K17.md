@@ -15,6 +15,9 @@
 
 **Test:** `StepRunnerTest.aJobStepsHoweverManyOthersSleepThroughInterrupts` and `aJobThatHasPaidElsewhereStepsHoweverManyNewOnesComputeForEver`, which failed before.
 
+On real processes, with a timeout of 2 s, 1,500 jobs that sleep all failed, a new job paid within 6 s, and five sound ones paused for 3.2 s at most through a restart.
+Beside 300 that spin, the five paid again after a restart, with a pause of 8 s. On 0.3.0 they had paid nothing when the run ended, 43 s after it.
+
 **Cost:** A kind may lose 320 threads in place of 256, and all but one of the carriers of virtual threads. The worker needs that one, so with one processor there is no spare. The spare begins two timeouts after the threads were lost, and gets through at most 320 hanging jobs in each timeout.
 Jobs behind a lock that never opens now all fail, where most used to wait. The JVM gives no processor time for a virtual thread, so one that computes is charged its least share, and is failed up to fifty times later.
 

@@ -37,3 +37,6 @@ The tester of the fix (a model) made three runs of about 1,000 mixed jobs under 
 It noted from reading that a size which equalled the stored one was forgotten, though a checkpoint of another size might be on its way. It is now kept (`FootprintsTest`). It also noted that a dropped worker's unobeyed Starts count against no budget while its stream stays open, which [is mended](dead-workers-jobs-exhaust-leader.md).
 
 A run of our own had 528 jobs that grow, shrink, compute or pay 1,000 effects, and a zone with room for only some. After 10 drains, 11 elections and 9 restarts of workers, all 39,642 payments were right, and every job was paying.
+
+After the last changes to step threads and to cancelling, another had 876 mixed jobs, 478 moves and 22 faults, five of them cancelled drains. All 20,523 payments were right, every job was paying or had finished, and no process ended.
+Its checker first failed 808 jobs, since it expected a schedule to begin at the first payment, [which was a bug](schedule-starts-at-first-payment.md). It now demands that each begins at its Create.

@@ -14,6 +14,9 @@ import custody.api.Request;
 import custody.transport.Origin;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.EnumSource.Mode;
 
 class AnsweredCallsTest {
   private static final long BEGAN_NANOS = System.nanoTime() - 1_000_000_000;
@@ -54,6 +57,22 @@ class AnsweredCallsTest {
     assertThat(isDoubted(abort("a"), one)).isFalse();
     assertThat(isDoubted(abort("b"), other)).isFalse();
     assertThat(isDoubted(abort("a"), Origin.now())).isFalse();
+  }
+
+  /** Those that it leaves out change nothing, or have a serial, a hash or a step of their own. */
+  @ParameterizedTest
+  @EnumSource(
+      mode = Mode.MATCH_NONE,
+      names = {"(GET|LIST|PREVIEW|WATCH)_.*", "RESERVE|ADVANCE|WRITE", "CALL_NOT_SET"})
+  void thatHoldsForEveryKindOfChange(Request.CallCase kind) {
+    var field = Request.getDescriptor().findFieldByNumber(kind.getNumber());
+    Request request =
+        Request.newBuilder().setField(field, Request.getDefaultInstance().getField(field)).build();
+    assertThat(isDoubted(request, other)).isFalse();
+
+    answer(request, one, REFUSED);
+
+    assertThat(isDoubted(request, other)).isTrue();
   }
 
   @Test
