@@ -73,6 +73,10 @@ public final class Advancer {
   private final Listener listener;
   private final Outbox<Due, Request, SinkLink.Said> outbox;
   private final Outbox<Due, Request, SinkLink.Said> backlog;
+
+  /** The jobs with lost transfers that it is asking about. It asks again only after the answer. */
+  private final Set<Job> asking = new HashSet<>();
+
   private long sweepAtMs = Long.MIN_VALUE;
 
   /** R4: resumes every unconfirmed job. */
@@ -132,12 +136,15 @@ public final class Advancer {
       transfers
           .all()
           .filter(transfer -> isLost(transfer) && shards.indexOf(transfer.job()) == sink.shard())
-          .forEach(transfer -> outbox.addAgain(new Due(job(transfer), transfer.leaf() + 1)));
+          .forEach(this::askAbout);
     }
   }
 
-  private Job job(Transfer transfer) {
-    return term.state().jobs().find(transfer.job());
+  private void askAbout(Transfer lost) {
+    Job job = term.state().jobs().find(lost.job());
+    if (asking.add(job)) {
+      outbox.addAgain(new Due(job, lost.leaf() + 1));
+    }
   }
 
   private boolean isLost(Transfer transfer) {
@@ -228,6 +235,8 @@ public final class Advancer {
       }
       if (places.count() > before) {
         jobs.add(due.omitsSeal() ? new Due(due.job(), due.size()) : due);
+      } else {
+        asking.remove(due.job());
       }
     }
 
@@ -238,6 +247,7 @@ public final class Advancer {
       boolean judged = said.reply().hasAdvance() && !lacksSeals;
       boolean isNewest = certificate.getSize() == term.certifier().mostCertified();
       for (Due due : jobs) {
+        asking.remove(due.job());
         List<Unconfirmed> left = term.jobs().unconfirmed(due.job());
         done &= left.isEmpty() || !Archive.covers(certificate, left.getFirst());
         if (left.isEmpty()

@@ -1,6 +1,7 @@
 package custody.simulator;
 
 import com.google.protobuf.Message;
+import custody.api.AdvanceRequest;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Request;
@@ -22,8 +23,19 @@ record Packet(String from, String to, Message body, Runnable arrival) {
 
   /** Whether it takes records to the sink, directly or through a peer. */
   boolean isAdvance() {
+    return advance().getBundlesCount() > 0;
+  }
+
+  /** Whether it takes a fence there. */
+  boolean isFence() {
+    return advance().getFence();
+  }
+
+  private AdvanceRequest advance() {
     Message message = body instanceof PeerCall call ? call.getRelay() : body;
-    return message instanceof Request request && request.getAdvance().getBundlesCount() > 0;
+    return message instanceof Request request
+        ? request.getAdvance()
+        : AdvanceRequest.getDefaultInstance();
   }
 
   boolean isVerdict() {

@@ -267,7 +267,7 @@ class CutLinksTest extends Script {
     Predicate<Packet> isRelayed =
         packet -> packet.body() instanceof PeerCall call && call.hasRelay();
     Network.Tap queued =
-        network.hold(isRelayed.and(Packet::isAdvance).or(isRelayed.and(CutLinksTest::isFence)));
+        network.hold(isRelayed.and(Packet::isAdvance).or(isRelayed.and(Packet::isFence)));
     network.hold(packet -> packet.goes("z1", SINK) && packet.isAdvance());
     network.cut("z1", SINK);
     seconds(3);
@@ -290,7 +290,7 @@ class CutLinksTest extends Script {
     List.of("z1", "z3").forEach(zone -> network.cut(zone, SINK));
     seconds(3);
     Network.Tap queued =
-        network.hold(packet -> packet.goes("z2", SINK) && (packet.isAdvance() || isFence(packet)));
+        network.hold(packet -> packet.goes("z2", SINK) && (packet.isAdvance() || packet.isFence()));
     network.hold(packet -> packet.goes("z3", "z2") && packet.isAdvance());
     Call move = z1.operator.move(JOB, "z3");
 
@@ -313,18 +313,13 @@ class CutLinksTest extends Script {
             packet.body() instanceof Request request
                 && request.hasGetHeads()
                 && request.getGetHeads().getOverdueByMs() == 0;
-    Network.Tap queued = network.hold(isQuestion.or(CutLinksTest::isFence));
+    Network.Tap queued = network.hold(isQuestion.or(Packet::isFence));
     z1.operator.create("brief", "eu", 1000, 1).await();
     seconds(15);
 
     assertThat(queued.packets()).filteredOn(isQuestion).hasSize(1);
     queued.remove();
     until(() -> !z1.view().holds("brief"));
-  }
-
-  private static boolean isFence(Packet packet) {
-    var body = packet.body() instanceof PeerCall call ? call.getRelay() : packet.body();
-    return body instanceof Request request && request.getAdvance().getFence();
   }
 
   @Test

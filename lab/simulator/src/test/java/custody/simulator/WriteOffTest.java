@@ -152,6 +152,23 @@ class WriteOffTest extends Script {
   }
 
   @Test
+  void theSinkIsAskedOnceAboutATransferToItWhileThatQuestionIsOnItsWay() {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call move = z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    seconds(2);
+    Network.Tap queued =
+        network.hold(packet -> packet.goes("z1", SINK) && (packet.isAdvance() || packet.isFence()));
+
+    loseZ2();
+    seconds(10);
+
+    assertThat(queued.packets()).filteredOn(Packet::isAdvance).hasSize(1);
+    queued.remove();
+    assertThat(move.outcome()).isEqualTo(STRANDED);
+  }
+
+  @Test
   void aTransferToItClosesAsStrandedAndItsStateIsKeptUntilTheJobIsRetired() {
     Network.Tap envelopes = network.hold(Packet::isEnvelope);
     Call move = z1.operator.move(JOB, "z2");
