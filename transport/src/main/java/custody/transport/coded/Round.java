@@ -11,6 +11,9 @@ final class Round {
   /** Each group brings the risk down to this, and comes this long after the one before. */
   private static final double[] GROUP_RISK = {1, 0.005, RISK};
 
+  /** The same for a small piece, whose parity costs little, so that it seldom needs the last. */
+  private static final double[] SMALL_GROUP_RISK = {1, 0.002, RISK};
+
   private static final long[] REST_US = {0, 6000, 24_000};
 
   /** A burst may last a time, so the last group of so small a piece can replace all of it. */
@@ -40,7 +43,8 @@ final class Round {
   long onSent(long sequence) {
     odds.onSent(sequence);
     double risk = odds.risk() / Math.max(1, needed / USUAL_SHARDS);
-    if (++sent < groupEnd || (risk > GROUP_RISK[group] && sent < needed + MOST_PARITY)) {
+    double wanted = (needed <= MOST_SHARDS_REPEATED ? SMALL_GROUP_RISK : GROUP_RISK)[group];
+    if (++sent < groupEnd || (risk > wanted && sent < needed + MOST_PARITY)) {
       return 0;
     }
     isOver = group == GROUP_RISK.length - 1 || (group == 0 && risk <= RISK);
