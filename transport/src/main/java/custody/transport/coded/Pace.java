@@ -41,6 +41,14 @@ final class Pace {
   /** With the climb that follows, a link that has widened must be in use within promise 4. */
   private static final long MOST_HOLD_US = 10_000_000;
 
+  private record Losses(long sent, long lost, long gaps) {
+    static final Losses NONE = new Losses(0, 0, 0);
+
+    Losses plus(Sample more) {
+      return new Losses(sent + more.sent(), lost + more.lost(), gaps + more.gaps());
+    }
+  }
+
   private final LossModel losses;
   private final Stalls stalls = new Stalls();
   private double rate = FIRST_RATE;
@@ -63,6 +71,14 @@ final class Pace {
   private Progress sampleStart = Progress.NONE;
   private long sampleQueueUs = Long.MAX_VALUE;
   private long sampleDelayUs = Long.MAX_VALUE;
+  private long lastDelayUs;
+
+  /**
+   * The sample's small messages that had a queue just before or after them. A quiet sender's sample
+   * is so long that it also has moments with none. What arrived is left out with what was lost, so
+   * that jitter does not make a link look cleaner.
+   */
+  private Losses besideQueue = Losses.NONE;
 
   Pace(LossModel losses) {
     this.losses = losses;
@@ -107,7 +123,7 @@ final class Pace {
   /** What was sent until now says nothing of the rate: the link was cut, or lost a long burst. */
   void restart(Sample news, long queueUs, long now) {
     if (queueUs <= QUEUE_US / 2) {
-      learn(news, now);
+      losses.learn(news.sent(), news.lost(), news.gaps(), now);
     }
     changedAt = now;
   }
@@ -121,6 +137,10 @@ final class Pace {
   void onReport(Sample news, long delayUs, int backlogs, long now) {
     long queueUs = stalls.queueIn(delayUs, news.sentUs(), now);
     sampleDelayUs = Math.min(sampleDelayUs, delayUs);
+    if (!news.isMostlyPaced() && Math.max(delayUs, lastDelayUs) > QUEUE_US / 2) {
+      besideQueue = besideQueue.plus(news);
+    }
+    lastDelayUs = delayUs;
     int crowd = Math.max(1, backlogs);
     flightBytes += 3.0 * crowd * (news.end().bytes() - news.start().bytes());
     sampleQueueUs = Math.min(sampleQueueUs, queueUs);
@@ -135,6 +155,7 @@ final class Pace {
     boolean isStale = sampleStart.sent().at() < changedAt || 2 * sampleStart.sent().crowd() < crowd;
     if (isStale || judge(new Sample(sampleStart, news.end()), queueUs, backlogs, now)) {
       sampleStart = news.end();
+      besideQueue = Losses.NONE;
       sampleQueueUs = Long.MAX_VALUE;
       sampleDelayUs = Long.MAX_VALUE;
     }
@@ -192,7 +213,11 @@ final class Pace {
   }
 
   private void learn(Sample sample, long now) {
-    losses.learn(sample.sent(), sample.lost(), sample.gaps(), now);
+    losses.learn(
+        sample.sent() - besideQueue.sent(),
+        sample.lost() - besideQueue.lost(),
+        sample.gaps() - besideQueue.gaps(),
+        now);
   }
 
   private void slowDown(Sample sample, boolean overflowed, int crowd, long now) {

@@ -47,20 +47,11 @@ class CodedLinkTest {
   @ParameterizedTest
   @CsvSource({"0.01,1", "0.03,1", "0.01,6", "0.03,6"})
   void norOnAQuietLink(double loss, int burst) {
-    assertThat(tailOnAQuietLinkMs(loss, burst)).isLessThan(170 + (burst == 1 ? 25 : 35));
-  }
-
-  @Test
-  @KnownBug("K28")
-  void burstsCostAQuietLinkNoMoreThanSingleLosses() {
-    assertThat(tailOnAQuietLinkMs(0.01, 6)).isLessThan(170 + 25);
-  }
-
-  private long tailOnAQuietLinkMs(double loss, int burst) {
     lose(loss, burst);
     Flow small = near.sendFor(5000 * SECOND, 1, () -> 900);
     wan.run(5010 * SECOND);
-    return small.percentileMs(99.75);
+
+    assertThat(small.percentileMs(99.75)).isLessThan(170 + 25);
   }
 
   @ParameterizedTest
@@ -339,6 +330,27 @@ class CodedLinkTest {
   @ParameterizedTest
   @CsvSource({"1,20,0.05", "5,50,0.3", "40,20,0.05", "40,300,0.05", "40,50,0.3", "40,300,0.35"})
   void anOverflowDoesNotFeedItself(int senders, int queueMs, double narrowedTo) {
+    assertThat(lateAfterAnOverflow(senders, queueMs, narrowedTo)).isLessThan(0.01);
+  }
+
+  /**
+   * Each sees few packets. The first 150 of their 8,000 messages leave at one instant, and need 150
+   * ms of the link, so those may be late.
+   */
+  @ParameterizedTest
+  @CsvSource({"20,0.05", "50,0.3", "300,0.05"})
+  void norDoesOneAmongVeryManyQuietSenders(int queueMs, double narrowedTo) {
+    assertThat(lateAfterAnOverflow(150, queueMs, narrowedTo)).isLessThan(0.01 + 150 / 8000.0);
+  }
+
+  /** They see no moment without a queue, so they keep the parity that they have. */
+  @Test
+  @KnownBug("K26")
+  void norOneThatNeverLetsUp() {
+    assertThat(lateAfterAnOverflow(200, 50, 0.3)).isLessThan(0.01 + 200 / 8000.0);
+  }
+
+  private double lateAfterAnOverflow(int senders, int queueMs, double narrowedTo) {
     // Small messages and their copies take two fifths of it.
     double mbit = 16;
     out.mbit = mbit;
@@ -359,14 +371,7 @@ class CodedLinkTest {
     wan.run(SECOND);
 
     assertThat(offeredMbit).isLessThan(mbit);
-    assertThat(shareOver(170 + 50, after)).isLessThan(0.01);
-  }
-
-  /** Each sees too few packets to learn that the losses are of its own parity's making. */
-  @Test
-  @KnownBug("K26")
-  void norDoesOneAmongVeryManyQuietSenders() {
-    anOverflowDoesNotFeedItself(150, 20, 0.05);
+    return shareOver(170 + 50, after);
   }
 
   @Test
