@@ -80,6 +80,33 @@ class RaftTest {
   }
 
   @Test
+  void norIsTheFirstBatchAfterAGapSentAgainWhileItCrossesASlowLink() {
+    Run follower = world.followers().getFirst();
+    world.write();
+    world.cut = packet -> packet.to().equals(follower);
+    world.awaitLeader().propose();
+    world.settle();
+
+    var queued = new ArrayList<Packet>();
+    world.cut =
+        packet ->
+            packet.to().equals(follower)
+                && (hasRecords(packet) || !queued.isEmpty())
+                && queued.add(packet);
+    world.pass(20 * World.ELECTION_TICKS);
+
+    assertThat(queued).filteredOn(RaftTest::hasRecords).hasSize(1);
+    world.heal();
+    world.await(
+        "a lost one goes again",
+        () -> follower.disk.last().equals(world.awaitLeader().disk.last()));
+  }
+
+  private static boolean hasRecords(Packet packet) {
+    return packet.message().getAppend().getRecordsCount() > 0;
+  }
+
+  @Test
   void oneOfThreeAppliesAnEntryOnceItAndItsLeaderHaveSyncedIt() {
     Run leader = world.awaitLeader();
     Run follower = world.followers().getFirst();
