@@ -37,7 +37,7 @@ public final class QuicDialer implements AutoCloseable {
   private static final AttributeKey<QuicSslContext> TLS = AttributeKey.valueOf("tls");
 
   /** TLS's first message fits in this many. */
-  private static final int HELLO_PACKETS = 2;
+  static final int HELLO_PACKETS = 2;
 
   private record Sent(ByteString bytes, InetSocketAddress to) {}
 

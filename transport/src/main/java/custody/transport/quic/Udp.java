@@ -41,6 +41,7 @@ public final class Udp {
   /** The least that QUIC allows, so that every path which completes a handshake carries it. */
   private static final int PACKET_BYTES = 1200;
 
+  static final int ID_BYTES = Long.BYTES;
   static final int RECEIVE_BYTES = 1500;
 
   /** Outlasts the longest cut. */
@@ -78,7 +79,7 @@ public final class Udp {
         .maxAckDelay(DelayedAcks.SECONDS_AT_MOST + 1, SECONDS)
         .flushStrategy((_, _) -> true)
         .maxSendUdpPayloadSize(PACKET_BYTES)
-        .localConnectionIdLength(Long.BYTES)
+        .localConnectionIdLength(ID_BYTES)
         .activeMigration(false)
         .datagram(4096, 4096);
   }
@@ -96,9 +97,9 @@ public final class Udp {
                 ChannelPipeline pipeline = socket.pipeline();
                 // A filter or queue on this machine would drop a whole row, parity and all.
                 pipeline.addLast(new Segments(CROWD::isClean), new Stripes(sockets(buffers)));
-                pipeline.addLast(
-                    new FlushConsolidationHandler(Stripes.PACKETS_PER_STRIPE, true), new Inbox());
+                pipeline.addLast(new FlushConsolidationHandler(Stripes.PACKETS_PER_STRIPE, true));
                 pipeline.addLast(handlers);
+                pipeline.addBefore(pipeline.lastContext().name(), null, new Inbox());
                 pipeline.addBefore(pipeline.lastContext().name(), null, new DelayedAcks());
                 pipeline.addBefore(pipeline.lastContext().name(), null, new Recipients());
               }
