@@ -83,6 +83,21 @@ its ring buffer back over empty slots, and a follower that needed one of them co
 `Engine.snapshotEntries` now picks an interval whose first multiple is far enough
 from the restored index, and a script in `RaftTest` fails without it.
 
+## Netty's QUIC codec
+
+Read beside our code: Netty's source at 4.2.21, which we run, and quiche's at be47c501, which that contains.
+
+| We assumed | The source says | Now |
+| --- | --- | --- |
+| Repeats of a dial's first packets cost the far end next to nothing | Each is cheap. But `QuicheQuicServerCodec` begins a handshake for any hello, however old, on the socket's thread | That [wasted a starved replica's work](bugs/K26.md). Hellos now wait apart |
+| BBR's window never falls below its first | `bbr2.rs` makes the first its lower limit | Held, and guarded by `CarriersTest.everyMessageArrivesOnceThroughLoss` |
+| A packet that does not decrypt is dropped | `drop_pkt_on_err` does so once a connection has had a good one. Before that a server ends it | Held: `damagedReplayedAndInventedPacketsChangeNothing` |
+| Datagrams that find no room are lost, and no more | `doWrite` drops them after one retry, and quiche's full receive queue drops its oldest | Held |
+| Holding back the end of a read delays only acknowledgements | It also defers `flushParent`, and the freeing of a closed connection | Held, since our flush strategy sends every packet, and `Wire` closes on the far end's word |
+| A connection outlasts a cut of 100 s | `idle_timeout` is the greater of that and three probe timeouts | Held |
+| The codec writes only packets | Closing writes an empty one, to learn when the rest have left | `Recipients` fails that write. The close still completes, since it ignores the result. Unchanged |
+| quiche renews its keys | It never begins an update, and does not count packets against RFC 9001's limit, which for our sizes is 2^28 under one key | Unchanged. A connection that carries 300 GB passes it, which thins a margin of 2^-57 and stops nothing |
+
 ## gRPC, Netty, PostgreSQL and the log formats
 
 Read beside our code: grpc-java's source at 1.85.0-SNAPSHOT (we run 1.85.1), Netty's at 4.2.8 (we run a later

@@ -1,11 +1,49 @@
 # K26
 
-**Found by** a reader of the project's own records (a model), in [separate-machines.md](../separate-machines.md#200-zones-did-not-start) and [overload.md](../overload.md#what-is-still-wrong). **It is open.**
+**Found by** a reader of the project's own records (a model), in [separate-machines.md](../separate-machines.md#200-zones-did-not-start) and [overload.md](../overload.md#what-is-still-wrong). **Partly open.** It has three parts.
 
-**200 zones that start at once never became ready.** We could not run that: it took 15 machines. The records suspect parity for losses that the start itself caused, and that much can be shown small.
-With 150 quiet senders on one link, an overflow teaches each a loss of about 10%, and the parity for it keeps the link full. Each sees too few packets to notice. `CodedLinkTest.norDoesOneAmongVeryManyQuietSenders` shows it, and is marked as a known bug. Messages are late by a round trip, and none stalls.
+## 200 zones that start at once never became ready
 
-**What failed.** A sender forgot its losses whenever a small message was lost behind a queue. In three cases of 150 senders, what they offered a link of 16 Mbit/s went from 17.4, 12.0 and 18.0 to 14.0, 11.9 and 16.3, and 2 to 8% of messages were still late, where 3 to 11% had been.
-That is no cure, and it would take parity from links that really are lossy whenever they have jitter, so we did not keep it.
+We could not run that again: it took 15 machines. One cause was found in the small and fixed. **Whether it was the only one is not known.**
 
-**Overload is refused only after seconds,** because a call waits for its turn on the loop before it is refused. Nothing is lost, and no process ends. We did not try to change that.
+**Not parity, as far as we can tell.** In `Wan`, 60 or 100 processes pinged each other 199 times a second, through intakes that took a fifth of their usual 1,200 to 3,000 packets a second for the first 20 s, and stalled at random. They always recovered within 20 s, before and after the fix below.
+
+**Reproduced small.** One listener got an eighth of a core, about a process's share in that run, and 600 dialers in another process began at once. After 80 s only 28 streams were on QUIC, and there had been 2,450 TCP dials. The real run had also fallen back to gRPC.
+
+**Cause.** Hellos, their repeats and the packets that end a handshake stood in one line of 4,096. A dial needs two turns in it, and is given up after 10 s. So the listener spent its time on handshakes whose dialers had left, and each of those dialled again, over both carriers.
+
+**Fix.** Hellos wait apart, for at most 2 s, and one is taken for each sixteen other packets (`Inbox`). Two tests in `InboxTest` fail without that.
+
+RUNS
+
+gRPC's handshakes still take much of such a process's time, since a dial that is unanswered for 2 or 8 s is taken for blocked UDP.
+
+**Cost.** Beyond about 500 dials at one instant, the oldest wait for their repeat.
+
+## Parity kept an overfilled link full
+
+With 150 quiet senders on one link, an overflow taught each a loss, and the parity for it kept the link full. Messages were late by a round trip, and none stalled.
+
+**Cause.** Loss was learned from any sample that had one report with no queue. A quiet sender's sample spans seconds, so nearly all had one.
+
+**Fix.** Small messages that had a queue just before or after them are left out of the sample, whether they arrived or not (`Pace`).
+
+| Offered to a link of 16 Mbit/s, simulated | Before | After |
+| --- | --- | --- |
+| 150 senders, a queue of 20 ms | 17.4 | 14.6 |
+| 150 senders, a queue of 50 ms | 19.5 | 14.2 |
+| 40 senders: failures of `anOverflowDoesNotFeedItself` on the seeds 1 to 6 | 4 | 0 |
+
+**Test.** `CodedLinkTest.norDoesOneAmongVeryManyQuietSenders`. Its first form could never pass: it allowed 1% to be late, and sent 2% at one instant, which needed 150 ms of the link. It now allows for those.
+
+**What failed.** Forgetting losses, or halving them, at each loss behind a queue. Counting what arrived beside a queue, and not what was lost. Both do a little better here, but take the parity from links with jitter: on one that loses 8%, they learned 0% and 1.4%.
+
+**Cost.** With jitter a link's loss is learned from fewer packets. At 50 ms of jitter and 3% loss in bursts, about 0.9% of a quiet link's messages need a second trip, where 0.3% did.
+
+**Still open.** Senders that never see a moment without a queue learn nothing, and keep the parity that they have. With 200 of them on a queue of 50 ms, 16.6 Mbit/s are offered and 3% more messages are late. It is also so with 150 on one seed in three. `norOneThatNeverLetsUp` shows it, and is marked as a known bug.
+
+## Overload is refused only after seconds
+
+**Open, and no fix was tried.** In the recorded floods the median refusal takes 2 ms, since the Java client makes it, and p99 is 0.8 to 2.5 s. Those are the calls that reached a leader which had a core for under a third of the time. Nothing is lost, and no process ends.
+
+A refusal says that the move changed nothing, and a call may be the repeat of one that is sealed. So only the thread that owns the state can refuse it. Sockets' threads could end the stream without that claim, but its caller would then send all its calls again.
