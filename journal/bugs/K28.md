@@ -1,6 +1,6 @@
 # K28
 
-**Found by** two readers of the project's own records (models): before 0.3.0, tests were loosened or removed, some after they had failed. **Partly open.**
+**Found by** two readers of the project's own records (models): before 0.3.0, tests were loosened or removed, some after they had failed.
 A reviewer (a model) who wrote none of them judged each, and tried the old strictness where the test is deterministic.
 
 ## Restored

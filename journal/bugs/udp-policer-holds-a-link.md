@@ -16,7 +16,7 @@ The QUIC connection is closed at step 3. Otherwise its dead backlog would keep t
 
 **Tests.** `CarriersTest.aStreamLeavesUdpThatIsPolicedToATrickle` and `soDoesOneWhoseRepliesAre` fail without the fix. Two more there, two in `RecoveryTest`, and `DetourTest` show when it must not happen, or must end.
 
-On real processes with nftables, six moves of 1 MB, three each way, were done after 12 s.
+On real processes with nftables, six moves of 1 MB, three each way, were done after 12 s, or 16 s with a round trip of 340 ms, or 9 s at 800 kbit/s. With no policer they took 4 s. A link of 1 Mbit/s that TCP shared stayed on QUIC.
 
 **Turned down.** Leaving UDP at a low pace and high loss would also leave it on a link that really loses 70%, where TCP carries nothing, and would miss a shaper, which loses nothing.
 Switching on suspicion and switching back restarts every message under way, on exactly the links that can least afford it. Detours of one length would never let a message cross that needs longer than that.
