@@ -8,6 +8,6 @@
 
 **Fix.** Only the plan ends a planned file.
 
-**Test.** `ArchiveTest.aFileThatRelease030PlannedIsFinishedThoughThisOneWouldEndItSooner` failed before.
+**Test.** `ArchiveTest.aFileThatRelease030PlannedIsFinishedThoughThisOneWouldEndItSooner` failed before. In the script all 12,000 payments are archived.
 
 **Cost.** If 0.3.0 had written that file and not logged it, other blocks give it another hash, so the directory has two files of the same range and payments. The sink reads only the one that it logged.

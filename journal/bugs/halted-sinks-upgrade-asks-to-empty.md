@@ -10,7 +10,7 @@
 | A replica whose halt was in its log and not yet in its rows shunned those that had applied it, and so could not learn that it was committed | On hearing of a halt, it looks for one in its own log | `aReplicaThatHasTheHaltInItsLogButNotInItsRowsJoinsThoseThatAppliedIt`, with `SinkMachineTest` |
 | One that was down at the halt asked to empty all the others, since it cannot tell its data from the true | It says that this is right only if its data was put back, and otherwise asks to be emptied itself | `oneThatMissedTheHaltAsksToBeEmptiedItself…` |
 
-All three failed before.
+All three failed before. On processes, the old code showed the first two, and stayed so after the third replica. Now the payments can be read after each step, and nothing is to be emptied (one run each).
 
 **Why an entry that may not be committed is enough.** A leader logs a mark only if it gave it and lacks it. The one false alarm is a deposed leader that is shown its successor's mark. That successor committed without it, so any majority that is put back has another replica with a later log, which has all that was committed and still shuns the halt.
 

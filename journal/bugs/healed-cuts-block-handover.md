@@ -11,6 +11,6 @@ Some workers, such as the Node example, open no standbys. So a leader that loses
 
 **Turned down.** Forgetting after some seconds, and for longer each time. It needs no evidence, but under lasting cuts the lead would go round again.
 
-**Tests.** `IllLeaderTest.cutsThatHaveHealedUnnoticedDoNotKeepALeaderThatLosesOtherWorkers` failed before. `aStalledLeaderHandsOverToAReplicaThatIsReachedAgainByThoseItMissed` and `HearingTest.aFollowerLearnsFromAStandby…` show the standby's part. In the script the third zone pays again after 3 s.
+**Tests.** `IllLeaderTest.cutsThatHaveHealedUnnoticedDoNotKeepALeaderThatLosesOtherWorkers` failed before. `aStalledLeaderHandsOverToAReplicaThatIsReachedAgainByThoseItMissed` and `HearingTest.aFollowerLearnsFromAStandby…` show the standby's part. In the script the third zone pays again after 3 s. With the third leader slowed in place of the third cut, it hands over in 1 s.
 
 **Cost.** If the heir's old cut has not healed, an election trades one outage for another. The heal of a cut from workers with no standbys still goes unnoticed for five minutes, in which that replica is no heir to a leader that is only slow.

@@ -8,4 +8,6 @@
 
 **Test.** `WitnessesTest.theElectionAfterTheLastOldReplicaStopsIsNotCold`.
 
+**The whole upgrade, on processes.** A sink of 0.3.0 with a database and 100 paying jobs was killed and replaced a process at a time, and in another run all at once, with the database crashed too. Each replica then led in turn, and all three listed the same payments and heads. Every earlier listing was a prefix of that, the database was equal to it, and no job had a gap or a repeat. Each was one run of under 4,000 payments, by a script that CI does not have.
+
 **Cost.** None: until that note the shard has only 0.3.0's protection anyway.
