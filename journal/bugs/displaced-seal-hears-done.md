@@ -37,7 +37,7 @@ One way is [open](restored-receiver-admits-what-it-aborted.md).
 ## The simulator
 
 Its random runs checked no answer once a zone had been restored or had lied. They now check that the sink's chain has the record behind every "done", "returned", "retired", "departed" and drain's count, and that no zone disputes the sink's own head.
-One seed in ten restores a job's holder while the sink is silent, and moves every branch on. With that in every seed, 54 of 199 failed before the fix, all first on "returned", and none of 1,499 after it.
+One seed in ten restores a job's holder while the sink is silent, and moves every branch on. With that in every seed, 54 of 199 failed before the fix, all first on "returned", and none of 1,499 after it. With only the displacing put back, 2 of 299 failed, so the scripted tests are its guard.
 
 **Cost.** "Returned" takes one more round trip to the sink. A job that comes back before the sink has confirmed its leaving, with records in between that the sink has, waits a round trip and 250 ms more to run.
 

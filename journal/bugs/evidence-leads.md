@@ -10,7 +10,7 @@ The testers of 0.3.0 (models) left these untried. This is where each ended.
 | Evidence, 5 | Huge descriptions break `GetSink` | [Fixed](unsigned-site-file-writes-off-running-zone.md) | `TrustTest.noCallerBringsBackARemovedReplicasNumberOrADescriptionTooBigToList` |
 | Evidence, 6 | A job that is being created is "unknown" | [Fixed](halted-sink-names-wrong-holder.md) | `AuditorTest.aJobThatIsStillBeingCreatedIsNotUnknown` |
 | Operator, 1 | A worker ignores its restored zone | [Real, and not changed](worker-ignores-restored-zone.md). `status` fails, and nothing is paid wrongly | None |
-| Operator, 2 | A write-off's list lacks the Seals of a zone that cannot sign | [Fixed with its parent](write-off-list-lacks-admitted-jobs.md) | `OtherZonesTest.theListIsWholeOnlyOnceTheSinkHasEveryRecord` |
+| Operator, 2 | A write-off's list lacks the Seals of a zone that cannot sign | [Fixed with its parent](write-off-list-lacks-admitted-jobs.md) | `OtherZonesTest.theListIsWholeOnlyOnceTheSinkHasEveryRecord`, and `WriteOffTest.andSoDoesOneThatReachesTheSinkButCannotSign`, which came after the fix |
 | Operator, 6 | A refused change has already changed `site.json` | [Fixed](replica-number-reused-after-root-restore.md) | `FederationsTest.noChangeStartsFromAnOldDescription` |
 | Operator, 7 | An interrupted `up` leaves a home that nothing will touch | [Fixed](down-stops-nothing-through-a-symlink.md) | `DownIT.erasesWhatAnInterruptedUpLeft` |
 | Public, 1 and 2 | An old authority or key passes for the newest | [Fixed](local-digits-overwrite-signing-key.md) | `LocalDigitsTest` |

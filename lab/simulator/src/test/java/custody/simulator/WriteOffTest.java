@@ -288,6 +288,20 @@ class WriteOffTest extends Script {
   }
 
   @Test
+  void andSoDoesOneThatReachesTheSinkButCannotSign() {
+    seconds(2);
+    z1.setCanSign(false);
+    z1.operator.move(JOB, "z2");
+    until(() -> z1.view().isUnsettled(JOB));
+    z1.replaceLeader();
+    loseZ2();
+
+    ZoneInfo behind = info(z1);
+    assertThat(behind.getSinkReachable()).isTrue();
+    assertThat(behind.getConfirmedSize()).isLessThan(behind.getTreeSize());
+  }
+
+  @Test
   void aJobThatIsStillStoppingIsNotSealedOnceItsDestinationIsWrittenOff() {
     Network.Tap views = network.hold(packet -> packet.goes(SINK, "z1"));
     assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
