@@ -344,6 +344,15 @@ class CheckerTest {
   }
 
   @Test
+  void theSinksWordCannotBeginAScheduleBeforeItsJobWasCreated() throws IOException {
+    var story = new Story(Shards.ONE, DAY_MS);
+    story.ledger.getFirst().setNextDueMs(Story.ms(60_000));
+    story.pay(3, "z01", 60_060);
+
+    assertThat(check(story).payments().early()).isEqualTo(1);
+  }
+
+  @Test
   void aJobWithALongStepMustPayOnceItIsDue() throws IOException {
     var story = new Story(Shards.ONE, DAY_MS);
     story.moreCalls.add(countOf(story.own, firstDelayMs(DAY_MS) + 30_000, 1));
