@@ -108,7 +108,7 @@ draft, and C2SP's texts of July 2026. Since the versions differ a little, mismat
 
 | We assumed | The source says | What happened | Now | Test |
 | --- | --- | --- | --- | --- |
-| A slow database only costs time | Nothing of PostgreSQL's: a zone drops its calls after a second without a probe's answer, and probes waited for a transaction | With transactions of 2 s a move never ended, since every answer came to a call that was already dropped | The leader answers probes itself | `SlowLedgerIT`, failed before |
+| A slow database only costs time | Nothing of PostgreSQL's: a zone drops its calls after a second without a probe's answer, and probes waited for a transaction | With transactions of 2 s a move never ended, since every answer came to a call that was already dropped | The leader answers probes itself | `SlowLedgerIT`, which failed before, and went when [the database ceased to be the ledger](postgres-ledger.md) |
 | `socketTimeout` bounds a statement | `PGStream` sets only `SO_TIMEOUT`, which covers reads | A large batch sent to a server that had stopped reading blocked, with no failover and no refusal | Each statement runs on a virtual thread, whose interrupt closes the socket. `Connection.abort` was passed over: it closes the TLS socket, which can wait for the writer | `PostgresFaultTest.aWriteToAServer…`, failed before |
 | Only we could show the URL | `Driver.parseURL` logs a malformed one whole as a warning, `connect` logs any at debug level, and `ROLE:PASSWORD@HOST` is taken for a host | The password could reach the log | Two loggers are off, and that form is refused | `theDriverLogsNoPassword`, failed before |
 | `array_agg` keeps a subquery's order | "Aggregate Functions": it "will usually work" | Nothing seen. Another order would make a repeated step a conflict | `ORDER BY` in each aggregate | `aPaymentReadsBackExactly`, passed before too |

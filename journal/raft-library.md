@@ -109,7 +109,7 @@ real writes and syncs through the JDK's flight recorder, which needed no seam in
 | The same, on a leader only | `aCommitOnTheLeaderAndOneFollowerSurvivesAPowerCutOnBoth`, and 23 more cases |
 | Our sync before an acknowledgement | `aDeposedLeaderSyncsItsOwnEntryBeforeAcknowledgingIt` |
 | Storing whom it voted for | Every script in `RaftTest` |
-| `force` after an append | `DiskTest.entriesAreWrittenAndThenSynced` |
+| `force` after an append | `DiskTest.entriesAreWrittenAndThenSyncedAndOnlyThenGetTheirReceipt` |
 | `force` after a truncation, or at a start | Two tests in `DiskTest` |
 | The state file's sync; its directory's | `DiskTest.aVoteIsSyncedAndThenItsRename`, each time |
 | The directory's sync for a new segment; for a deleted one | Two tests in `DiskTest`; one |

@@ -17,3 +17,5 @@ One run on real processes, with 300 jobs paying throughout:
 | A missing file, and then a damaged one | `status` names it before any job needs it, payments go on, and it clears once the file is back. That needed [a fix](lost-archive-file-goes-unnoticed.md) |
 
 `strace` shows that a file is synced, then renamed, and then its folder synced. Only after that is it checked and logged. So a power cut can lose only a file that nothing was freed for. No power was cut, and no real NFS was tried.
+
+**Test.** `ArchiveTest` crashes the leader at each step of an archiving. The growth has none.

@@ -3,6 +3,8 @@
 **Found by** two readers of the project's own records (models): before 0.3.0, tests were loosened or removed, some after they had failed.
 A reviewer (a model) who wrote none of them judged each, and tried the old strictness where the test is deterministic.
 
+The tests that changed after 0.3.0 have [verdicts of their own](../changed-tests.md).
+
 ## Restored
 
 | Test | What had changed | Today |
@@ -12,7 +14,7 @@ A reviewer (a model) who wrote none of them judged each, and tried the old stric
 | `CodedLinkTest.aReceiverThatStallsBrieflyEachSecondHoldsNoMessageLong` | 1fa56d22 replaced it with a harsher scenario, and raised the bound from 1.5 s to 3 | The slowest message takes 638 ms, so it is back beside the harsher one, where that takes 1.6 to 1.9 s |
 | `ReshapeIT.aZoneComesBackWithItsDisksAtOtherAddresses` | 5e87d197 took its traffic away, since that client never learned the new addresses | The traffic is back, with a client that follows the federation file while its moves wait |
 | `IllLeaderTest.aLeaderThatAloneIsStalledOnABusyMachineIsReplacedAsQuicklyAsOnAnIdleOne` | 197a1231 [stopped needless handovers](../failover.md) on starved machines, and raised the bound from 1.5 s to 2 | The bound is back, by a fix: waits for a core from before a leader's stalls began no longer excuse them. The cost is that a starved leader gives way more readily after a second of long stalls. In a throwaway model of the rule under 22 kinds of noise, 545 of 6,600 minutes had a handover, against 495. It was not measured on processes |
-| A small `bad-day` | 17b45ec0 thinned all its harms, since two lost disks are outside the promises | It has its hundred again, and a site loses one disk. With three zones and 3,000 jobs the promises held, and the longest stall was 7 s. The full-size scenario is unchanged to the byte |
+| A small `bad-day` | 17b45ec0 thinned all its harms, since two lost disks are outside the promises | It has its hundred again. With three zones, 3,000 jobs and one lost disk for each site the promises held, and the longest stall was 7 s. The full-size scenario is unchanged to the byte |
 | `CodedLinkTest.norOnAQuietLink` | 87c574d2 spread parity over 30 ms, to outlast a burst, and raised the bound for bursts from 25 ms to 35 | It is 25 again. A small piece gets more parity at 6 ms, so one in 500 needs the last group, where one in 200 did. The spread stays. With bursts that costs 3% more bytes. Of the seeds 2 to 6, one still misses the bound, and two now pass `lossCostsTheMixNoRoundTrip`'s limit on bytes by 1 or 2%. Doing it for every piece cost more |
 
 ## Left as they are

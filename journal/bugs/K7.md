@@ -13,7 +13,7 @@
 ## A job that a live zone had admitted: fixed in the command
 
 The sink freezes a job by its head, so one that had left the lost zone was frozen if the sink had not yet heard. The command now changes nothing until every zone that answers has had all its records confirmed (`OtherZonesTest`).
-The first fix passed over any zone that did not answer the command, though only the operator's machine might be cut off from it. The tester of that fix (a model) saw this by reading. Such a zone is now passed over only after the same 90 s of silence at the sink (`OtherZonesTest`, `RunbookIT.twoZonesAreLostForGood`).
+The first fix passed over any zone that did not answer the command, though only the operator's machine might be cut off from it. The tester of that fix (a model) saw this by reading. Such a zone is now passed over only after the same 90 s of silence at the sink (`OtherZonesTest`, `RunbookIT.twoZonesAreLostForGood`). A second reader (a model) saw both fail with these checks taken out of `requireReady`.
 So a zone that is lost later than the first delays the first's write-off by that much. A zone that is silent for so long cannot be waited for, since it may be lost too. Its job is stranded and listed, and pays nothing twice (`WriteOffTest.aJobThatWasOnItsWayFromItIsStrandedWhereItArrived`).
 
 Letting the sink take such an Admit after the write-off was turned down: the job may by then have been listed and made again.

@@ -13,3 +13,6 @@ Every promise assumes that a majority does not lose its data at once, so such a 
 **Test.** `LostDisksTest`.
 
 **Cost.** A harm that was held may fall after the traffic has ended.
+
+**A second reader** (a model) found it as strict within the promises, by reading. A harm is held only where it would have taken a majority's data, a stall is still judged from the faults' real times, and one that cannot fall within two minutes fails the run. A disk can still be lost beside a replica that is only down.
+It gave two cautions. A harm to a `follower` need not wait: it may take the empty replica's disk again, which is milder. And the report does not say how many harms were held, so a rebuild that has become slow shows only if it stalls moves or passes those two minutes.

@@ -11,6 +11,7 @@
 **The same tester's lead:** The worker sent each late write again every second, and asked every 10 ms after `NOT_YET`, both against the protocol. It now repeats a write only on a new stream, after a refusal, or once a later one is answered (`writes.js`), and its pauses grow.
 It also still had [the Java worker's mistake](fast-job-pages-on-a-far-sink.md) about jobs with no delay, which is mended in the same way.
 
-**Tests:** `checked.test.js` and `writes.test.js`, which `NodeWorkerIT` runs. The growing pause and the count of lateness have none.
+**Tests:** `checked.test.js`, `writes.test.js`, and `worker.test.js`, which runs the whole worker against a scripted zone and sink. `NodeWorkerIT` runs them.
+A second reader (a model) saw them fail with each of these taken out: the checks of text and amounts, the call of `checked`, the mending of a failure's text, the rule for repeats, the repeat on a new stream, and the growing pause. The count of lateness has no test.
 
 **Cost:** None.

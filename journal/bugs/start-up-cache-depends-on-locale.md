@@ -8,6 +8,6 @@
 
 **Fix.** The list is sorted by bytes.
 
-**Test.** None in the project, since it needs a second locale, which the tests do not install. The tester's script shows it.
+**Test.** `StartUpCacheIT.aLocaleThatSortsTheJarsAnotherWayKeepsTheCache`, which makes a locale of two letters with `localedef`. It fails without the fix.
 
 **Cost.** None.

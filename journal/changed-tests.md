@@ -1,0 +1,44 @@
+# Tests that lost lines after 0.3.0
+
+A second reader (a model), who wrote none of the changes, read each of the 65 tests, helpers, checks and planted bugs that had lost lines between 7ea3871d and 3b5cef2d. It also read the simulator's own checkers and the models. No scenario file, seed or model's case had been changed or removed. No restored test failed.
+
+## Weaker without cause, and restored
+
+| Test | What had changed | Today |
+| --- | --- | --- |
+| A small `bad-day` | b974f422 gave back its hundred harms, but let a site lose a disk only in its first. Seven sites so lost 3.5 on average, where 0.3.0's lost 6.5 | A site may lose another after 0.3.0's 24 s. They lose 14, as `RecipeTest` checks. The full-size scenario is unchanged to the byte |
+| `DueTimesTest.anEarlyStepIsToldTheTimeLeftInAnyEpochAndIsNotLogged` | 583b1ef1 let an early step log anything but itself, for the sake of one note on the clocks | After that note, another must log nothing |
+| `StepsTest` | f5760e49 dropped the steps with no hash, which a leader now refuses. Old logs still have them | One for an epoch that is not open is replayed, pays nothing and counts as stale |
+| The drill's `PAID_WHEN_DUE` | 583b1ef1 takes the sink's word for where a schedule begins, down to the job's creation. No test reached that limit | `CheckerTest.theSinksWordCannotBeginAScheduleBeforeItsJobWasCreated` |
+
+## Weaker, because the product changed
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `NEVER_EARLY` in the simulator, and the checks of due times in the drill and from outside | They count from a job's creation, not its first payment | Right, as [the manual always said](bugs/schedule-starts-at-first-payment.md). Both planted bugs are still caught. **On several machines the drill has only the sink's word** for the beginning, since their clocks differ |
+| `ENDED_EPOCH_PAYS_NOTHING` | It reads the sink, and uses no clock | A fair exchange: see [K27](bugs/K27.md) |
+| `RunsTest.aLoneMoveCostsThreeEntriesAndFourMessages` | It was two entries | The [recorded cost](bugs/done-move-reads-as-sealed.md) of a fix. The margin is the same |
+| `JobTableTest` | At least 45 rows stay in memory, not 50 | A job's object grew by 8 bytes. The upper bound, which guards the heap, is the same |
+| `WorkersTest`, `DueTimesTest` | Two tests of workers that send no hash are gone | So are those workers, with an upgrade step. Their refusal is tested, and so are the jobs that they paid |
+| `RowFileTest`, `ImportIT` | Files end with a line break. A true count of rows is accepted, and "Total" is an id only in a list of existing jobs | A file without that break is now refused, with an upgrade step, and each cut of a last row is tested. No bad file of 0.3.0's tests passes, but for that count |
+| `CustodyClientTest.aMovePinsAgainOnlyAfterEpochNotHeld` | The client no longer remembers a job's place | That memory was [a bug](bugs/java-move-waits-for-a-drained-zone.md) |
+| `LedgerConformance` | One job's pages are at most 70 long, not exactly | Long reads are now sliced. The exact sizes are checked on all jobs' pages, and the content on one job's. Its other answers are as exact, but those of steps with hashes |
+| The outside check's write-off, `ShardsIT` | They use `--force`, and no zone's operator is told to repeat it | Otherwise each would wait 90 s. `RunbookIT` and `WriteOffTest` have that way |
+| The outside check's clumsy worker | It waits a second before step 2 | Its steps now have hashes, and so due times |
+
+## As strict, or stricter
+
+- **Stricter:** `SegmentLogTest` (damage to the last synced batch is now refused), `DiskTest`, `HealthTest`, `QueriesTest`, `CopySimulationTest`, `ArchiveTest`, `KilledChangesTest`, `JobDefaultsTest`, `SinkWritesTest`, `WorkerPoolTest`, `NodeWorkerIT`, `RestoredSinkIT` (a replica keeps its halt, and is emptied later), and `ReshapeIT` (its traffic ends with the audit that it lost).
+- **`WorkerProcessIT`** lost only two helpers, which moved, and gained cases. **`Wan`** gained settings whose defaults are its old constants.
+- **`CopyTest`** writes more until it has a small table to damage, and asserts the same. The simulator's working clock moves at every 31st read, not 32nd, which is slightly harsher.
+- **The four planted bugs** were planted again in code that had moved, with the same tests and expectations. Each is caught.
+- The rest follow a rename or a signature, or share a helper.
+
+## Tests that could not fail, or could by chance
+
+| Test | Flaw | Today |
+| --- | --- | --- |
+| `DrainTest.aWatcherWhoStartsFromTheBeginningHoldsUpNobody` | Its other caller was served before any watcher | A second watcher queues behind the first. It fails without the turns, and without the limit on a step |
+| `RunbookIT`, and a listing in `ShardsIT` | Timeouts of 3 to 10 s shortened the wait for a dead site, but a live one had to meet them too | They have the usual 30 s, like every other command in the tests |
+
+The unit tests that use real time, and that were new in `transport`, `keys`, `replication`, `client` and `server`, were also run once with their processes stopped for 1.5 s in about every four. All 157 passed. The end-to-end tests were only read for this.
