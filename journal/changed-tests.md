@@ -6,7 +6,7 @@ A second reader (a model), who wrote none of the changes, read each of the 65 te
 
 | Test | What had changed | Today |
 | --- | --- | --- |
-| A small `bad-day` | b974f422 gave back its hundred harms, but let a site lose a disk only in its first. Seven sites so lost 3.5 on average, where 0.3.0's lost 6.5 | A site may lose another after 0.3.0's 24 s. They lose 14, as `RecipeTest` checks. The full-size scenario is unchanged to the byte |
+| A small `bad-day` | b974f422 gave back its hundred harms, but let a site lose a disk only in its first. Seven sites so lost 3.5 on average, where 0.3.0's lost 6.5 | A site may lose another after 0.3.0's 24 s. They lose 14, as `RecipeTest` checks. With three zones and 3,000 jobs the promises held (one run). The full-size scenario is unchanged to the byte |
 | `DueTimesTest.anEarlyStepIsToldTheTimeLeftInAnyEpochAndIsNotLogged` | 583b1ef1 let an early step log anything but itself, for the sake of one note on the clocks | After that note, another must log nothing |
 | `StepsTest` | f5760e49 dropped the steps with no hash, which a leader now refuses. Old logs still have them | One for an epoch that is not open is replayed, pays nothing and counts as stale |
 | The drill's `PAID_WHEN_DUE` | 583b1ef1 takes the sink's word for where a schedule begins, down to the job's creation. No test reached that limit | `CheckerTest.theSinksWordCannotBeginAScheduleBeforeItsJobWasCreated` |
@@ -34,6 +34,13 @@ A second reader (a model), who wrote none of the changes, read each of the 65 te
 - **The four planted bugs** were planted again in code that had moved, with the same tests and expectations. Each is caught.
 - The rest follow a rename or a signature, or share a helper.
 
+## Later changes, up to b6d0a6f9
+
+Others' changes to 16 more files were read in the same way. All are as strict, with two notes.
+
+- **Overlapping drains are now refused**, so `DrainIT` and `RepeatsTest` expect that, and `DrainTest` overlaps a drain with an eviction. The outside check's load now runs one drain at a time in each zone. That is narrower than the rule needs, since two colours share no job.
+- **`StepRunnerTest.whenEveryThreadIsLostTheRestWait`** now loses only the threads of new jobs, and no longer all 256.
+
 ## Tests that could not fail, or could by chance
 
 | Test | Flaw | Today |
@@ -41,4 +48,4 @@ A second reader (a model), who wrote none of the changes, read each of the 65 te
 | `DrainTest.aWatcherWhoStartsFromTheBeginningHoldsUpNobody` | Its other caller was served before any watcher | A second watcher queues behind the first. It fails without the turns, and without the limit on a step |
 | `RunbookIT`, and a listing in `ShardsIT` | Timeouts of 3 to 10 s shortened the wait for a dead site, but a live one had to meet them too | They have the usual 30 s, like every other command in the tests |
 
-The unit tests that use real time, and that were new in `transport`, `keys`, `replication`, `client` and `server`, were also run once with their processes stopped for 1.5 s in about every four. All 157 passed. The end-to-end tests were only read for this.
+The unit tests that use real time, and that were new in `transport`, `keys`, `replication`, `client` and `server`, were also run once with their processes stopped for 1.5 s in about every four. All 157 passed, and later so did `CarriersTest`, `HearingTest` and `StepRunnerTest` as a whole. The end-to-end tests were only read for this.
