@@ -185,7 +185,8 @@ public final class CustodyClient implements AutoCloseable {
    * Fills in the epoch, request id and patience that the request leaves out. A request that has an
    * id can be repeated, by any client: it hears its first outcome, wherever the job has gone since.
    * If it has no epoch, every zone that has had the job must answer, to show that the id is new, so
-   * a job that has been in a written-off zone needs its epoch.
+   * a job that has been in a written-off zone needs its epoch. If the first outcome cannot be
+   * learnt, the future fails, and that is no refusal.
    */
   public CompletableFuture<MoveReply> move(MoveRequest request) {
     return inBackground(() -> mover.move(request));

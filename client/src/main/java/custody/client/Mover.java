@@ -10,11 +10,16 @@ import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
 import custody.lineage.Succession;
 import io.grpc.Status;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
-/** Moves and retires jobs wherever they are. Its methods block. */
+/**
+ * Moves and retires jobs wherever they are. Its methods block.
+ *
+ * <p>It returns an outcome for a caller's own request id only if every repeat will be led to the
+ * same one. Where it cannot be sure of that, the request is unanswered.
+ */
 final class Mover {
-  private static final int MAX_PINS = 16;
-
   /**
    * An epoch that is known to have been opened in this zone, never a guess. EPOCH_NOT_HELD can then
    * only mean that something else has ended it, so no stray copy of the request can ever move it.
@@ -24,6 +29,8 @@ final class Mover {
       this(job.getZone(), job.getEpoch());
     }
   }
+
+  private record Attempt(Pin pin, MoveReply reply, boolean isOutcome) {}
 
   private final CustodyClient client;
   private final Locator locator;
@@ -36,8 +43,8 @@ final class Mover {
   }
 
   MoveReply move(MoveRequest request) {
-    client.requireKnown(request.getTo());
     if (request.getRequestId().isEmpty()) {
+      client.requireKnown(request.getTo());
       var named = request.toBuilder().setRequestId(CustodyClient.orNew("")).build();
       try {
         return carryOut(named, /* mayBeRepeat= */ false);
@@ -46,13 +53,19 @@ final class Mover {
       }
     }
     // A caller's own id may have been sent before, by any process, with a pin that is now lost.
+    // That process may have had a newer federation file, or other credentials.
+    try {
+      client.requireKnown(request.getTo());
+    } catch (CustodyException e) {
+      throw CustodyException.unanswered(e.code(), e.getMessage());
+    }
     try {
       return carryOut(request, /* mayBeRepeat= */ true);
     } catch (CustodyException e) {
       throw switch (e.code()) {
-        case UNAVAILABLE, RESOURCE_EXHAUSTED, CANCELLED ->
-            CustodyException.unanswered(e.code(), e.getMessage());
-        default -> e;
+        // No copy can have moved the job if it is malformed, or what it names is not there yet.
+        case INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION -> e;
+        default -> CustodyException.unanswered(e.code(), e.getMessage());
       };
     }
   }
@@ -82,14 +95,17 @@ final class Mover {
   private MoveReply carryOut(MoveRequest request, boolean mayBeRepeat) {
     return request.getEpoch() == 0
         ? chase(request, mayBeRepeat)
-        : send(request, pinOf(request.getJob(), request.getEpoch()));
+        : send(request, pinOf(request.getJob(), request.getEpoch(), mayBeRepeat), mayBeRepeat);
   }
 
   /** The zone that holds the epoch, or that has ended it. */
-  private Pin pinOf(String job, long epoch) {
+  private Pin pinOf(String job, long epoch, boolean mayBeRepeat) {
     JobInfo now = locator.locate(job);
     if (now.getEpoch() < epoch && now.getStatus() == JobInfo.Status.SEALED) {
       now = locator.follow(job, now.getDestination());
+    }
+    if (now.getEpoch() < epoch && now.getStatus() == JobInfo.Status.STRANDED && mayBeRepeat) {
+      throw lostOutcome(now.getProblem());
     }
     boolean hasEnded =
         now.getStatus() == JobInfo.Status.RETIRED || now.getStatus() == JobInfo.Status.STRANDED;
@@ -107,19 +123,48 @@ final class Mover {
 
   private MoveReply chase(MoveRequest request, boolean mayBeRepeat) {
     String job = request.getJob();
-    Pin pin = pin(job);
-    for (int pins = 1; ; pins++) {
-      PastMoves.Earlier earlier = mayBeRepeat ? past.earlier(request, pin) : null;
-      MoveReply reply = send(request, earlier == null ? pin : earlier.pin());
-      if (reply.getOutcome() != MoveReply.Outcome.EPOCH_NOT_HELD
-          || (earlier != null && earlier.isSealed())
-          || pins == MAX_PINS) {
-        return reply;
-      }
-      // The sink knows best after many hops, but it may lag behind the one just made.
-      Pin next = pin(job);
-      pin = next.epoch() > pin.epoch() ? next : new Pin(locator.follow(job, pin.zone()));
+    var last = new AtomicReference<@Nullable Attempt>();
+    Attempt attempt =
+        Polling.until(
+            () -> {
+              Attempt missed = last.get();
+              Attempt next =
+                  attempt(request, missed == null ? pin(job) : pinAfter(job, missed), mayBeRepeat);
+              last.set(next);
+              return next;
+            },
+            Attempt::isOutcome,
+            client.timeout());
+    if (!attempt.isOutcome()) {
+      throw CustodyException.unanswered(
+          Status.Code.UNAVAILABLE,
+          "the job \"%s\" had a new epoch each time that it was found: try again".formatted(job));
     }
+    return attempt.reply();
+  }
+
+  private Attempt attempt(MoveRequest request, Pin pin, boolean mayBeRepeat) {
+    PastMoves.Earlier earlier = mayBeRepeat ? past.earlier(request, pin) : null;
+    MoveReply reply = send(request, earlier == null ? pin : earlier.pin(), mayBeRepeat);
+    // These say only that the pin was stale, and another copy may have had a later one.
+    boolean hasMissed =
+        switch (reply.getOutcome()) {
+          case EPOCH_NOT_HELD -> true;
+          case RETIRED -> mayBeRepeat && reply.getEpoch() > pin.epoch();
+          default -> false;
+        };
+    return new Attempt(pin, reply, !hasMissed || (earlier != null && earlier.isSealed()));
+  }
+
+  /** The sink knows best after many hops, but it may lag behind the one just made. */
+  private Pin pinAfter(String job, Attempt missed) {
+    Pin next = pin(job);
+    if (next.epoch() > missed.pin().epoch()) {
+      return next;
+    }
+    MoveReply reply = missed.reply();
+    boolean knowsBetter = reply.getEpoch() > missed.pin().epoch();
+    return new Pin(locator.follow(job, knowsBetter ? reply.getZone() : missed.pin().zone()));
   }
 
   RetireJobReply retire(String job, String reason) {
@@ -165,8 +210,17 @@ final class Mover {
     return new Pin(locator.locate(job, atSink));
   }
 
-  private MoveReply send(MoveRequest request, Pin pin) {
+  private static CustodyException lostOutcome(String whyStranded) {
+    return CustodyException.unanswered(
+        Status.Code.FAILED_PRECONDITION,
+        whyStranded + ", and whether this request was answered before cannot be learnt");
+  }
+
+  private MoveReply send(MoveRequest request, Pin pin, boolean mayBeRepeat) {
     if (client.isWrittenOff(pin.zone())) {
+      if (mayBeRepeat) {
+        throw lostOutcome(Locator.whyStranded(pin.zone()));
+      }
       return MoveReply.newBuilder()
           .setOutcome(MoveReply.Outcome.STRANDED)
           .setDetail(Locator.whyStranded(pin.zone()))

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * methods block, and throw {@link CustodyException} if a zone that may know cannot be asked.
  */
 record PastMoves(CustodyClient client) {
-  /** Where a request was sealed, or else where it was refused or is still unanswered. */
+  /** Where a request's id was sealed, or else where it was refused or is still unanswered. */
   record Earlier(Pin pin, boolean isSealed) {}
 
   /**
@@ -44,13 +44,17 @@ record PastMoves(CustodyClient client) {
     if (now.epoch() == 1) {
       return null;
     }
-    Walk walk =
-        walk(
-            request.getJob(),
-            now.zone(),
-            it ->
-                it.getType() == RecordType.SEAL
-                    && it.getRequestId().equals(request.getRequestId()));
+    Predicate<CustodyRecord> hasId =
+        it -> it.getType() == RecordType.SEAL && it.getRequestId().equals(request.getRequestId());
+    Predicate<CustodyRecord> isOwn =
+        hasId.and(it ->
+            it.getPeer().equals(request.getTo()) && it.getReason().equals(request.getReason()));
+    Walk walk = walk(request.getJob(), now.zone(), hasId);
+    // Another request's Seal with this id keeps this one from moving the job, but hides no outcome.
+    CustodyRecord withId = walk.found();
+    if (withId != null && !isOwn.test(withId)) {
+      walk = walk(request.getJob(), now.zone(), isOwn);
+    }
     if (walk.found() != null) {
       return new Earlier(pinOf(walk.found()), true);
     }
@@ -60,11 +64,13 @@ record PastMoves(CustodyClient client) {
             .filter(pin -> pin.epoch() != 0)
             .min(Comparator.comparingLong(Pin::epoch))
             .orElse(null);
-    // A job that is in a lost zone can go nowhere, whatever that zone once said.
-    if (met == null && !walk.lost().isEmpty() && !client.isWrittenOff(now.zone())) {
+    if (met != null) {
+      return new Earlier(met, false);
+    } else if (!walk.lost().isEmpty() && !client.isWrittenOff(now.zone())) {
+      // A job that is still in a lost zone is reported as stranded instead.
       throw lostWith(walk.lost());
     }
-    return met == null ? null : new Earlier(met, false);
+    return withId == null ? null : new Earlier(pinOf(withId), true);
   }
 
   /** The zone that held an epoch which has ended. */
@@ -81,7 +87,10 @@ record PastMoves(CustodyClient client) {
     } else if (!walk.lost().isEmpty()) {
       throw lostWith(walk.lost());
     }
-    return new Pin(presentZone, epoch);
+    throw CustodyException.unanswered(
+        Status.Code.UNAVAILABLE,
+        "the job's zones do not show which of them held epoch %d: see its lineage"
+            .formatted(epoch));
   }
 
   private Pin pinOf(CustodyRecord record) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import custody.api.Bundle;
 import custody.api.CustodyRecord;
+import custody.api.GetJobRequest;
 import custody.api.Head;
 import custody.api.HeadsReply;
 import custody.api.JobInfo;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MoverTest {
   private static final MoveRequest NIGHT =
       MoveRequest.newBuilder().setJob("j").setTo("z01").setRequestId("night").build();
+  private static final MoveRequest DAY = NIGHT.toBuilder().setRequestId("day").build();
 
   @TempDir Path home;
   private final List<String> moves = new CopyOnWriteArrayList<>();
@@ -172,8 +175,7 @@ class MoverTest {
     serve("z01", JobInfo.Status.DEPARTED);
 
     assertThat(await(client.move("j", "z01", "")).getOutcome()).isEqualTo(Outcome.STRANDED);
-    assertThat(await(client.move(NIGHT.toBuilder().setRequestId("day").build())).getOutcome())
-        .isEqualTo(Outcome.STRANDED);
+    assertThat(failure(client.move(DAY))).hasMessageContaining("the job never pays again");
     assertThat(await(client.retire("j", "")).getJob().getStatus())
         .isEqualTo(JobInfo.Status.STRANDED);
     assertThat(await(client.retry("j")).getRetried()).isFalse();
@@ -239,5 +241,191 @@ class MoverTest {
     assertThat(failure(client.move(NIGHT.toBuilder().setEpoch(4).build())))
         .hasMessageContaining("has not reached 4");
     assertThat(moves).isEmpty();
+  }
+
+  /** Serves a zone as usual, except where the script has a reply. */
+  private void serve(String zone, JobInfo.Status status, ScriptedSites.Script script) {
+    sites.serve(
+        zone,
+        request ->
+            Objects.requireNonNullElseGet(
+                script.answer(request), () -> answer(zone, status, request)));
+  }
+
+  private static Reply.Builder reply(Outcome outcome, String zone, long epoch) {
+    return Reply.newBuilder()
+        .setMove(MoveReply.newBuilder().setOutcome(outcome).setZone(zone).setEpoch(epoch));
+  }
+
+  private static Reply.Builder records(CustodyRecord.Builder... records) {
+    var bundle = Bundle.newBuilder();
+    for (var record : records) {
+      bundle.addRecords(record.setFormat(1).setJob("j").build().toByteString());
+    }
+    return Reply.newBuilder().setGetRecords(RecordsReply.newBuilder().addBundles(bundle));
+  }
+
+  private void assertNoAnswer(MoveRequest request, String why) {
+    CustodyException failure = failure(client.move(request));
+    assertThat(failure).hasMessageContaining(why);
+    assertThat(failure.isRefusal()).isFalse();
+  }
+
+  /** z01 has heard the Admit, and the sink has not. */
+  private void serveALaggingSink() {
+    atSink = head("z01", 2).build();
+    serveSink();
+    serve(
+        "z01",
+        JobInfo.Status.SEALED,
+        request -> request.hasMove() ? reply(Outcome.EPOCH_NOT_HELD, "z02", 3) : null);
+    serve("z02", JobInfo.Status.WAITING);
+  }
+
+  @Test
+  void aMoveGoesWhereTheZoneSaysThoughTheSinkLags() {
+    serveALaggingSink();
+
+    assertThat(await(client.move("j", "z01", "")).getOutcome()).isEqualTo(Outcome.DONE);
+    assertThat(moves).containsExactly("z02 at 3");
+  }
+
+  @Test
+  void oneWithAnIdGetsNoAnswerUntilTheJobsLastMoveHasSettled() {
+    serveALaggingSink();
+    client = sites.client(Duration.ofSeconds(2), "z01/operator", "z02/operator");
+
+    assertThat(failure(client.move(DAY)).isRefusal()).isFalse();
+    assertThat(moves).isEmpty();
+  }
+
+  @Test
+  void aJobThatKeepsAheadIsFollowedUntilTheTimeoutAndThenThereIsNoAnswer() {
+    serveAll();
+    var lastHop = new AtomicLong(25);
+    serve(
+        "z02",
+        JobInfo.Status.RUNNING,
+        request -> {
+          long epoch = request.getMove().getEpoch();
+          if (!request.hasMove() || epoch == lastHop.get()) {
+            return null;
+          }
+          atSink = head("z02", epoch + 1).build();
+          return reply(Outcome.EPOCH_NOT_HELD, "z02", epoch + 1);
+        });
+    assertThat(await(client.move(DAY)).getOutcome()).isEqualTo(Outcome.DONE);
+
+    lastHop.set(0);
+    client = sites.client(Duration.ofSeconds(1), "z01/operator", "z02/operator");
+    assertThat(failure(client.move(DAY)).isRefusal()).isFalse();
+  }
+
+  @Test
+  void aCopyThatComesAfterAnotherMovedTheJobDoesNotHearThatItHasRetired() {
+    atSink = head("z01", 1).build();
+    serveSink();
+    serve(
+        "z01",
+        JobInfo.Status.RETIRED,
+        request -> {
+          if (!request.hasMove()) {
+            return null;
+          }
+          atSink = head("z02", 3).build();
+          return reply(Outcome.RETIRED, "z01", 4);
+        });
+    serve(
+        "z02",
+        JobInfo.Status.DEPARTED,
+        request -> request.hasGetRecords() ? records(seal("z02", 3, DAY)) : null);
+
+    assertThat(await(client.move(DAY)).getOutcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void aRetirementIsTheOutcomeOfARequestThatNoZoneKnows() {
+    serveAll();
+    serve(
+        "z02",
+        JobInfo.Status.RETIRED,
+        request -> request.hasMove() ? reply(Outcome.RETIRED, "z02", 3) : null);
+
+    for (MoveRequest move : List.of(DAY, DAY.toBuilder().setEpoch(4).build())) {
+      assertThat(await(client.move(move)).getOutcome()).isEqualTo(Outcome.RETIRED);
+    }
+  }
+
+  private static CustodyRecord.Builder seal(String zone, long epoch, MoveRequest move) {
+    return CustodyRecord.newBuilder()
+        .setType(RecordType.SEAL)
+        .setZone(zone)
+        .setEpoch(epoch)
+        .setPeer(move.getTo())
+        .setRequestId(move.getRequestId())
+        .setReason(move.getReason());
+  }
+
+  @Test
+  void anotherRequestWithTheSameIdHidesNoRefusalAndLetsNoThirdMoveTheJob() {
+    serveAll();
+    MoveRequest other = NIGHT.toBuilder().setTo("z02").build();
+    serve(
+        "z01",
+        JobInfo.Status.DEPARTED,
+        request -> {
+          if (request.hasGetRecords()) {
+            return records(seal("z01", 2, other));
+          } else if (request.getGetJob().getMove().getReason().equals("third")) {
+            return answer(
+                "z01",
+                JobInfo.Status.DEPARTED,
+                request.toBuilder().setGetJob(GetJobRequest.getDefaultInstance()).build());
+          }
+          return request.getMove().getEpoch() == 2 ? reply(Outcome.EPOCH_NOT_HELD, "z02", 3) : null;
+        });
+
+    assertThat(await(client.move(NIGHT)).getOutcome()).isEqualTo(Outcome.ALREADY_THERE);
+    assertThat(await(client.move(NIGHT.toBuilder().setReason("third").build())).getOutcome())
+        .isEqualTo(Outcome.EPOCH_NOT_HELD);
+    assertThat(moves).containsExactly("z01 at 1");
+  }
+
+  @Test
+  void aRequestThatALostZoneMayHaveAnsweredHearsNoOtherOutcome() {
+    atSink = head("z02", 3).setStrandedBy("z02").build();
+    serveSink();
+    serve("z01", JobInfo.Status.DEPARTED);
+    MoveRequest pinned = DAY.toBuilder().setEpoch(3).build();
+
+    assertNoAnswer(DAY, "z02 is written off");
+    assertNoAnswer(pinned, "z02 is written off");
+
+    // z01 never heard that z02 had admitted the job.
+    serve("z01", JobInfo.Status.STRANDED);
+    assertNoAnswer(pinned, "z02 is written off");
+    assertThat(moves).isEmpty();
+  }
+
+  @Test
+  void noZoneIsAskedAboutAnEpochThatItIsNotKnownToHaveHeld() {
+    serveAll();
+
+    assertNoAnswer(DAY.toBuilder().setEpoch(2).build(), "which of them held epoch 2");
+    assertThat(moves).isEmpty();
+  }
+
+  @Test
+  void whatOnlyThisClientCannotDoIsNoRefusalOfARequestThatAnotherMayHaveMade() {
+    serveAll();
+    var denied = Refusal.newBuilder().setCode(Refusal.Code.PERMISSION_DENIED).setMessage("not you");
+    serve(
+        "z02",
+        JobInfo.Status.RUNNING,
+        request -> request.hasMove() ? Reply.newBuilder().setRefusal(denied) : null);
+
+    assertNoAnswer(DAY, "not you");
+    assertNoAnswer(DAY.toBuilder().setTo("z09").build(), "there is no zone");
+    assertThat(failure(client.move("j", "z09", "")).isRefusal()).isTrue();
   }
 }
