@@ -34,12 +34,14 @@ A second reader (a model), who wrote none of the changes, read each of the 65 te
 - **The four planted bugs** were planted again in code that had moved, with the same tests and expectations. Each is caught.
 - The rest follow a rename or a signature, or share a helper.
 
-## Later changes, up to b6d0a6f9
+## Later changes, up to 7072ac24
 
-Others' changes to 16 more files were read in the same way. All are as strict, with two notes.
+Others' later changes were read in the same way. They are as strict, but for these.
 
 - **Overlapping drains are now refused**, so `DrainIT` and `RepeatsTest` expect that, and `DrainTest` overlaps a drain with an eviction. The outside check's load now runs one drain at a time in each zone. That is narrower than the rule needs, since two colours share no job.
 - **`StepRunnerTest.whenEveryThreadIsLostTheRestWait`** now loses only the threads of new jobs, and no longer all 256.
+- **`CodedLinkTest.norDoesOneAmongVeryManyQuietSenders`** was an expected failure with a bound of 1% late, and passes with 2.9%. The difference is the senders' first 150 messages, which leave at one instant. That is a fair allowance, though not the least: a third of them fit in the 50 ms.
+- **Two planted bugs no longer applied**, `done-before-fence` and `done-on-any-verdict`. They are planted again, and caught.
 
 ## Tests that could not fail, or could by chance
 
