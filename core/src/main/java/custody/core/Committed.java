@@ -27,8 +27,8 @@ public final class Committed {
   /** The newest format of entry that this release can apply. */
   public static final int FORMAT = 4;
 
-  /** What entries say of themselves, so that 0.3.0 applies them until a zone switches 4 on. */
-  private static final int STATED_FORMAT = 3;
+  /** What entries say of themselves, so that 0.3.0 applies them until a site switches 4 on. */
+  static final int STATED_FORMAT = 3;
 
   private final Entry entry;
   private @Nullable ByteString bytes;
@@ -94,11 +94,11 @@ public final class Committed {
 
   /** An entry of these commands, in the current format. */
   public static Entry entry(long timeMs, List<Command> commands) {
-    return Entry.newBuilder()
-        .setFormat(STATED_FORMAT)
-        .setTimeMs(timeMs)
-        .addAllCommands(commands)
-        .build();
+    return entry(STATED_FORMAT, timeMs, commands);
+  }
+
+  static Entry entry(int format, long timeMs, List<Command> commands) {
+    return Entry.newBuilder().setFormat(format).setTimeMs(timeMs).addAllCommands(commands).build();
   }
 
   /** The bundle's records, or null if its proof does not lead to its certificate's root. */

@@ -35,11 +35,17 @@ public final class Proposals<R> {
   private final Line bulk = new Line();
   private final Queue<Consumer<R>> proposed = new ArrayDeque<>();
   private final Queue<Boolean> inFlightHasBulk = new ArrayDeque<>();
+  private int format = Committed.STATED_FORMAT;
   private int bulkEntriesInFlight;
   private long dueMs = Long.MAX_VALUE;
 
   public Proposals(Host host) {
     this.host = host;
+  }
+
+  /** From now on a replica of an earlier release stops at these entries, and applies none. */
+  public void stateNewestFormat() {
+    format = Committed.FORMAT;
   }
 
   public void submit(Command.Builder command, Consumer<R> applied) {
@@ -96,7 +102,7 @@ public final class Proposals<R> {
         dueMs = Long.MAX_VALUE;
       }
       inFlightHasBulk.add(withBulk);
-      host.propose(Committed.entry(host.wallMs(), commands));
+      host.propose(Committed.entry(format, host.wallMs(), commands));
     }
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * change at once, since whatever it decides by it follows it in the log.
  *
  * <p>It is also the sink's format gate: nothing that 0.3.0 would apply differently is logged until
- * it {@link #isOpen}.
+ * it {@link #isOpen}, and from then on 0.3.0 refuses every entry.
  */
 final class Notebook {
   /** Far more than a shard has replicas. */
@@ -27,8 +27,15 @@ final class Notebook {
 
   Notebook(@Nullable ShardNote logged, Proposals<Reply.Builder> proposals) {
     this.note = logged == null ? ShardNote.newBuilder() : logged.toBuilder();
-    this.open = logged != null;
     this.proposals = proposals;
+    if (logged != null) {
+      open();
+    }
+  }
+
+  private void open() {
+    open = true;
+    proposals.stateNewestFormat();
   }
 
   /** Whether every replica has been heard to run a build that keeps notes. */
@@ -47,7 +54,9 @@ final class Notebook {
 
   /** Call it only once the witnesses have been named, since it makes new processes known ones. */
   void enter(Collection<Reading> readings, int replicas) {
-    open |= readings.size() == replicas && readings.stream().noneMatch(Reading::isOfOldBuild);
+    if (readings.size() == replicas && readings.stream().noneMatch(Reading::isOfOldBuild)) {
+      open();
+    }
     for (Reading reading : readings) {
       if (open && !reading.isOfOldBuild() && process(reading.process()) == null) {
         // A monotonic clock outlasts its processes, and so shows a leap while all were stopped.

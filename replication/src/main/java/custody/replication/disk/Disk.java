@@ -14,7 +14,7 @@ import java.util.Arrays;
 /** A replica's log and hard state. */
 public final class Disk implements Store, AutoCloseable {
   /** Covers the log and the rows too. */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private static final int CHECKSUM_BYTES = 4;
 

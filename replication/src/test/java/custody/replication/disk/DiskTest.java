@@ -1,6 +1,7 @@
 package custody.replication.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Position;
@@ -31,6 +32,18 @@ class DiskTest {
   void close() throws IOException {
     disk.close();
     directory.close();
+  }
+
+  @Test
+  void dataOf030TakesANewerFormatWhenItIsClaimedAndANewerOneIsRefused() throws IOException {
+    disk.save(disk.state().toBuilder().setVersion(3).build());
+    disk.claim("owner");
+    int version = Disk.load(directory).getVersion();
+    assertThat(version).as("0.3.0 reads up to 3").isGreaterThan(3);
+
+    disk.save(disk.state().toBuilder().setVersion(version + 1).build());
+    assertThatThrownBy(() -> Disk.load(directory))
+        .hasMessageContaining("run the release that wrote it");
   }
 
   @Test
