@@ -98,6 +98,7 @@ final class Reception {
             .setShardsReachable(sink.reachable())
             .addAllRooms(vacancies.offer())
             .setRoomInDoubt(vacancies.areInDoubt())
+            .setCannotSign(term.certifier().isStuck())
             .setShardsUnpayable(term.pool().unpayableShards() | sink.awaiting());
     if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
       pong.setAdvert(term.state().advert());

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Where a job may be sealed to: by the zones' policies and workers, and by what the sink says. */
 public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
   private static final String CANNOT_PAY = "has workers that cannot reach the sink";
+  private static final String CANNOT_SIGN = "cannot sign";
 
   /** Why a move there is refused. */
   public @Nullable Obstacle obstacle(Head job, String to) {
@@ -81,11 +82,13 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     return there == 0 ? 0 : there & all & ~term.pool().unpayableShards();
   }
 
-  /** Why its workers could pay for no job that went there, or "". It follows the zone's name. */
+  /** Why no job that went there could pay, or "". It follows the zone's name. */
   public String unfitness(String zone) {
     PeerRoom room = neighbours.get(zone).room();
     if (room.hasNoWorker()) {
       return "has no worker";
+    } else if (room.cannotSign()) {
+      return CANNOT_SIGN;
     }
     return shardsLostIn(zone) == 0 ? "" : CANNOT_PAY;
   }
@@ -100,6 +103,9 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
       return "the sink has not said that it knows " + zone;
     }
     PeerRoom room = neighbours.get(zone).room();
+    if (room.cannotSign() || term.certifier().isStuck()) {
+      return (room.cannotSign() ? zone : term.state().name()) + " " + CANNOT_SIGN;
+    }
     if (room.hasNoWorker() || room.lacks(job.getKind())) {
       String lack = room.hasNoWorker() ? zone + " has no worker" : lacksKind(zone, job.getKind());
       return isRun(job, neighbour -> neighbour.mayRun(job.getKind())) ? lack : null;

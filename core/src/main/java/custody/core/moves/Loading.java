@@ -45,7 +45,8 @@ public final class Loading {
     }
     Head head = job.head();
     Destinations zones = all.destinations();
-    if (zones.objectionToDrain(head, route.zone()) != null
+    if (route.isStalled()
+        || zones.objectionToDrain(head, route.zone()) != null
         || zones.whyNotYetInDrain(head, route.zone()) != null) {
       return false;
     }

@@ -35,6 +35,9 @@ public final class Route {
   private final SequencedSet<Run> inTime = new LinkedHashSet<>();
   private int stoppedJobs;
 
+  /** When the load last shrank, or began. */
+  private long progressMs;
+
   Route(Term term, Moves all, Neighbour neighbour) {
     this.term = term;
     this.all = all;
@@ -92,6 +95,13 @@ public final class Route {
     };
   }
 
+  /** Whether a drain can send no more until a verdict comes, and none has for long. */
+  boolean isStalled() {
+    return load.total() > 0
+        && term.nowMs() - progressMs > term.setting(Setting.SILENT_AFTER_MS)
+        && (vacancies() <= 0 || !load.isBelow(window.bytes(), Traffic.BACKLOG));
+  }
+
   boolean isWindowInUse() {
     return 2 * load.total() >= window.bytes();
   }
@@ -105,6 +115,9 @@ public final class Route {
   }
 
   private void weigh(Move move) {
+    if (load.total() == 0) {
+      progressMs = term.nowMs();
+    }
     move.weighs = true;
     load.add(move);
     neighbour.room().onSent(move.footprint);
@@ -114,6 +127,7 @@ public final class Route {
   void release(Move move) {
     if (move.weighs) {
       move.weighs = false;
+      progressMs = term.nowMs();
       load.remove(move);
       neighbour.room().onDecided(move.footprint);
     }

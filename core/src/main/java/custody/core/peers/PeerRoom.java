@@ -13,6 +13,7 @@ public final class PeerRoom {
 
   private @Nullable List<Room> rooms;
   private boolean inDoubt = true;
+  private boolean cannotSign;
   private long unpayableShards;
   private long onTheWayBytes;
   private long spentBytes;
@@ -21,6 +22,7 @@ public final class PeerRoom {
   void onHeard(Pong pong) {
     rooms = pong.getRoomsList();
     inDoubt = pong.getRoomInDoubt();
+    cannotSign = pong.getCannotSign();
     unpayableShards = pong.getShardsUnpayable();
     spentBytes = onTheWayBytes;
   }
@@ -46,12 +48,16 @@ public final class PeerRoom {
 
   /** Whether it is worth asking again. */
   boolean isStale() {
-    return inDoubt || unpayableShards != 0 || spentBytes > STALE_BYTES;
+    return inDoubt || cannotSign || unpayableShards != 0 || spentBytes > STALE_BYTES;
   }
 
   /** A bit for each shard of the sink that none of its workers reaches. */
   public long unpayableShards() {
     return unpayableShards;
+  }
+
+  public boolean cannotSign() {
+    return cannotSign;
   }
 
   public boolean hasNoWorker() {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Certifier {
   private static final int ASK_AGAIN_MS = 100;
 
+  private static final int STUCK_MS = 3000;
+
   private static final int ROLL_CALL_EVERY_MS = 2000;
 
   /** Far more roots than are ever in flight while a quorum is signing. */
@@ -73,6 +75,11 @@ public final class Certifier {
   /** How long the present round has lacked a quorum. */
   public long uncertifiedMs() {
     return askedSize < leastSize ? 0 : host.monotonicMs() - begunMs;
+  }
+
+  /** Whether it has lacked one for so long that no job should be stopped in the hope of it. */
+  public boolean isStuck() {
+    return uncertifiedMs() > STUCK_MS;
   }
 
   public void onCosignature(long size, Cosignature cosignature) {

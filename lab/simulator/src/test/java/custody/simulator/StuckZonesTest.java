@@ -1,0 +1,72 @@
+package custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainPlan;
+import custody.api.MoveReply;
+import custody.api.Policy;
+import custody.api.RecordType;
+import custody.core.Setting;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A zone that answers pings and still decides nothing stops no job that could stay or go on. */
+final class StuckZonesTest extends Script {
+  @Test
+  void aMoveWaitsUnsealedWhileItsReceiverCannotSign() {
+    assertWaitsUnsealedWhileNobodySignsIn(z2);
+  }
+
+  @Test
+  void soItDoesWhileItsSenderCannot() {
+    assertWaitsUnsealedWhileNobodySignsIn(z1);
+  }
+
+  @Test
+  void aDrainSaysThatItsDestinationCannotSign() {
+    world.settings.put(Setting.DRAIN_PATIENCE_MS, 5000);
+    loseKeys(z2);
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+
+    assertThat(awaitEnd(z1, "all").getLeftJobsList())
+        .singleElement()
+        .satisfies(left -> assertThat(left.getReason()).isEqualTo("z2 cannot sign"));
+    assertThat(count(RecordType.SEAL)).isZero();
+    z2.setCanSign(true);
+  }
+
+  @Test
+  void jobsThatWaitForOneZonesVerdictsHoldUpNoneThatMayGoElsewhere() {
+    world.settings.put(Setting.MAX_UNSETTLED_PER_LINK, 5);
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("labels.region == 'eu'")).await();
+    z3.operator.setPolicy(Policy.newBuilder().setEnter("labels.region == 'us'")).await();
+    createJobs(z1, "eu", 40, 1000);
+    List<String> us = createJobs(z1, "us", 40, 1000);
+    Network.Tap envelopes = network.hold(it -> it.goes("z1", "z2") && it.isEnvelope());
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("all")).await();
+
+    until(() -> us.stream().allMatch(job -> worker(z3).epochOf(job) > 0));
+    envelopes.remove();
+    assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
+  }
+
+  private void assertWaitsUnsealedWhileNobodySignsIn(SimulatedZone zone) {
+    loseKeys(zone);
+
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(10);
+
+    assertThat(z1.view().head(JOB).getType()).isEqualTo(RecordType.CREATE);
+    assertPaysIn(z1);
+    zone.setCanSign(true);
+    assertThat(move.await().getMove().getOutcome()).isEqualTo(MoveReply.Outcome.DONE);
+  }
+
+  private void loseKeys(SimulatedZone zone) {
+    zone.setCanSign(false);
+    zone.replaceLeader();
+    seconds(8);
+  }
+}
