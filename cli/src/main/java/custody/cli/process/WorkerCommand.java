@@ -53,11 +53,7 @@ public final class WorkerCommand implements Callable<Integer> {
     haltIfItsOwnThreadsRunOutOfMemory();
     Worker worker = Worker.start(config, jobs);
     options.serveProbes(new WorkerPages(worker));
-    ProcessOptions.closeOnSignal(() -> {
-      if (isEndExplained()) {
-        worker.close();
-      }
-    });
+    ProcessOptions.closeOnSignal(() -> end(worker));
     try {
       worker.awaitEnd();
     } catch (IllegalStateException | OutOfMemoryError e) {
@@ -90,12 +86,27 @@ public final class WorkerCommand implements Callable<Integer> {
   }
 
   /**
-   * Whether a signal or a step's own thread is ending the process. After any other exit the worker
-   * must not leave in good order, since only a death makes its zone look for the job that did it.
+   * A job's exit is a failure whatever status it chose, or a service manager might not restart the
+   * worker. Unless the step's own thread made it, the worker must not leave in good order, since
+   * only a death makes its zone look for the job that did it.
    */
-  private static boolean isEndExplained() {
+  private static void end(Worker worker) {
+    if (isEndingTheProcess("SIG\\w+ handler")) {
+      worker.close();
+      return;
+    }
+    try {
+      if (isEndingTheProcess("step-.*")) {
+        worker.close();
+      }
+    } finally {
+      ProcessOptions.halt(new IllegalStateException("a job has called System.exit"));
+    }
+  }
+
+  private static boolean isEndingTheProcess(String threadName) {
     return Thread.getAllStackTraces().entrySet().stream()
-        .filter(thread -> thread.getKey().getName().matches("SIG\\w+ handler|step-.*"))
+        .filter(thread -> thread.getKey().getName().matches(threadName))
         .flatMap(thread -> Arrays.stream(thread.getValue()))
         .anyMatch(frame -> frame.getClassName().equals("java.lang.Shutdown"));
   }

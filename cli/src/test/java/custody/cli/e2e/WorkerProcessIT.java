@@ -36,10 +36,10 @@ class WorkerProcessIT {
     @SuppressWarnings("SystemExitOutsideMain")
     public Step step(ByteString state, long number) {
       if (number == 3 && Files.exists(Path.of(state.toStringUtf8()))) {
-        System.exit(7);
+        System.exit(0);
       }
       if (number == 3 && state.toStringUtf8().endsWith("elsewhere")) {
-        CompletableFuture.runAsync(() -> System.exit(7)).join();
+        CompletableFuture.runAsync(() -> System.exit(2)).join();
       }
       return new Step.Continue(List.of(), state, Duration.ofMillis(100));
     }
@@ -98,7 +98,7 @@ class WorkerProcessIT {
       create(cluster, "stayer", cluster.file("absent"));
       eventually(() -> assertThat(client.sink().payments("stayer")).isNotEmpty());
       create(cluster, "quitter", flaw);
-      first.await();
+      first.await().exits(1);
       cluster.ok("job", "show", "quitter").says("failed", "ended its worker's process");
 
       try (var second = worker(cluster, jar, health)) {
@@ -122,7 +122,7 @@ class WorkerProcessIT {
     Path jar = JobJar.of(Quitter.class, cluster.file("delegator.jar"));
     try (var first = worker(cluster, jar, ports.freeAddress())) {
       create(cluster, "delegator", cluster.file("elsewhere"));
-      first.await();
+      first.await().exits(1);
     }
     try (var second = worker(cluster, jar, ports.freeAddress())) {
       second.await();
