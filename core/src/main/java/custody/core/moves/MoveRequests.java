@@ -286,7 +286,7 @@ public final class MoveRequests {
     }
     Answer counted = answer;
     try {
-      if (isOverloaded(identity.to())) {
+      if (isOverloaded(identity)) {
         throw Refused.overloaded("moves are waiting");
       }
       counted = openCalls.count("to " + identity.to(), request.getSerializedSize(), answer);
@@ -305,8 +305,8 @@ public final class MoveRequests {
     decide(call, /* hasFreshAdvert= */ false);
   }
 
-  private boolean isOverloaded(String to) {
-    return moves.isFull(to, aside.count(to))
+  private boolean isOverloaded(Identity move) {
+    return moves.isFull(move.job(), move.to(), aside.count(move.to()))
         || open.size() >= MAX_OPEN
         || term.proposals().isBacklogged();
   }

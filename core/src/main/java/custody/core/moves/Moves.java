@@ -112,10 +112,10 @@ public final class Moves {
   }
 
   /** Takes the number of moves to that zone that wait outside its line. */
-  boolean isFull(String to, int alsoWaiting) {
+  boolean isFull(String job, String to, int alsoWaiting) {
     Route route = routes.get(to);
     return route != null
-        && (route.waiting().isFull()
+        && (route.waiting().isFullFor(job)
             || route.waiting().count() + alsoWaiting >= Waiting.MAX_MOVES_AFTER_FAULT);
   }
 

@@ -1,6 +1,8 @@
 package custody.core.moves;
 
+import custody.api.Shards;
 import custody.core.peers.Outbox;
+import custody.core.peers.SinkLinks;
 import custody.core.term.Term;
 import custody.core.zone.Confirmations;
 import custody.core.zone.Job;
@@ -9,6 +11,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The requested runs that have yet to start towards one destination. Their jobs are running. */
@@ -35,7 +38,9 @@ final class Waiting {
   private final Queue<Run> toLookAt = new ArrayDeque<>();
   private long lookedMs = Long.MIN_VALUE / 2;
   private int count;
-  private int backlog;
+
+  /** By shard, the moves that are no part of a backlog. */
+  private final int[] prompt = new int[Shards.MOST];
 
   Waiting(Term term, Moves all, Route route) {
     this.term = term;
@@ -47,9 +52,19 @@ final class Waiting {
     return count;
   }
 
-  boolean isFull() {
+  boolean isFullFor(String job) {
     return count >= MAX_MOVES_AFTER_FAULT
-        || (count - backlog >= MAX_MOVES && !route.neighbour().isSilent());
+        || (count >= MAX_MOVES && countAheadOf(job) >= MAX_MOVES && !route.neighbour().isSilent());
+  }
+
+  /** Moves that wait for their shard take no place from one whose shard is ready. */
+  private int countAheadOf(String job) {
+    SinkLinks sink = all.destinations().sink();
+    boolean isReady = sink.of(job).accepts(route.zone());
+    return IntStream.range(0, sink.shards().count())
+        .filter(shard -> !isReady || sink.get(shard).accepts(route.zone()))
+        .map(shard -> prompt[shard])
+        .sum();
   }
 
   /** What piles up behind a fault later goes as a drain does, and new requests overtake it. */
@@ -68,7 +83,9 @@ final class Waiting {
 
   private void count(Move move, int change) {
     count += change;
-    backlog += move.run().traffic == Traffic.BACKLOG ? change : 0;
+    if (move.run().traffic != Traffic.BACKLOG) {
+      prompt[all.destinations().sink().shards().indexOf(move.jobId)] += change;
+    }
   }
 
   private Deque<Run> line(Traffic traffic) {

@@ -21,6 +21,9 @@ public final class Certifier {
 
   private static final int STUCK_MS = 3000;
 
+  /** An idle zone signs this often, so that it learns that it cannot before a job depends on it. */
+  private static final int PROBE_EVERY_MS = 5000;
+
   private static final int ROLL_CALL_EVERY_MS = 2000;
 
   /** Far more roots than are ever in flight while a quorum is signing. */
@@ -117,10 +120,15 @@ public final class Certifier {
    * time to reach.
    */
   public void tick() {
+    long size = state.archive().tree().size();
+    if (0 < size && size < leastSize && host.monotonicMs() - begunMs >= PROBE_EVERY_MS) {
+      leastSize = size;
+      askedSize = 0;
+    }
     if (host.monotonicMs() - calledMs >= ROLL_CALL_EVERY_MS) {
       calledMs = host.monotonicMs();
       host.callRoll(sizeToCall);
-      sizeToCall = state.archive().tree().size();
+      sizeToCall = size;
     }
   }
 

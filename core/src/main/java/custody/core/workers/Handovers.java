@@ -182,7 +182,9 @@ final class Handovers {
   }
 
   private boolean isOver(WorkerLink from, Pass pass) {
-    if (!pool.isLive(from) || (from.leaving && pass.cause != Cause.LEAVING)) {
+    if (!pool.isLive(from)
+        || (from.leaving && pass.cause != Cause.LEAVING)
+        || (pass.cause == Cause.UNEVEN && pool.cannotSign.getAsBoolean())) {
       pass.jobs.clear();
     }
     int places = pass.cause.runsAtOnce - pass.runs;

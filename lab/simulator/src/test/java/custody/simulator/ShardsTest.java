@@ -43,6 +43,31 @@ class ShardsTest extends Script {
   }
 
   @Test
+  void aFullLineOfMovesThatWaitForADeadShardLeavesRoomForTheOthers() {
+    List<String> jobs =
+        Stream.iterate(0, i -> i + 1)
+            .map(i -> "dead-" + i)
+            .filter(job -> world.shards.siteOf(job).equals(last.name))
+            .limit(12_500)
+            .toList();
+    jobs.stream()
+        .map(job -> z1.operator.create(job, "eu", 600_000, PayingJob.FOR_EVER))
+        .toList()
+        .forEach(Call::await);
+    seconds(4);
+    world.zones().forEach(zone -> network.cut(zone.name, last.name));
+    z1.replaceLeader();
+    seconds(8);
+
+    List<Call> moves = jobs.stream().map(job -> z1.operator.move(job, "z2")).toList();
+    assertThat(moves.getLast().await().getRefusal().getCode())
+        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
+
+    assertThat(z1.operator.move(JOB, "z2").await().getMove().getOutcome()).isEqualTo(DONE);
+    network.heal();
+  }
+
+  @Test
   void aShardThatIsDownHoldsUpOnlyItsOwnJobs() {
     z1.operator.create(OTHER, "eu").await();
     awaitPayment(OTHER);

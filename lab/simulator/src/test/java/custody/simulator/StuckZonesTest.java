@@ -52,6 +52,19 @@ final class StuckZonesTest extends Script {
     assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
   }
 
+  @Test
+  void aZoneThatCannotSignDoesNotEvenOutItsWorkers() {
+    List<String> jobs = createJobs(z1, "eu", 40, 1000);
+    loseKeys(z1);
+
+    z1.addWorker();
+    seconds(20);
+
+    jobs.forEach(this::awaitPayment);
+    z1.setCanSign(true);
+    until(() -> z1.workers().stream().allMatch(worker -> worker.jobCount() >= 10));
+  }
+
   private void assertWaitsUnsealedWhileNobodySignsIn(SimulatedZone zone) {
     loseKeys(zone);
 
@@ -64,9 +77,10 @@ final class StuckZonesTest extends Script {
     assertThat(move.await().getMove().getOutcome()).isEqualTo(MoveReply.Outcome.DONE);
   }
 
+  /** It has nothing new to sign meanwhile. */
   private void loseKeys(SimulatedZone zone) {
+    seconds(1);
     zone.setCanSign(false);
-    zone.replaceLeader();
-    seconds(8);
+    seconds(12);
   }
 }
