@@ -6,8 +6,10 @@
 
 **Cause.** At a site where it had no credentials of its own, it used its first, for ever.
 
-**Fix.** It takes the first that has not expired and whose zone is not written off. It chooses again once every replica has refused its certificate.
+**Fix.** It takes the first that has not expired and whose zone is not written off. It chooses again once it has no stream and a replica has refused its certificate.
 
-**Test.** `CustodyClientTest.theFirstCredentialsGiveWayOnceTheirZoneIsWrittenOff`, which failed before the fix. Expiry has no test.
+**What failed.** The first fix waited for *every* replica to refuse it. A later tester of clients (a model) let a certificate expire while one of the sink's followers was down, and every call failed until that was back.
+
+**Test.** `CustodyClientTest.theFirstCredentialsGiveWayOnceTheirZoneIsWrittenOff` and `deadCredentialsGiveWayWhileSomeReplicasAreDownToo`, each of which failed before its fix. Expiry has no test.
 
 **Cost.** None. Calls that are open as the certificate is refused still fail.

@@ -20,6 +20,10 @@ final class FailedDials {
     byAddress.clear();
   }
 
+  boolean hasRejection() {
+    return byAddress.values().stream().anyMatch(Failures::isPermanent);
+  }
+
   /** One replica's reason, if all of them have one that waiting will not cure. */
   @Nullable Status rejectionByAll(Site site) {
     Status reason = null;

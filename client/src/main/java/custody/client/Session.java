@@ -159,7 +159,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     return call.result;
   }
 
-  /** Whether every replica has refused its certificate, so that another may do better. */
+  /** Whether it has no stream and a replica has refused its certificate: another may do better. */
   boolean isRejected() {
     return isRejected;
   }
@@ -279,7 +279,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   @Override
   public void onAttemptFailed(String address, Status status) {
     failedDials.add(address, status);
-    isRejected = rejection() != null;
+    isRejected = stream.address() == null && failedDials.hasRejection();
   }
 
   /** A caller with many calls open is after throughput, so its calls wait to share a message. */

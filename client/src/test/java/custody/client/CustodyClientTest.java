@@ -28,6 +28,7 @@ import custody.api.Request;
 import custody.api.Requests;
 import custody.api.RetryJobReply;
 import custody.api.RetryJobRequest;
+import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.UpdateDrainRequest;
 import custody.keys.SiteKeys;
@@ -88,6 +89,15 @@ class CustodyClientTest {
     await(client.sink().info());
     assertThat(sites.callers.get("z02")).hasToString("z02/operator/operator");
     assertThat(sites.callers.get("sink")).hasToString("z01/operator/operator");
+  }
+
+  @Test
+  void deadCredentialsGiveWayWhileSomeReplicasAreDownToo() throws Exception {
+    sites.close();
+    sites = new ScriptedSites(home.resolve("three"), Shards.ONE, List.of("127.0.0.3", "127.0.0.4"));
+    client = sites.client(Duration.ofSeconds(5), "z01/operator", "z02/operator");
+
+    theFirstCredentialsGiveWayOnceTheirZoneIsWrittenOff();
   }
 
   @Test

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Two zones and a sink of one replica each, over real TLS, that answer as a test tells them. */
@@ -52,14 +53,21 @@ final class ScriptedSites implements AutoCloseable {
   }
 
   ScriptedSites(Path home, Shards shards) throws IOException {
+    this(home, shards, List.of());
+  }
+
+  /** Each site also lists replicas on these hosts, which never run. */
+  ScriptedSites(Path home, Shards shards, List<String> downHosts) throws IOException {
     this.home = home;
     var sites = new ArrayList<Site>();
     for (String name : Iterables.concat(List.of("z01", "z02"), shards.sites())) {
       // No outgoing connection starts from this address, so none can take the port meanwhile.
       try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
-        sites.add(
-            SiteKeys.create(
-                home.resolve(name), name, List.of("127.0.0.2:" + socket.getLocalPort())));
+        List<String> addresses =
+            Stream.concat(Stream.of("127.0.0.2"), downHosts.stream())
+                .map(host -> host + ":" + socket.getLocalPort())
+                .toList();
+        sites.add(SiteKeys.create(home.resolve(name), name, addresses));
       }
     }
     directory = new Directory(FederationFile.of(sites));
