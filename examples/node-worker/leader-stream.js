@@ -52,7 +52,8 @@ export class LeaderStream {
       try {
         site = describe();
         const address = named || site.replicas[turn % site.replicas.length].address;
-        const client = new grpc.Client(address, credentials(directory, site), {
+        const certificate = readFileSync(join(directory, 'tls.crt'));
+        const client = new grpc.Client(address, credentials(directory, certificate, site), {
           'grpc.max_receive_message_length': MESSAGE_BYTES,
           'grpc.enable_http_proxy': 0,
           // Node refuses an IP address as the server's name.
@@ -61,6 +62,7 @@ export class LeaderStream {
         const status = await this.#serve(
           client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize),
           address,
+          () => isReplaced(directory, certificate),
         );
         client.close();
         leader = status.metadata.get('custody-leader')[0]?.toString();
@@ -76,12 +78,14 @@ export class LeaderStream {
   /**
    * @param {grpc.ClientDuplexStream<Partial<Out>, In>} call
    * @param {string} address
+   * @param {() => boolean} isOutdated The old authority is not revoked while this stream uses it.
    * @returns {Promise<grpc.StatusObject>}
    */
-  async #serve(call, address) {
+  async #serve(call, address, isOutdated) {
     let silentBeats = 0;
     let beats = 0;
     const heartbeats = setInterval(() => {
+      if (isOutdated()) return call.cancel();
       const accepted = this.#call === call;
       if (++beats > 4 * this.#patienceBeats && silentBeats === 0)
         this.#patienceBeats = SILENT_BEATS;
@@ -111,15 +115,28 @@ export class LeaderStream {
 }
 
 /**
+ * @param {string} directory
+ * @param {Buffer} certificate
+ */
+function isReplaced(directory, certificate) {
+  try {
+    return !certificate.equals(readFileSync(join(directory, 'tls.crt')));
+  } catch {
+    return false; // The stream is of more use than a file that cannot be read.
+  }
+}
+
+/**
  * A replica is known by its certificate's site and role, not by its host name.
  * @param {string} directory
+ * @param {Buffer} certificate
  * @param {Site} site
  */
-function credentials(directory, site) {
+function credentials(directory, certificate, site) {
   return grpc.credentials.createSsl(
     Buffer.from(site.tlsAuthority),
     readFileSync(join(directory, 'tls.key')),
-    readFileSync(join(directory, 'tls.crt')),
+    certificate,
     {
       checkServerIdentity: (_, { subject }) =>
         subject.O === site.name && subject.OU === 'peer'

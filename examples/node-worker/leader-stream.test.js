@@ -49,9 +49,36 @@ function patienceWith(...addresses) {
   });
 }
 
+/** @returns {Promise<boolean[]>} Whether a stream is open before and after a new certificate. */
+function opennessAroundRenewal() {
+  return new Promise((resolve) => {
+    mock.method(grpc.Client.prototype, 'makeBidiStreamRequest', () => {
+      let isOpen = true;
+      const call = Object.assign(new EventEmitter(), {
+        write: () => call.emit('data', {}),
+        cancel: () => {
+          isOpen = false;
+        },
+      });
+      setImmediate(() => {
+        beat();
+        const wasOpen = isOpen;
+        writeFileSync(join(directory, 'tls.crt'), 'renewed');
+        beat();
+        resolve([wasOpen, isOpen]);
+      });
+      return call;
+    });
+    const replicas = [{ address: '127.0.0.1:1' }];
+    const site = /** @type {any} */ ({ name: 'sink', tlsAuthority: '', replicas });
+    void new LeaderStream().keepOpen(directory, () => site, /** @type {any} */ ({}));
+  });
+}
+
 try {
   assert.deepEqual(await patienceWith('127.0.0.1:1'), [4, 8, 16, 32], 'a slow leader');
   assert.deepEqual(await patienceWith('127.0.0.1:1', '127.0.0.1:2'), [4, 4, 4, 4], 'frozen ones');
+  assert.deepEqual(await opennessAroundRenewal(), [true, false], 'a new certificate');
 } finally {
   rmSync(directory, { recursive: true });
 }

@@ -54,7 +54,7 @@ public record TlsRotation(SiteChange change) {
             .collect(joining(", "));
     if (!hosts.isEmpty()) {
       return Optional.of(
-          "workers at %s still use an old certificate, so nothing was revoked. Give them the federation file and a new tls.key and tls.crt, or add --lock-out-workers"
+          "workers at %s still use an old certificate, so nothing was revoked. Give them the federation file and a new tls.key and tls.crt, and restart any that has them, or add --lock-out-workers"
               .formatted(hosts));
     }
     return answers.stream().anyMatch(it -> it.getRole() == ReplicaInfo.Role.LEADER)
