@@ -140,7 +140,8 @@ final class WorkerLink {
 
   void onTimePassed(long ms) {
     silentMs += ms;
-    unobeyedMs += unobeyed.isEmpty() ? 0 : ms;
+    boolean isBetweenStreams = stream == null && unobeyedMs > 0;
+    unobeyedMs += isBetweenStreams || !unobeyed.isEmpty() ? ms : 0;
   }
 
   void hear(Inventory inventory) {
