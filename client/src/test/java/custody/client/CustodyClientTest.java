@@ -97,11 +97,15 @@ class CustodyClientTest {
     sites = new ScriptedSites(home.resolve("three"), Shards.ONE, List.of("127.0.0.3", "127.0.0.4"));
     client = sites.client(Duration.ofSeconds(5), "z01/operator", "z02/operator");
 
-    theFirstCredentialsGiveWayOnceTheirZoneIsWrittenOff();
+    assertTheFirstGiveWayOnceWrittenOff();
   }
 
   @Test
   void theFirstCredentialsGiveWayOnceTheirZoneIsWrittenOff() {
+    assertTheFirstGiveWayOnceWrittenOff();
+  }
+
+  private void assertTheFirstGiveWayOnceWrittenOff() {
     sites.serve("sink", _ -> Reply.newBuilder());
     await(client.sink().info());
 
