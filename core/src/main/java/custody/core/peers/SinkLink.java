@@ -57,6 +57,11 @@ public final class SinkLink {
 
   private ShardView view = ShardView.getDefaultInstance();
   private long viewedMs = Long.MIN_VALUE;
+
+  /** The zones that can pay, by a relay's word, as of a probe that was sent then. */
+  private List<String> rumoured = List.of();
+
+  private long rumouredMs = Long.MIN_VALUE;
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
@@ -164,7 +169,23 @@ public final class SinkLink {
     Neighbour neighbour = neighbours.get(zone);
     return neighbour.canRelay(shard)
         ? !writtenOff().contains(zone)
-        : viewedMs >= neighbour.pulse().heardSinceMs() && !lacks(zone);
+        : (viewedMs >= neighbour.pulse().heardSinceMs() && !lacks(zone))
+            || isRumouredToPay(neighbour);
+  }
+
+  /**
+   * A relay may lie, so the zone must also say that its workers reach the shard, which refuses
+   * those of a zone that it does not know or has written off.
+   */
+  private boolean isRumouredToPay(Neighbour neighbour) {
+    PeerRoom room = neighbour.room();
+    return !isReachable()
+        && rumouredMs >= neighbour.pulse().heardSinceMs()
+        && rumoured.contains(neighbour.zone())
+        && !writtenOff().contains(neighbour.zone())
+        && room.isHeard()
+        && !room.hasNoWorker()
+        && (room.unpayableShards() & (1L << shard)) == 0;
   }
 
   public AdvanceRequest.Builder emptyAdvance() {
@@ -295,11 +316,18 @@ public final class SinkLink {
       return;
     }
     hearCalendar(reply);
-    if (probes.get(reply.getId()) == null) {
+    Probe probe = probes.get(reply.getId());
+    if (probe == null) {
       marks.onRelayed(reply);
       answer(relayed.computeIfAbsent(peer, this::channelThrough), new Said(reply, true));
     } else {
       hearInquiry(reply);
+      if (reply.hasAdvance() && probe.sentMs() >= rumouredMs) {
+        // The shard leaves out a view that the zone has.
+        rumoured =
+            (reply.getAdvance().hasView() ? reply.getAdvance().getView() : view).getZonesList();
+        rumouredMs = probe.sentMs();
+      }
     }
   }
 

@@ -323,6 +323,26 @@ class CutLinksTest extends Script {
   }
 
   @Test
+  void zonesThatBothRelayStillTradeAfterAnElection() {
+    network.hold(packet ->
+        (packet.goes("z1", SINK) || packet.goes("z2", SINK))
+            && !((Request) packet.body()).hasWrite());
+    seconds(3);
+    z1.replaceLeader();
+
+    assertThat(z1.operator.move(JOB, 1, "z2", 10_000).outcome()).isEqualTo(DONE);
+  }
+
+  @Test
+  void butNotOnTheRelaysWordAlone() {
+    List.of(z1, z2).forEach(zone -> network.cut(zone.name, SINK));
+    seconds(8);
+    z1.replaceLeader();
+
+    assertThat(z1.operator.move(JOB, 1, "z2", 10_000).outcome()).isEqualTo(GAVE_UP);
+  }
+
+  @Test
   void aRelayAsksForNoReplyThatNamesAnotherZonesLeaves() {
     Network.Tap passedOn =
         network.record(packet ->
