@@ -14,10 +14,10 @@
 | What | How |
 | --- | --- |
 | A zone knows | It cannot sign once a round has lacked a quorum for 3 s. An idle zone asks for its old root again every 5 s, or it would learn only from its first Seals |
-| Nothing is stopped in vain | Moves from or to it wait unsealed, since its pongs say so, and it does not even out its workers |
+| Nothing is stopped in vain | Moves from or to it wait unsealed, since its pongs say so, and it does not even out its workers. Nor does a zone with no way to the job's shard, which the tester named as a lead and the simulator bore out |
 | No destination holds up the others | One that is full and has given no verdict for 3 s, for whatever reason, is passed over as a silent one is (`Route.isStalled`) |
 
-**Tests.** Each of the six in `StuckZonesTest` failed before its fix.
+**Tests.** Each of the seven in `StuckZonesTest` failed before its fix.
 
 **What failed.** The first fix had no probe. It passed, since the test changed the leader, who asks for a signature at once. The tester's second find was in a zone that had had nothing to sign.
 

@@ -10,6 +10,7 @@ import custody.api.SinkJob;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow;
+import custody.core.term.Certifier;
 import custody.core.term.JobView;
 import custody.core.workers.SinkView;
 import custody.core.zone.Job;
@@ -22,12 +23,14 @@ import java.util.function.Consumer;
 /** Shows the workers' side of the leader what it needs of the sink. */
 final class WorkersSink implements SinkView {
   private final JobView jobs;
+  private final Certifier certifier;
   private final SinkLinks sink;
 
   /** The jobs whose heads it awaits. A second question would only queue behind the first. */
   private final Set<String> asking = new HashSet<>();
 
-  WorkersSink(JobView jobs, SinkLinks sink) {
+  WorkersSink(JobView jobs, Certifier certifier, SinkLinks sink) {
+    this.certifier = certifier;
     this.jobs = jobs;
     this.sink = sink;
   }
@@ -40,6 +43,11 @@ final class WorkersSink implements SinkView {
   @Override
   public boolean hasAllOf(Job job) {
     return jobs.unconfirmed(job).isEmpty();
+  }
+
+  @Override
+  public boolean canConfirm(Job job) {
+    return !certifier.isStuck() && sink.of(job.id()).canAdvance();
   }
 
   @Override

@@ -89,7 +89,7 @@ public final class ZoneLeader implements Leader {
             number,
             term.pool(),
             term.notes(),
-            new WorkersSink(term.jobs(), sink),
+            new WorkersSink(term.jobs(), term.certifier(), sink),
             host::randomBytes);
     advancers =
         sink.all().stream()

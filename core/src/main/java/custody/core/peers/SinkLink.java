@@ -120,6 +120,11 @@ public final class SinkLink {
     return !pulse.isSilent();
   }
 
+  /** Whether an advance has a way there, directly or through a peer. */
+  public boolean canAdvance() {
+    return isReachable() || canRelay(relay());
+  }
+
   boolean isBehind() {
     return isReachable() && direct.isBehind(pulse.heardMs() - 2 * Channel.BEHIND_MS);
   }

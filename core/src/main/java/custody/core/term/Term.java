@@ -32,14 +32,7 @@ public record Term(
     WorkerPool pool) {
 
   public Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
-    this(
-        number,
-        state,
-        host,
-        settings,
-        new Proposals<>(host),
-        new Certifier(state, host),
-        new Notes());
+    this(number, state, host, settings, new Proposals<>(host), new Notes());
   }
 
   private Term(
@@ -48,7 +41,6 @@ public record Term(
       ZoneHost host,
       Map<Setting, Integer> settings,
       Proposals<Applied> proposals,
-      Certifier certifier,
       Notes notes) {
     this(
         number,
@@ -60,11 +52,10 @@ public record Term(
         new Logged(proposals),
         new RuleTime(host),
         new Sidework(host),
-        certifier,
+        new Certifier(state, host),
         notes,
         new JobView(state.jobs(), notes, host::monotonicMs),
-        new WorkerPool(
-            state, host, proposals, certifier::isStuck, Setting.WORKER_TIMEOUT_MS.in(settings)));
+        new WorkerPool(state, host, proposals, Setting.WORKER_TIMEOUT_MS.in(settings)));
   }
 
   public Decisions decide() {

@@ -182,9 +182,7 @@ final class Handovers {
   }
 
   private boolean isOver(WorkerLink from, Pass pass) {
-    if (!pool.isLive(from)
-        || (from.leaving && pass.cause != Cause.LEAVING)
-        || (pass.cause == Cause.UNEVEN && pool.cannotSign.getAsBoolean())) {
+    if (!pool.isLive(from) || (from.leaving && pass.cause != Cause.LEAVING)) {
       pass.jobs.clear();
     }
     int places = pass.cause.runsAtOnce - pass.runs;
@@ -207,6 +205,10 @@ final class Handovers {
       Job job = pass.jobs.remove();
       Placement placement = scheduler.placements.get(job);
       if (placement == null || !placement.worker.equals(from) || scheduler.isBusy(job)) {
+        continue;
+      }
+      // It pays where it is, and would pay nowhere until the sink had its Reassign.
+      if (pass.cause == Cause.UNEVEN && !scheduler.sink.canConfirm(job)) {
         continue;
       }
       JobRow row = job.row();

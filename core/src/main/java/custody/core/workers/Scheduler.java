@@ -43,7 +43,7 @@ final class Scheduler {
   private final long term;
   private final WorkerPool pool;
   private final ZoneState state;
-  private final SinkView sink;
+  final SinkView sink;
   private final IntFunction<ByteString> randomBytes;
 
   /**

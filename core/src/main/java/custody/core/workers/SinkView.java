@@ -16,6 +16,9 @@ public interface SinkView {
   /** Whether the sink is known to have all of the job's records. */
   boolean hasAllOf(Job job);
 
+  /** Whether a new record of the job could be signed and taken to the sink now. */
+  boolean canConfirm(Job job);
+
   long lastStep(Job job);
 
   /** R12: how long until a due time of this job. */

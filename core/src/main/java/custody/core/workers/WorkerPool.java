@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,6 @@ public final class WorkerPool {
   final ZoneState state;
   final Host host;
   final Proposals<Applied> proposals;
-  final BooleanSupplier cannotSign;
   final Unplaced unplaced = new Unplaced();
 
   private final Footprints footprints;
@@ -63,16 +61,10 @@ public final class WorkerPool {
   private long tickedMs;
   private long promisesExpireMs = Long.MIN_VALUE;
 
-  public WorkerPool(
-      ZoneState state,
-      Host host,
-      Proposals<Applied> proposals,
-      BooleanSupplier cannotSign,
-      int timeoutMs) {
+  public WorkerPool(ZoneState state, Host host, Proposals<Applied> proposals, int timeoutMs) {
     this.state = state;
     this.host = host;
     this.proposals = proposals;
-    this.cannotSign = cannotSign;
     this.timeoutMs = timeoutMs;
     this.footprints = new Footprints(state);
     this.tickedMs = host.monotonicMs();

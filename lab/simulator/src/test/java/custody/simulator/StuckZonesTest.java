@@ -6,6 +6,7 @@ import custody.api.DrainPlan;
 import custody.api.MoveReply;
 import custody.api.Policy;
 import custody.api.RecordType;
+import custody.api.Request;
 import custody.core.Setting;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,24 @@ final class StuckZonesTest extends Script {
 
     jobs.forEach(this::awaitPayment);
     z1.setCanSign(true);
+    until(() -> z1.workers().stream().allMatch(worker -> worker.jobCount() >= 10));
+  }
+
+  @Test
+  void norDoesOneWhoseWorkersAloneReachTheSink() {
+    List<String> jobs = createJobs(z1, "eu", 40, 1000);
+    Network.Tap replicasCalls =
+        network.hold(it ->
+            it.from().equals("z1")
+                && !it.to().equals("z1")
+                && !(it.body() instanceof Request request && request.hasWrite()));
+    seconds(5);
+
+    z1.addWorker();
+    seconds(20);
+
+    jobs.forEach(this::awaitPayment);
+    replicasCalls.remove();
     until(() -> z1.workers().stream().allMatch(worker -> worker.jobCount() >= 10));
   }
 
