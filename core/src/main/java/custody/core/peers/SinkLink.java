@@ -311,6 +311,11 @@ public final class SinkLink {
     testimony.onHeard(inventory.getWorker());
   }
 
+  /** The shard's inquiry for which the job has yet to be offered, or 0. */
+  public long inquiryInto(Job job) {
+    return testimony.inquiryInto(job);
+  }
+
   /** The shard has judged all of the job's records. */
   public void onOffered(Job job) {
     testimony.onOffered(job);

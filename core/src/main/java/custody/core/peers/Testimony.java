@@ -56,6 +56,11 @@ final class Testimony {
     unheardWorkers.remove(worker);
   }
 
+  /** The inquiry for which the job has yet to be offered, or 0. */
+  long inquiryInto(Job job) {
+    return unoffered.contains(job) ? inquiry : 0;
+  }
+
   /** The shard has answered a call that had all of the job's certified records. */
   void onOffered(Job job) {
     unoffered.remove(job);

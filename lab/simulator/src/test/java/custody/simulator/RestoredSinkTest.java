@@ -40,6 +40,22 @@ final class RestoredSinkTest extends Script {
   }
 
   @Test
+  void aZoneWhoseJobCameBackUnconfirmedIsHeardAfterAColdStart() {
+    Network.Tap advances = network.hold(packet -> packet.goes("z1", SINK) && packet.isAdvance());
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    assertPaysIn(z2);
+    moveAndWait(z2, z3);
+    z3.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+
+    sink.restore(sink.backUp());
+    advances.remove();
+
+    assertPaysIn(z1);
+  }
+
+  @Test
   void aNewWorkerShowsTheMarkOfAZoneThatCannotReachTheSink() {
     SimulatedSite.Backup old = backUpAndPayWithOnlyZ1Hearing();
     SimulatedSite.Backup whole = sink.backUp();
