@@ -14,7 +14,7 @@ We could not run that again: it took 15 machines. One cause was found in the sma
 
 **Fix.** Hellos wait apart, for at most 2 s, and one is taken for each sixteen other packets (`Inbox`). Two tests in `InboxTest` fail without that.
 
-With the first form of this fix, 598 streams were open after 60 s and 356 on QUIC, where 414 and 20 had been. Each is one run, on a busy machine.
+After 60 s, 414 streams were open before the fix, and 20 were on QUIC. With it, 559 were open and 254 on QUIC, or 598 and 356 with its first form, which took half a hello at a turn. Each is one run, on a busy machine.
 
 gRPC's handshakes still take much of such a process's time, since a dial that is unanswered for 2 or 8 s is taken for blocked UDP.
 

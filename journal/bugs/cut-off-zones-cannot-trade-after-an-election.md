@@ -10,6 +10,6 @@ The replicas of z01 and z02 were cut off from the sink, while their workers and 
 
 **Turned down.** Believing the relay alone. A lying one could then have a job sealed to a written-off zone that has come back, which would strand it. The sink refuses such a zone's workers, so that zone's own word contradicts the lie.
 
-**Tests.** `CutLinksTest.zonesThatBothRelayStillTradeAfterAnElection` failed before the fix. `butNotOnTheRelaysWordAlone` guards the second condition.
+**Tests.** `CutLinksTest.zonesThatBothRelayStillTradeAfterAnElection` failed before the fix. `butNotOnTheRelaysWordAlone` guards the second condition. The tester's script passes, with and without its trigger.
 
 **Cost.** If the receiver's workers are cut off too, a new leader's move to it still waits. The job could not pay there.

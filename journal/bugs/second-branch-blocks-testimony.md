@@ -1,6 +1,6 @@
 # second-branch-blocks-testimony
 
-**Found by** the fixer of links (a model), with the simulator's seed 1987. It was never released: it came with the fix of [displaced-seal-hears-done](displaced-seal-hears-done.md).
+**Found by** the fixer of links (a model), with the simulator's seed 1987, and by the lead with seed 3972. It was never released: it came with the fix of [displaced-seal-hears-done](displaced-seal-hears-done.md).
 
 **How it showed.** After a cold start of the sink, one zone's jobs never paid again. No zone had lied or been restored.
 
@@ -10,6 +10,6 @@
 
 **Turned down.** Counting the job as offered after its first branch: the epochs that a later one ends might then reopen at a restored sink. Sending all the branches in one call: the sink stops at the first record that it refuses.
 
-**Test.** `RestoredSinkTest.aZoneWhoseJobCameBackUnconfirmedIsHeardAfterAColdStart` failed before the fix.
+**Test.** `RestoredSinkTest.aZoneWhoseJobCameBackUnconfirmedIsHeardAfterAColdStart` failed before the fix. Both seeds pass with it, and so do 4,000 seeds.
 
 **Cost.** A round trip for each further branch, before that zone pays again.
