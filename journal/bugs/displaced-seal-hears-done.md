@@ -32,7 +32,7 @@ Each test failed before the fix, and all but the last are in `ContainmentTest`.
 | "Done", with no restore at all | A job left a zone, went on and came back while the sink was silent, and that first zone was written off by force. Such a move now hears `STRANDED` | `WriteOffTest.nobodyHearsDoneOfAMoveThatTheWriteOffKeptFromTheSink` |
 
 Found by reading, and changed with no test of their own: a holder that heard of a later head dropped records that the sink had yet to see, as did one that heard that its job was stranded. And `drain jobs` could list a refused Seal for a drain that 0.2.0 began.
-One way is [open](restored-receiver-admits-what-it-aborted.md).
+One way is [open](restored-receiver-admits-what-it-aborted.md). The fix caused [departed-job-reads-as-sealed-again](departed-job-reads-as-sealed-again.md).
 
 ## The simulator
 

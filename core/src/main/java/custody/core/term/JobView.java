@@ -124,10 +124,14 @@ public final class JobView {
     }
   }
 
-  /** R6: whether the sink has taken the job's last record here, and so ended its epoch. */
+  /**
+   * R6: whether the sink has taken the job's last record here, and so ended its epoch. A peer may
+   * carry a copy of that record back, which says only that the peer has not heard so.
+   */
   public static boolean hasEnded(JobRow row) {
     return row.getEndedEpoch() >= row.getHead().getEpoch()
         && row.getUnconfirmedList().stream()
+            .filter(record -> record.getPlace().getCopy() == 0)
             .noneMatch(record -> record.getHash().equals(row.getHead().getHash()));
   }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.AdvanceRequest;
 import custody.api.DrainPlan;
 import custody.api.Head;
+import custody.api.JobInfo;
 import custody.api.LinkInfo;
 import custody.api.MoveReply;
 import custody.api.PeerCall;
@@ -402,5 +403,27 @@ class CutLinksTest extends Script {
     network.heal();
 
     assertPaysIn(z1);
+  }
+
+  @Test
+  void aJobStaysDepartedThoughACopyOfItsSealComesBack() {
+    seconds(2);
+    network.hold(packet -> packet.isAdvance() && packet.from().equals("z2"));
+    Call move = z1.operator.move(JOB, "z2");
+    assertThat(move.outcome()).isEqualTo(DONE);
+    seconds(1);
+    network.hold(Packet::isAdvance);
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z2.operator.move(JOB, "z1");
+    awaitPacket(envelopes);
+    z1.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    envelopes.deliver();
+    until(() -> holds(z2));
+    assertThat(lineage()).endsWith("z1 ABORT, z2 RETURN");
+    assertThat(z1.view().unconfirmedRecords(JOB)).as("from its own Seal on").isEqualTo(4);
+
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getStatus())
+        .isEqualTo(JobInfo.Status.DEPARTED);
+    assertThat(move.again().outcome()).isEqualTo(DONE);
   }
 }
