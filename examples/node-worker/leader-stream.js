@@ -1,3 +1,4 @@
+import { createPrivateKey, X509Certificate } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -115,12 +116,15 @@ export class LeaderStream {
 }
 
 /**
+ * Whether another certificate is there, with its key.
  * @param {string} directory
  * @param {Buffer} certificate
  */
 function isReplaced(directory, certificate) {
   try {
-    return !certificate.equals(readFileSync(join(directory, 'tls.crt')));
+    const present = readFileSync(join(directory, 'tls.crt'));
+    const readKey = () => createPrivateKey(readFileSync(join(directory, 'tls.key')));
+    return !present.equals(certificate) && new X509Certificate(present).checkPrivateKey(readKey());
   } catch {
     return false; // The stream is of more use than a file that cannot be read.
   }

@@ -1,14 +1,18 @@
 import assert from 'node:assert/strict';
+import { generateKeyPairSync, X509Certificate } from 'node:crypto';
 import { EventEmitter } from 'node:events';
 import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { mock } from 'node:test';
+import { rootCertificates } from 'node:tls';
 import grpc from '@grpc/grpc-js';
 import { LeaderStream } from './leader-stream.js';
 
 const directory = mkdtempSync(join(tmpdir(), 'node-worker-'));
-for (const file of ['tls.key', 'tls.crt']) writeFileSync(join(directory, file), '');
+const oldKey = generateKeyPairSync('ed25519').privateKey;
+writeFileSync(join(directory, 'tls.key'), oldKey.export({ type: 'pkcs8', format: 'pem' }));
+writeFileSync(join(directory, 'tls.crt'), '');
 mock.method(grpc.credentials, 'createSsl', grpc.credentials.createInsecure);
 mock.method(console, 'error', () => {});
 
@@ -49,8 +53,10 @@ function patienceWith(...addresses) {
   });
 }
 
-/** @returns {Promise<boolean[]>} Whether a stream is open before and after a new certificate. */
+/** @returns {Promise<boolean[]>} Whether a stream is open as a certificate and its key arrive. */
 function opennessAroundRenewal() {
+  const key = generateKeyPairSync('ed25519').privateKey;
+  mock.method(X509Certificate.prototype, 'checkPrivateKey', key.equals.bind(key));
   return new Promise((resolve) => {
     mock.method(grpc.Client.prototype, 'makeBidiStreamRequest', () => {
       let isOpen = true;
@@ -62,10 +68,16 @@ function opennessAroundRenewal() {
       });
       setImmediate(() => {
         beat();
-        const wasOpen = isOpen;
-        writeFileSync(join(directory, 'tls.crt'), 'renewed');
-        beat();
-        resolve([wasOpen, isOpen]);
+        const seen = [isOpen];
+        for (const [file, text] of [
+          ['tls.crt', rootCertificates[0]],
+          ['tls.key', key.export({ type: 'pkcs8', format: 'pem' })],
+        ]) {
+          writeFileSync(join(directory, String(file)), text);
+          beat();
+          seen.push(isOpen);
+        }
+        resolve(seen);
       });
       return call;
     });
@@ -78,7 +90,7 @@ function opennessAroundRenewal() {
 try {
   assert.deepEqual(await patienceWith('127.0.0.1:1'), [4, 8, 16, 32], 'a slow leader');
   assert.deepEqual(await patienceWith('127.0.0.1:1', '127.0.0.1:2'), [4, 4, 4, 4], 'frozen ones');
-  assert.deepEqual(await opennessAroundRenewal(), [true, false], 'a new certificate');
+  assert.deepEqual(await opennessAroundRenewal(), [true, true, false], 'a new certificate');
 } finally {
   rmSync(directory, { recursive: true });
 }

@@ -10,4 +10,6 @@
 
 **Test.** The last case of `leader-stream.test.js` failed before the fix.
 
+**The tester of the fix** (a model) copied `tls.crt` ten seconds before `tls.key`. The worker dropped its healthy streams, could not dial, and paid nothing meanwhile. It now waits until the two match, which the test also failed without.
+
 **Cost.** Each stream reads one small file twice a second.
