@@ -57,6 +57,7 @@ final class Fitness {
   private double heirSlowdown = 1;
   private double lostOnLeaving;
   private double stalledByOffice;
+  private boolean hasTraded;
   private boolean wantsTurn;
   private int equipment;
   private long untriedAt = WARM_TICKS;
@@ -77,6 +78,7 @@ final class Fitness {
 
   void onReached(String site) {
     missed.remove(site);
+    hasTraded &= !missed.isEmpty();
   }
 
   void onCpu(double workingShare, double waitingShare) {
@@ -107,7 +109,8 @@ final class Fitness {
   }
 
   /** It hands over to a replica with that slowdown, while deaf to these sites. */
-  void onLeaving(double slowdown, Set<String> unheard) {
+  void onLeaving(double slowdown, Set<String> unheard, boolean isTrade) {
+    hasTraded |= isTrade;
     heirSlowdown = slowdown;
     lostOnLeaving = lost(slowdown) >= SLOW ? lost(slowdown) : 0;
     missed.addAll(unheard);
@@ -137,6 +140,7 @@ final class Fitness {
     } else if (now - leftAt == RECORD_TICKS) {
       stalledByOffice = 0;
       missed.clear();
+      hasTraded = false;
     }
   }
 
@@ -174,6 +178,15 @@ final class Fitness {
   /** Whether another replica would probably lead better. */
   boolean isIll() {
     return stalled >= SLOW || !missed.isEmpty();
+  }
+
+  boolean hasMissed(String site) {
+    return missed.contains(site);
+  }
+
+  /** Whether, for a cut that it still remembers, it gave way to one that had missed as many. */
+  boolean hasTraded() {
+    return hasTraded;
   }
 
   long silentTicks(String site) {

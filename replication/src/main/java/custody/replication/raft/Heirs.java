@@ -39,8 +39,10 @@ final class Heirs {
 
   /**
    * @param unheard the sites that the heir hears and the leader does not
+   * @param isTrade whether the heir remembers missing as many
    */
-  record Choice(Member heir, double slowdown, Set<String> unheard, String reason) {}
+  record Choice(
+      Member heir, double slowdown, Set<String> unheard, boolean isTrade, String reason) {}
 
   /** A spell in which a follower has kept hearing a site, and the leader has not. */
   private record Spell(long first, long last, long waitTicks) {
@@ -128,11 +130,13 @@ final class Heirs {
     int gain = unheard.size() - heir.condition.getMissed();
     int equipment = heir.condition.getEquipment() - own.equipment();
     boolean isWell = gain >= 0 && Fitness.MARGIN * heir.stalled() < Fitness.SLOW;
-    // What the heir missed may have healed since. A cut that is new here cannot send the lead
-    // round.
-    boolean isNews = unheard.stream().anyMatch(site -> own.silentTicks(site) < now);
+    // What the heir missed may have healed since. If that guess brought this replica back and was
+    // wrong, it is undone. Each replica guesses once, so lasting cuts cannot send the lead round.
+    boolean mayTrade =
+        !own.hasTraded()
+            && unheard.stream().anyMatch(it -> own.silentTicks(it) < now || own.hasMissed(it));
     String reason;
-    if (gain >= (isNews ? 0 : 1)
+    if (gain >= (mayTrade ? 0 : 1)
         && heir.stalled() < Fitness.SLOW
         && (isSettled || !own.hearsAnySiteWithin(QUIET_TICKS))) {
       reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";
@@ -145,7 +149,8 @@ final class Heirs {
     } else {
       return Optional.empty();
     }
-    return Optional.of(new Choice(member, heir.slowdown(), unheard, reason));
+    return Optional.of(
+        new Choice(member, heir.slowdown(), unheard, gain == 0 && !unheard.isEmpty(), reason));
   }
 
   private boolean hasEnded(String site, Spell spell) {

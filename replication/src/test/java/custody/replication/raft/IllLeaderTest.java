@@ -252,6 +252,34 @@ class IllLeaderTest {
     assertThat(second.leads()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {15, 60})
+  void aSecondCutLeavesTheLeadWithNoReplicaWhoseFirstOneLasts(int seconds) {
+    world.crash(world.followers().getLast().number);
+    Run second = world.followers().getFirst();
+    String one = "the workers of z01";
+    String two = "the workers of z02";
+    first.hears = Set.of(one, two);
+    world.pass(15 * SECOND);
+    first.hears = Set.of(two);
+    second.hears = Set.of(one);
+    world.pass(2 * SECOND);
+    assertThat(second.leads()).isTrue();
+    first.hears = Set.of();
+    second.hears = Set.of(one, two);
+    world.pass(15 * SECOND);
+
+    first.hears = Set.of(two);
+    second.hears = Set.of(one);
+    world.pass(seconds * SECOND);
+    // Those workers stay with whichever leader they have, so nobody else notices the heal.
+    world.awaitLeader().hears = second.leads() ? Set.of(one, two) : Set.of(two);
+    world.pass(30 * SECOND);
+
+    assertThat(second.leads()).isTrue();
+    assertThat(elections()).isLessThanOrEqualTo(3);
+  }
+
   private void cutLeaderFromWorkersOf(String zone) {
     Run leader = world.awaitLeader();
     Set<String> workers = Set.of("the workers of " + zone);
