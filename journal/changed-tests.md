@@ -43,6 +43,9 @@ Others' later changes were read in the same way. They are as strict, but for the
 - **`CodedLinkTest.norDoesOneAmongVeryManyQuietSenders`** was an expected failure with a bound of 1% late, and passes with 2.9%. The difference is the senders' first 150 messages, which leave at one instant. That is a fair allowance, though not the least: a third of them fit in the 50 ms.
 - **Two planted bugs no longer applied**, `done-before-fence` and `done-on-any-verdict`. They are planted again, and caught.
 
+A third reader (a model), who wrote none of them, read four more. `RecipeTest` and `CodedLinkTest.norOnAQuietLink` are stricter. `IllLeaderTest` lost a test of 2 s that its test of 1.5 s implies.
+`CarriersTest`'s policed link was an expected failure that asked for any event within 10 s, and now asks for the reply itself, over gRPC, with the 30 s of promise 4 for each event.
+
 ## Tests that could not fail, or could by chance
 
 | Test | Flaw | Today |

@@ -41,7 +41,9 @@ Those fixes did not cure the drill. [Three more causes](busy-zones-copy-their-ad
 | `bad-day`, 20 | The fixes above | 25,923 violations, and a longest stall of 108 s. It settled 97 s after its traffic |
 | The same, twice, with traces | The same | It settled after 81 and 86 s. The record was not checked |
 | The same, with traces, on about 15 cores, since others used the rest | With the three more | All but z26 settled after about 30 s. The record was not checked |
+| `bad-day`, 32 | 3b5cef2d | No violation. The longest stall was 13.6 s, and all had settled 6 s after the traffic |
+| `bad-day`, 20, beside other work on the rest | 3b5cef2d | Two zones [lost a majority of their disks](drill-loses-a-majority-of-disks.md), so it was stopped. The others settled about 80 s after the traffic |
 
-In the last run z26 never came back, and rightly. The scenario wipes two of its followers 25 s apart, and later kills its leader. On so few cores the first had not finished its copy when the second was wiped, so most of its disks were empty at once, and it waited for an operator to vouch.
+In the run on 15 cores z26 never came back, and rightly. The scenario wipes two of its followers 25 s apart, and later kills its leader. On so few cores the first had not finished its copy when the second was wiped, so most of its disks were empty at once, and it waited for an operator to vouch.
 
 Before the faults begin, the jobs' payments and the peak rate already take 18 of 20 cores. During them, the start-up and compiling of restarted replicas take about 5. So a backlog builds on 20 cores whatever the links do.
