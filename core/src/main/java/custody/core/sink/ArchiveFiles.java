@@ -22,6 +22,11 @@ public interface ArchiveFiles {
         }
 
         @Override
+        public void check(ArchiveFile file, Runnable done, Consumer<Refused> failed) {
+          failed.accept(unset());
+        }
+
+        @Override
         public void read(
             ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
           failed.accept(unset());
@@ -30,6 +35,9 @@ public interface ArchiveFiles {
 
   /** Done once the file is durable, and every replica has read it back and checked it. */
   void write(ArchiveFile file, List<ByteString> blocks, Runnable done, Consumer<Refused> failed);
+
+  /** Done once every replica has read and checked a file that was written earlier. */
+  void check(ArchiveFile file, Runnable done, Consumer<Refused> failed);
 
   /** Gives a block's payments, if they are what the file's description says. */
   void read(ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed);

@@ -6,6 +6,7 @@ import custody.core.log.ArchiveFile;
 /**
  * Reads a block of each archived file in turn, so that a lost file, mount or setting is reported
  * before a job needs it. It stays at one that fails, and takes each file's next block on each pass.
+ * Each leader begins at a place of its own, since a whole round can take longer than a term.
  */
 final class ArchiveWatch {
   private static final int EVERY_MS = 1000;
@@ -18,11 +19,13 @@ final class ArchiveWatch {
   private long nextMs;
   private String problem = "";
 
-  ArchiveWatch(Ledger ledger, ArchiveFiles files, Host host) {
+  ArchiveWatch(Ledger ledger, ArchiveFiles files, Host host, long random) {
     this.payments = ledger.payments();
     this.files = files;
     this.host = host;
     nextMs = host.monotonicMs();
+    checkedThrough = Math.floorMod(random, Math.max(1, payments.archived()));
+    pass = random >>> Integer.SIZE;
   }
 
   String problem() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * it, logs it, and then frees its rows. After a crash the next call writes the very same file, so
  * none is left that the log never names. What an earlier call began is no licence: each payment is
  * held to this call's limit, and to the database, before it is written and again as it is freed.
+ * And it is freed only if every replica has read its file during this call.
  */
 final class Archiver {
   /** A file is gathered in memory. */
@@ -35,6 +36,9 @@ final class Archiver {
     final ArchiveFile.Builder file = ArchiveFile.newBuilder();
     final List<ByteString> blocks = new ArrayList<>();
     long bytes;
+
+    /** The last payment of the file that every replica has read during this call, or 0. */
+    long checkedThrough;
 
     /** Null while payments are being gathered. */
     @Nullable Next next;
@@ -76,6 +80,20 @@ final class Archiver {
       throw Refused.unavailable("the sink is archiving for an earlier call; try again shortly");
     }
     call = new Call(beforeMs, ledger.payments().archived(), answer);
+    if (ledger.payments().freed() < ledger.payments().archived()) {
+      resume(call);
+    }
+  }
+
+  /** A file that an earlier call logged, and did not free whole, is this call's one file. */
+  private void resume(Call current) {
+    current.next = Next.MORE;
+    ArchiveFile file = ledger.payments().fileOf(ledger.payments().freed() + 1);
+    if (lastToFree(current, file.getLast()) == ledger.payments().freed()) {
+      free(current);
+    } else {
+      files.check(file, () -> freeChecked(current, file), refused -> end(current, refused.reply()));
+    }
   }
 
   /** Gathers one block a turn, so that other calls wait for little. */
@@ -137,8 +155,15 @@ final class Archiver {
     files.write(
         file,
         current.blocks,
-        () -> proposals.submit(Command.newBuilder().setAddArchiveFile(file), _ -> free(current)),
+        () ->
+            proposals.submit(
+                Command.newBuilder().setAddArchiveFile(file), _ -> freeChecked(current, file)),
         refused -> end(current, refused.reply()));
+  }
+
+  private void freeChecked(Call current, ArchiveFile file) {
+    current.checkedThrough = Math.min(file.getLast(), ledger.payments().archived());
+    free(current);
   }
 
   /**
@@ -148,11 +173,11 @@ final class Archiver {
   private void free(Call current) {
     Payments payments = ledger.payments();
     long from = payments.freed();
-    long through = lastToFree(current);
+    long through = lastToFree(current, current.checkedThrough);
     proposals.submit(
         Command.newBuilder().setFreePayments(through),
         _ -> {
-          if (through > from && payments.freed() < payments.archived()) {
+          if (through > from && payments.freed() < current.checkedThrough) {
             free(current);
           } else {
             var reply =
@@ -164,10 +189,10 @@ final class Archiver {
         });
   }
 
-  private long lastToFree(Call current) {
+  private long lastToFree(Call current, long limit) {
     long last = ledger.payments().freed();
     for (Payment payment : pageAfter(last).getPaymentsList()) {
-      if (last == ledger.payments().archived()) {
+      if (last >= limit) {
         break;
       }
       Next obstacle = obstacle(current, payment);

@@ -24,6 +24,7 @@ import custody.core.Refused;
 import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.queries.Turns;
+import custody.lineage.Hashes;
 import custody.lineage.Roster;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -81,7 +82,9 @@ public final class SinkLeader implements Leader {
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
     this.writeOffs = new WriteOffDesk(state, witnesses, proposals, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
-    this.watch = new ArchiveWatch(state.ledger(), files, host);
+    this.watch =
+        new ArchiveWatch(
+            state.ledger(), files, host, Hashes.sha256(secret).asReadOnlyByteBuffer().getLong());
     this.archiver =
         new Archiver(
             state.ledger(),

@@ -156,6 +156,52 @@ final class ArchiveTest {
   }
 
   @Test
+  void whatAnInterruptedCallArchivedIsFreedOnlyOnceItsFileHasBeenReadAgain() {
+    pay(1, 200);
+    PayingSink before = sink;
+    for (long freedAtLeast : List.of(0L, 1L)) {
+      sink = before.restarted();
+      var _ = sink.ask(archiving(START_MS + 100));
+      while (sink.ledger.payments().archived() == 0
+          || sink.ledger.payments().freed() < freedAtLeast) {
+        sink.step();
+      }
+      long freed = sink.ledger.payments().freed();
+      var backup = new HashMap<>(sink.archived);
+      sink.archived.clear();
+      sink = sink.restarted();
+
+      Reply reply = call(archiving(Long.MAX_VALUE));
+
+      assertThat(sink.ledger.payments().freed()).isEqualTo(freed).isLessThan(100 * JOBS);
+      assertThat(reply.getRefusal().getMessage()).contains("missing");
+      sink.archived.putAll(backup);
+      assertThat(archive(Long.MAX_VALUE).getNext()).isEqualTo(Next.MORE);
+      assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(200 * JOBS);
+      assertThat(payments("")).hasSize(200 * JOBS);
+      sink.archived.clear();
+    }
+  }
+
+  @Test
+  void damageToALateBlockOfALateFileIsFoundThoughNoLeaderLastsLong() {
+    pay(1, 240);
+    IntStream.rangeClosed(1, 6).forEach(file -> archive(START_MS + 40L * file));
+    var last = sink.ledger.payments().fileOf(240 * JOBS);
+    var blocks = new ArrayList<>(requireNonNull(sink.archived.get(last)));
+    assertThat(blocks).hasSize(2);
+    blocks.set(1, ByteString.EMPTY);
+    sink.archived.put(last, blocks);
+
+    for (int term = 0; term < 100 && info().getArchiveProblem().isEmpty(); term++) {
+      sink = sink.restarted();
+      idle();
+    }
+
+    assertThat(info().getArchiveProblem()).contains("damaged");
+  }
+
+  @Test
   void nothingIsFreedThatTheDatabaseLostWhileItsFileWasWritten() {
     pay(1, 2);
     var _ = sink.leader.feed(() -> sink.archived.isEmpty() ? 100 : 10);

@@ -6,6 +6,7 @@ import custody.api.Payment;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.log.ArchiveFile;
+import custody.lineage.Hashes;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -26,12 +27,19 @@ record MemoryArchive(Map<ArchiveFile, List<ByteString>> files, Queue<Runnable> p
   }
 
   @Override
+  public void check(ArchiveFile file, Runnable done, Consumer<Refused> failed) {
+    read(file, file.getBlocksCount() - 1, _ -> done.run(), failed);
+  }
+
+  @Override
   public void read(
       ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
     pending.add(() -> {
       List<ByteString> blocks = files.get(file);
       if (blocks == null) {
         failed.accept(Refused.notNow("the file is missing"));
+      } else if (!Hashes.sha256(blocks.get(block)).equals(file.getBlocks(block).getHash())) {
+        failed.accept(Refused.notNow("the file is damaged"));
       } else {
         done.accept(Store.parse(blocks.get(block), ListPaymentsReply.parser()).getPaymentsList());
       }

@@ -100,7 +100,7 @@ final class PayingSink implements Host, Clocks {
             this,
             this,
             new MemoryArchive(archived, pending),
-            hash("secret"));
+            hash("secret" + elapsedMs));
     settle();
     log.clear();
   }

@@ -67,21 +67,22 @@ public final class SharedArchive {
       @Override
       public void write(
           ArchiveFile file, List<ByteString> blocks, Runnable done, Consumer<Refused> failed) {
-        List<Integer> others = List.copyOf(siblings.others());
-        CompletableFuture<Boolean> written =
-            inBackground(
-                "write",
-                file,
-                to -> {
-                  to.write(file, blocks);
-                  to.check(file);
-                  return true;
-                });
-        var checked =
-            written.thenCompose(_ ->
-                CompletableFuture.allOf(
-                    others.stream().map(it -> ask(it, file)).toArray(CompletableFuture<?>[]::new)));
-        report(checked, loop, _ -> done.run(), failed);
+        Io<Boolean> writeAndCheck =
+            to -> {
+              to.write(file, blocks);
+              to.check(file);
+              return true;
+            };
+        report(
+            thenAskOthers(inBackground("write", file, writeAndCheck), file),
+            loop,
+            _ -> done.run(),
+            failed);
+      }
+
+      @Override
+      public void check(ArchiveFile file, Runnable done, Consumer<Refused> failed) {
+        report(thenAskOthers(readAll(file), file), loop, _ -> done.run(), failed);
       }
 
       @Override
@@ -105,17 +106,25 @@ public final class SharedArchive {
             checking.remove(file);
             tell(from, check.toBuilder().setProblem(problem));
           };
-      Io<String> readAll =
-          own -> {
-            own.check(file);
-            return "";
-          };
-      report(
-          inBackground("read", file, readAll),
-          Runnable::run,
-          answer,
-          refused -> answer.accept(refused.reason()));
+      report(readAll(file), Runnable::run, answer, refused -> answer.accept(refused.reason()));
     }
+  }
+
+  private CompletableFuture<String> readAll(ArchiveFile file) {
+    return inBackground(
+        "read",
+        file,
+        own -> {
+          own.check(file);
+          return "";
+        });
+  }
+
+  private CompletableFuture<Void> thenAskOthers(CompletableFuture<?> own, ArchiveFile file) {
+    List<Integer> others = List.copyOf(siblings.others());
+    return own.thenCompose(_ ->
+        CompletableFuture.allOf(
+            others.stream().map(it -> ask(it, file)).toArray(CompletableFuture<?>[]::new)));
   }
 
   private CompletableFuture<?> ask(int replica, ArchiveFile file) {

@@ -51,6 +51,23 @@ final class SharedArchiveTest {
   }
 
   @Test
+  void aFileThatWasWrittenEarlierIsCheckedByEveryReplica(@TempDir Path other) throws IOException {
+    write(start(shared, shared), PAYMENTS);
+    check(start(shared, shared));
+
+    assertThatThrownBy(() -> check(start(shared, other))).hasMessageContaining("replica 2 has not");
+    var directory = new ArchiveDirectory(shared, "sink");
+    directory.write(describe(PAYMENTS), List.of(block(PAYMENTS.getFirst()), ByteString.EMPTY));
+    assertThatThrownBy(() -> check(start(shared, shared))).hasMessageContaining("is damaged");
+  }
+
+  private static void check(ArchiveFiles files) {
+    var done = new CompletableFuture<Boolean>();
+    files.check(describe(PAYMENTS), () -> done.complete(true), done::completeExceptionally);
+    done.join();
+  }
+
+  @Test
   void theDraftThatACrashLeftIsRemoved() throws IOException {
     Path folder = Files.createDirectories(shared.resolve("sink", "0".repeat(16)));
     Path draft = Files.createFile(folder.resolve("1.draft"));
