@@ -18,6 +18,7 @@ import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,8 +68,15 @@ public final class ShardClient {
 
   /** Archives one file of the payments made before this time. The reply says if more are left. */
   public CompletableFuture<ArchivePaymentsReply> archivePayments(Instant before) {
+    return archivePayments(before, Duration.ZERO);
+  }
+
+  /** The same, but only of those that are also this old by the sink's own clocks. */
+  public CompletableFuture<ArchivePaymentsReply> archivePayments(Instant before, Duration age) {
     var archive =
-        ArchivePaymentsRequest.newBuilder().setBeforeMs(Math.max(0, before.toEpochMilli()));
+        ArchivePaymentsRequest.newBuilder()
+            .setBeforeMs(Math.max(0, before.toEpochMilli()))
+            .setOlderThanMs(age.toMillis());
     return call(Request.newBuilder().setArchivePayments(archive), Reply::getArchivePayments);
   }
 

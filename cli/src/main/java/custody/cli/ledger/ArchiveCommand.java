@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsReply.Next;
 import custody.cli.Connection;
+import custody.cli.Errors;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -60,7 +62,11 @@ final class ArchiveCommand implements Runnable {
     while (true) {
       try {
         archive();
-      } catch (Failure failure) {
+      } catch (RuntimeException e) {
+        Failure failure = Errors.explain(e);
+        if (failure.exitCode() == Exit.BUG) {
+          throw e;
+        }
         System.err.println("custody: " + Text.printable(String.valueOf(failure.getMessage())));
       }
       Uninterruptibles.sleepUninterruptibly(every);
@@ -90,7 +96,7 @@ final class ArchiveCommand implements Runnable {
   private Next archive(ShardClient shard, Instant before) {
     ArchivePaymentsReply reply;
     do {
-      reply = await(shard.archivePayments(before));
+      reply = await(shard.archivePayments(before, age));
     } while (reply.getNext() == Next.MORE);
     output.say(
         reply,

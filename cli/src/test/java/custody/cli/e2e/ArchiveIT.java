@@ -83,6 +83,19 @@ class ArchiveIT {
     }
   }
 
+  @Test
+  void aCommandThatKeepsRunningOutlastsAFederationFileThatIsHalfCopied(@TempDir Path home)
+      throws IOException {
+    Files.writeString(home.resolve("federation.json"), "{\"zones\": [");
+    try (var command =
+        Custody.in(home)
+            .start("ledger", "archive", "--older-than=1d", "--every=10ms", "--home=" + home)) {
+      eventually(() ->
+          assertThat(command.err().lines().filter(it -> it.contains("federation.json")))
+              .hasSizeGreaterThan(2));
+    }
+  }
+
   private static long archived(CustodyClient client) {
     return await(client.sink().info()).getArchived();
   }

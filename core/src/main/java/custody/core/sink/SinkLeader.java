@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
+import custody.api.ArchivePaymentsRequest;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.HeadsReply;
@@ -55,9 +56,7 @@ public final class SinkLeader implements Leader {
   private final ArchiveWatch watch;
   private final Archiver archiver;
 
-  /**
-   * R14: calls of zones that came before the first round of the clocks had shown who is awaited.
-   */
+  /** R14: calls that came before the first round of the clocks had shown who is awaited. */
   private final Queue<Runnable> deferred = new ArrayDeque<>();
 
   private final Allowance<String> deferredBytes = new Allowance<>(32 << 20, WAITING);
@@ -154,7 +153,11 @@ public final class SinkLeader implements Leader {
       } else if (request.hasWriteOff()) {
         onceNamed(caller, request, answer, it -> writeOffs.decide(request.getWriteOff(), it));
       } else if (request.hasArchivePayments()) {
-        archiver.start(request.getArchivePayments().getBeforeMs(), answer);
+        onceNamed(
+            caller,
+            request,
+            answer,
+            it -> archiver.start(limitMs(request.getArchivePayments()), it));
       } else if (request.hasListPayments()) {
         list(caller, request, answer, /* mayFetch= */ true);
       } else if (!SinkRequests.changesState(request)) {
@@ -185,6 +188,21 @@ public final class SinkLeader implements Leader {
       Answer counted = deferredBytes.take(caller.site(), request.getSerializedSize(), answer);
       deferred.add(() -> counted.attempt(() -> action.accept(counted)));
     }
+  }
+
+  /** Payments are dated by the calendar, which the caller's clock may be far ahead of. */
+  private long limitMs(ArchivePaymentsRequest request) {
+    long ageMs = request.getOlderThanMs();
+    long nowMs = calendar.reachedMs();
+    if (ageMs == 0) {
+      return request.getBeforeMs();
+    } else if (nowMs == 0) {
+      throw Refused.unavailable(
+          "the sink has not heard a majority of its clocks; try again shortly");
+    }
+    return Long.compareUnsigned(ageMs, nowMs) > 0
+        ? 0
+        : Math.min(request.getBeforeMs(), nowMs - ageMs);
   }
 
   private void submit(Caller caller, Request request, Answer answer) {

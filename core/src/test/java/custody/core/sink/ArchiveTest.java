@@ -323,6 +323,23 @@ final class ArchiveTest {
   }
 
   @Test
+  void anAgeIsJudgedByTheSinksClocksThoughTheCallersOrTheLeadersIsAhead() {
+    pay(1, 1);
+    sink.pass(DAY_MS);
+    pay(2, 2);
+    sink.skewMs[0] = DAY_MS;
+    sink = sink.restarted();
+    var request = ArchivePaymentsRequest.newBuilder().setBeforeMs(Long.MAX_VALUE);
+
+    for (long ageMs : List.of(-1L, 2 * DAY_MS, DAY_MS / 4)) {
+      Reply reply = call(Request.newBuilder().setArchivePayments(request.setOlderThanMs(ageMs)));
+      assertThat(reply.getArchivePayments().getNext()).isEqualTo(Next.NOTHING);
+      assertThat(reply.getArchivePayments().getArchived())
+          .isEqualTo(ageMs == DAY_MS / 4 ? JOBS : 0);
+    }
+  }
+
+  @Test
   void nothingIsArchivedThatTheDatabaseLacks() {
     pay(1, 2);
     var _ = sink.leader.feed(() -> 60);
