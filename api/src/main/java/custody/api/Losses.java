@@ -18,6 +18,13 @@ public final class Losses {
                 .formatted(callers));
   }
 
+  /** The same, or else why it cannot yet tell. Without either, what it lacks was never there. */
+  public static Optional<String> possibleIn(SinkInfo shard) {
+    return in(shard)
+        .or(() ->
+            Optional.of(shard.getAwaiting()).filter(it -> !it.isEmpty()).map(it -> "it " + it));
+  }
+
   /** Why a halted shard's heads show nobody where a job is. */
   public static String ofHeads(String shard) {
     return shard + " has halted, and may have lost later records. See `custody status`";

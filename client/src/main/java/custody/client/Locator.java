@@ -4,10 +4,12 @@ import static custody.client.CustodyClient.await;
 
 import com.google.common.collect.Comparators;
 import custody.api.GetHeadsRequest;
+import custody.api.GetSinkRequest;
 import custody.api.Head;
-import custody.api.HeadsReply;
 import custody.api.JobInfo;
+import custody.api.Losses;
 import custody.api.RecordType;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.lineage.Labels;
@@ -51,31 +53,38 @@ final class Locator {
 
   /**
    * Null if the job's shard does not answer soon, or has halted and so may be out of date. Throws
-   * if it has never heard of the job.
+   * if it has never heard of the job, and cannot have lost it.
    */
   @Nullable SinkJob askSink(String job) {
     var request = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(job));
-    HeadsReply reply;
-    try {
-      var patience = Comparators.min(client.timeout(), SINK_PATIENCE);
-      String shard = client.directory().shards().siteOf(job);
-      reply = await(client.call(shard, request.build(), patience)).getGetHeads();
-    } catch (CustodyException e) {
+    Reply reply = askShard(job, request);
+    if (reply == null || reply.getGetHeads().getHalted()) {
       return null;
     }
-    if (reply.getHalted()) {
-      return null;
-    }
-    List<SinkJob> heads = reply.getJobsList();
+    List<SinkJob> heads = reply.getGetHeads().getJobsList();
     if (heads.isEmpty()
         || heads.getFirst().getReleased()
         || (heads.getFirst().getReservedBy().isEmpty() && !heads.getFirst().hasHead())) {
+      Reply info =
+          askShard(job, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
+      if (info == null || Losses.possibleIn(info.getGetSink()).isPresent()) {
+        return null;
+      }
       throw unknown(job);
     }
     if (!heads.getFirst().getStrandedBy().isEmpty()) {
       client.onWrittenOff(heads.getFirst().getStrandedBy());
     }
     return heads.getFirst();
+  }
+
+  private @Nullable Reply askShard(String job, Request.Builder request) {
+    try {
+      var patience = Comparators.min(client.timeout(), SINK_PATIENCE);
+      return await(client.call(client.directory().shards().siteOf(job), request.build(), patience));
+    } catch (CustodyException e) {
+      return null;
+    }
   }
 
   /** Starts at a zone that may have had the job, and goes where each says that it went. */

@@ -18,6 +18,7 @@ import custody.api.RecordsReply;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
 import io.grpc.Status;
@@ -194,6 +195,22 @@ class MoverTest {
   void norCanAHaltedOne() {
     var heads = HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j")).setHalted(true);
     sites.serve("sink", _ -> Reply.newBuilder().setGetHeads(heads));
+    serve("z01", JobInfo.Status.DEPARTED);
+    serve("z02", JobInfo.Status.RUNNING);
+
+    assertThat(client.locate("j").join().getZone()).isEqualTo("z02");
+  }
+
+  @Test
+  void norOneThatHasYetToHearThatItLostNothing() {
+    var heads = HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"));
+    var info = SinkInfo.newBuilder().setAwaiting("has restarted");
+    sites.serve(
+        "sink",
+        request ->
+            request.hasGetSink()
+                ? Reply.newBuilder().setGetSink(info)
+                : Reply.newBuilder().setGetHeads(heads));
     serve("z01", JobInfo.Status.DEPARTED);
     serve("z02", JobInfo.Status.RUNNING);
 

@@ -3,10 +3,8 @@ package custody.cli.evidence;
 import static custody.client.CustodyClient.await;
 
 import custody.api.Effect;
-import custody.api.Losses;
 import custody.api.Payment;
 import custody.cli.Connection;
-import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -46,14 +44,17 @@ public final class PaymentsCommand implements Runnable {
           shard -> client.sink().shard(shard).paymentsAfter(0),
           SinkClient.BY_TIME,
           each);
-    } else if (job.isEmpty() || !await(client.sink().heads(List.of(job))).getFirst().hasHead()) {
-      String shard = client.directory().shards().siteOf(job);
-      if (!await(client.sink().shard(shard).info()).getHalted().isEmpty()) {
-        throw new Failure(Exit.NO_ANSWER, Losses.ofHeads(shard));
-      }
-      throw Failure.badInput("the sink has no job \"%s\". Check the id", job);
-    } else {
+      client.directory().shards().sites().forEach(shard -> WholeLedger.require(client, shard));
+      return;
+    }
+    boolean isKnown =
+        !job.isEmpty() && await(client.sink().heads(List.of(job))).getFirst().hasHead();
+    if (isKnown) {
       client.sink().payments(job).forEach(each);
+    }
+    WholeLedger.require(client, client.directory().shards().siteOf(job));
+    if (!isKnown) {
+      throw Failure.badInput("the sink has no job \"%s\". Check the id", job);
     }
   }
 

@@ -23,7 +23,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,6 +51,8 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Mixin Connection connection = new Connection();
   @Mixin Output output = new Output();
+
+  private final Set<String> checkedShards = new HashSet<>();
 
   /**
    * Offline, nothing shows that the chain ends at its last record, so that is not called its head.
@@ -100,8 +104,11 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private static SinkJob requireHead(Chain chain, CustodyClient client) {
+  private SinkJob requireHead(Chain chain, CustodyClient client) {
     String shard = client.directory().shards().siteOf(chain.job());
+    if (checkedShards.add(shard)) {
+      WholeLedger.require(client, shard);
+    }
     var get = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(chain.job()));
     HeadsReply reply = CustodyClient.await(client.call(shard, get.build())).getGetHeads();
     if (reply.getHalted()) {

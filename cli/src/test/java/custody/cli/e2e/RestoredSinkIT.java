@@ -48,15 +48,28 @@ class RestoredSinkIT {
       awaitPayments(client);
       cluster.ok("lineage", "export", "job", "--out=job.jsonl");
       sink.forEach(processes::saveDisk);
+      // This puts a newer mark on z01's disks, which outlasts its processes.
+      await(client.create("z01", "newer", SettlementJob.KIND, Map.of(), STATE));
       awaitPayments(client);
       sink.forEach(processes::kill);
       for (Node replica : sink) {
         Files.move(processes.layout().data(replica), trueData(cluster, replica));
         processes.restoreDisk(replica);
       }
+      List<Node> zones =
+          Stream.of("z01", "z02").flatMap(it -> processes.nodes(it).stream()).toList();
+      zones.forEach(processes::kill);
       sink.forEach(processes::start);
+      eventually(() -> cluster.run("status", "sink", "--timeout=5s").says("has restarted"));
+      for (String command :
+          List.of("payments", "payments job", "payments newer", "verify job.jsonl --ask-sink")) {
+        Object[] words = List.of((command + " --timeout=2s").split(" ", -1)).toArray();
+        eventually(() -> cluster.run(words).exits(3).says("has restarted"));
+      }
+
+      zones.forEach(processes::start);
       eventually(() -> cluster.run("status", "sink").says("has halted"));
-      cluster.ok("payments", "--csv").says("job");
+      cluster.run("payments", "--csv").exits(3).says("job,1,1,z01", "has halted");
       cluster.run("lineage", "where", "job", "--at=now").exits(3).says("has halted");
       cluster.run("payments", "newer").exits(3).says("has halted");
       cluster.run("verify", "job.jsonl", "--ask-sink").exits(3).says("has halted");
@@ -114,7 +127,7 @@ class RestoredSinkIT {
       assertThat(others).isNotEmpty().hasSizeLessThan(LOANS.size());
       others.forEach(job -> cluster.ok("job", "retire", job));
       others.forEach(job -> books.put(job, client.sink().payments(job).count()));
-      cluster.ok("payments", "--csv").says(LOANS.toArray(String[]::new));
+      cluster.run("payments", "--csv").exits(3).says(LOANS.toArray(String[]::new));
 
       long paid = client.sink().payments("").count();
       finishElsewhere(books);

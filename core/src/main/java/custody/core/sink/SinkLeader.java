@@ -160,6 +160,8 @@ public final class SinkLeader implements Leader {
             it -> archiver.start(limitMs(request.getArchivePayments()), it));
       } else if (request.hasListPayments()) {
         list(caller, request, answer, /* mayFetch= */ true);
+      } else if (request.hasGetSink()) {
+        onceNamed(caller, request, answer, it -> read(caller, request, it));
       } else if (!SinkRequests.changesState(request)) {
         read(caller, request, answer);
       } else if (request.hasWrite()) {

@@ -129,6 +129,18 @@ final class WitnessesTest {
   }
 
   @Test
+  void aLeaderThatDoesNotYetKnowWhomItAwaitsDoesNotSayNobody() {
+    sink.down.add(2);
+    sink = sink.restartedAs(11, 12, 13);
+    var replies = sink.ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
+    for (int i = 0; i < 100 && replies.isEmpty(); i++) {
+      sink.settle();
+      sink.pass(10);
+    }
+    assertThat(replies.getFirst().getGetSink().getAwaiting()).contains(ZONE);
+  }
+
+  @Test
   void anOperatorCanGiveUpADatabaseAndWriteOffAZoneThatNeverAnswer() {
     sink.leader.feed(() -> 0).onCompared();
     sink.settle();

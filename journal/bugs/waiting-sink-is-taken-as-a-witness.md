@@ -1,0 +1,19 @@
+# A restored sink that has not yet halted is taken as a witness
+
+**Found by** a tester of the operator's tools (a model), by reading. Rank 1: a wrong answer.
+
+**How it showed.** A sink was restored while its zones were down, so it [waited](K10.md) and had not halted. On real processes `payments` listed the backup's ledger and exited with 0.
+By the same cause `verify --ask-sink` would call an old export's last record the head, and a newer job was "no such job". Even a halted sink's short list had exit 0.
+
+**Cause.** Commands asked only whether the shard had halted, and `payments` only for an unknown job. But exit 0 needs positive evidence, and a shard that will not pay by its own ledger is no authority on it.
+
+**Fix.** `payments` and `verify --ask-sink` wait until the shard awaits nobody. They exit with 3 if it still does at their timeout, has halted, or is shown marks that it never gave. `payments` prints what the shard has first, since the runbook saves that.
+The Java client asks the zones before it believes such a shard's "no such job". A new leader answers `GetSink` only once it knows whom it awaits, since until then it seemed to await nobody.
+
+**Tests.** `RestoredSinkIT.itPaysOnOnce…`, `MoverTest.norOneThatHasYetToHear…` and `WitnessesTest.aLeaderThatDoesNotYetKnow…`. All failed before the fix. Two lines of `RestoredSinkIT` had expected exit 0 from a halted sink's `payments`, and now expect 3 with the rows.
+
+**Cost.** After a cold start with a dead zone, those commands exit with 3 until it is back or written off. Each makes one more call for each shard, and so does a search for an unknown job.
+
+**Turned down.** Trusting the shard for the jobs of zones that have answered. Payments take that risk so that one dead zone does not stop them all, and a check has no such need.
+
+**Left as they were.** `audit` shows the shard each zone's mark itself, and is incomplete without a zone. The list of a write-off goes by the rule for payments. A backup with no job and no database awaits nobody, so it is believed until a zone reaches it.
