@@ -52,6 +52,7 @@ public final class SinkLeader implements Leader {
   private final Turns turns;
   private final MarkDesk marks;
   private final WriteOffDesk writeOffs;
+  private final LateReserves lateReserves;
   private final ArchiveReader archive;
   private final ArchiveWatch watch;
   private final Archiver archiver;
@@ -80,6 +81,7 @@ public final class SinkLeader implements Leader {
     this.leaps = new Leaps(notebook, host);
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
     this.writeOffs = new WriteOffDesk(state, witnesses, proposals, host);
+    this.lateReserves = new LateReserves(state.ledger());
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.watch =
         new ArchiveWatch(
@@ -214,6 +216,7 @@ public final class SinkLeader implements Leader {
     if (request.hasReserve() && !witnesses.mayGiveMark(caller.site(), request)) {
       throw witnesses.refusal();
     }
+    lateReserves.check(caller.site(), request.getReserve());
     proposals.submit(
         anchored(SinkRequests.command(caller.site(), request)),
         applied -> {
