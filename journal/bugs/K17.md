@@ -2,7 +2,7 @@
 
 **Found by:** a reader of the project's records (a model).
 
-## Stuck threads: fixed for steps that sleep, and open for those that compute
+## Stuck threads: fixed for steps that sleep, and open for those that compute or sleep pinned
 
 **How it showed:** Once 192 of a kind's threads ignored interrupts, its newly started jobs waited, and at 256 all did. After a restart every job is newly started, and the same steps took the threads again, so that stopped the kind's sound jobs too.
 
@@ -10,7 +10,7 @@
 
 **Fix:** Two changes, both inside the worker.
 
-- Tasks whose threads are lost go to a spare runner with virtual threads. One that sleeps for ever, on a lock or a socket, costs only its stack, so any number may. Each is failed as hung in its turn, and the sound jobs behind it step.
+- Tasks whose threads are lost go to a spare runner with virtual threads. One that sleeps for ever, on a lock or a socket, costs only its stack, so any number may, unless it is pinned (see below). Each is failed as hung in its turn, and the sound jobs behind it step.
 - Jobs that have never paid may hold 192 threads, and those that have paid elsewhere 64 more. A Start already says which a job is. So jobs that hang at their first step, in whatever way, stop no job that has ever paid, after a restart or a move.
 
 **Test:** `StepRunnerTest.aJobStepsHoweverManyOthersSleepThroughInterrupts` and `aJobThatHasPaidElsewhereStepsHoweverManyNewOnesComputeForEver`, which failed before.
@@ -18,10 +18,19 @@
 On real processes, with a timeout of 2 s, 1,500 jobs that sleep all failed, a new job paid within 6 s, and five sound ones paused for 3.2 s at most through a restart.
 Beside 300 that spin, the five paid again after a restart, with a pause of 8 s. On 0.3.0 they had paid nothing when the run ended, 43 s after it.
 
-**Cost:** A kind may lose 320 threads in place of 256, and all but one of the carriers of virtual threads. The worker needs that one, so with one processor there is no spare. The spare begins two timeouts after the threads were lost, and gets through at most 320 hanging jobs in each timeout.
+**Cost:** A kind may lose 320 threads in place of 256, and a worker's kinds together all but one of the carriers of virtual threads. The worker needs that one, so with one processor there is no spare. The spare begins two timeouts after the threads were lost, and gets through at most 320 hanging jobs in each timeout.
 Jobs behind a lock that never opens now all fail, where most used to wait. The JVM gives no processor time for a virtual thread, so one that computes is charged its least share, and is failed up to fifty times later.
 
-**Still open:** 192 steps that compute for ever stop their kind's jobs that have never paid. If they had paid before, 256 stop those that are newly started, and 320 stop all. `status` names the worker. `StepRunnerTest.soDoesANewOne` is marked as a known bug.
+**What the tester of the spare found** (a model): each kind's spare could take all but one of the JVM's carriers, so two kinds took them all. On four processors, two kinds of 300 jobs waited for a class whose initializer never returned.
+Five sound jobs of a third kind, whose steps used virtual threads, stopped and were failed as hung. On 0.3.0 they paid on. It also showed that such steps stop their own kind though they sleep, which the manual denied.
+
+The spares of a worker now have one budget (`Carriers`), and a thread that is between steps counts against it. `StepRunnerTest.twoKindsThatComputeForEverLeaveACarrierForOtherVirtualThreads` hangs without that. In the tester's script the five make 20 payments of 20.
+The cost is that a kind which has lost its own threads waits for a carrier that another such kind may hold for good, even if its own steps only sleep.
+
+**Still open:** A step that sleeps pinned to its carrier, in native code or while it waits for a class's initializer, counts as one that computes, in all that follows.
+From reading, the last carrier can still go: to steps that sleep unpinned and only then compute, to one that sleeps inside an initializer of its own (it looks asleep), or to a second worker in the same JVM.
+
+192 steps that compute for ever stop their kind's jobs that have never paid. If they had paid before, 256 stop those that are newly started, and 320 stop all. `status` names the worker. `StepRunnerTest.soDoesANewOne` is marked as a known bug.
 No limit on threads can cure that: each such step takes a share of the cores for good, so only ending its process frees anything.
 
 **What failed:** The worker reported the jobs that held its threads as ending its process, so that the zone held them, and then exited to be restarted. With 300 such jobs and one worker, five sound ones then paid.

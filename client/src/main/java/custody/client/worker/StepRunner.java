@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * it is their turn, which does no harm to a pure function. Only the worker's thread calls this.
  *
  * <p>Once a line has lost its threads to steps that hang, its tasks go to a spare runner. That has
- * virtual threads, any number of which may sleep for ever. Only a few of them may compute.
+ * virtual threads, any number of which may sleep for ever. Only a few, of all kinds together, may
+ * compute, or sleep pinned to their {@link Carriers}.
  */
 final class StepRunner implements AutoCloseable {
   static final long CHECK_EVERY_MS = 50;
@@ -33,9 +34,6 @@ final class StepRunner implements AutoCloseable {
   private static final int SLOW_THREADS = 64;
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-
-  /** The worker's own virtual threads need a carrier too. */
-  private static final int SPARE_CARRIERS = CORES - 1;
 
   /** What a virtual thread, whose processor time is unknown, gets of a check beside lost ones. */
   private static final long LEAST_SHARE_MS =
@@ -54,6 +52,7 @@ final class StepRunner implements AutoCloseable {
 
   private final Job job;
   private final Duration timeout;
+  private final Carriers carriers;
   private final Runnable wake;
   private final ExecutorService pool;
   private final Backlog tasks;
@@ -68,22 +67,33 @@ final class StepRunner implements AutoCloseable {
   private long vacancies;
 
   /** {@code wake} is called, on any thread, when it is worth polling. */
-  StepRunner(Job job, Duration timeout, Runnable wake) {
-    this(job, timeout, wake, new Results(), /* isSpare= */ false);
+  StepRunner(Job job, Duration timeout, Carriers carriers, Runnable wake) {
+    this(job, timeout, carriers, wake, new Results(), /* isSpare= */ false);
   }
 
-  private StepRunner(Job job, Duration timeout, Runnable wake, Results results, boolean isSpare) {
+  private StepRunner(
+      Job job,
+      Duration timeout,
+      Carriers carriers,
+      Runnable wake,
+      Results results,
+      boolean isSpare) {
     String name = THREAD_NAME + job.kind() + "-";
     this.job = job;
     this.timeout = timeout;
+    this.carriers = carriers;
     this.wake = wake;
     this.results = results;
     this.tasks = new Backlog(!isSpare);
-    this.spare = isSpare ? null : new StepRunner(job, timeout, wake, results, /* isSpare= */ true);
+    this.spare =
+        isSpare ? null : new StepRunner(job, timeout, carriers, wake, results, /* isSpare= */ true);
     this.pool =
         isSpare
             ? Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name(name, 1).factory())
             : Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name, 1).factory());
+    if (isSpare) {
+      carriers.shareWith(threads);
+    }
   }
 
   void add(Task task) {
@@ -107,7 +117,7 @@ final class StepRunner implements AutoCloseable {
         .filter(it -> it.hasEnded() && it.abandoned == null)
         .forEach(StepRunner::noteTime);
     threads.removeIf(thread -> costsNothing(thread) && thread.waitedFor == null);
-    if (threads.isEmpty()) {
+    if (threads.isEmpty() && !waitsForACarrier()) {
       checkAtMs = nowMs + CHECK_EVERY_MS;
     }
     slowLines.forEach(this::resume);
@@ -128,7 +138,13 @@ final class StepRunner implements AutoCloseable {
         hire(null);
       }
     }
-    return threads.isEmpty() ? Long.MAX_VALUE : checkAtMs;
+    return threads.isEmpty() && !waitsForACarrier() ? Long.MAX_VALUE : checkAtMs;
+  }
+
+  /** Other kinds may hold them all, and then a spare has work and no thread. */
+  private boolean waitsForACarrier() {
+    return spare == null
+        && (tasks.hasWork() || slowLines.stream().anyMatch(line -> !line.waiting.isEmpty()));
   }
 
   private boolean costsNothing(StepThread thread) {
@@ -137,8 +153,12 @@ final class StepRunner implements AutoCloseable {
 
   private boolean mayHire() {
     return threads.size() < MAX_THREADS
-        && (spare != null
-            || threads.stream().filter(StepThread::isRunnable).count() < SPARE_CARRIERS);
+        && (spare != null || !carriers.areAllTakenBy(StepRunner::needsACarrier));
+  }
+
+  /** Between steps a thread may wait for a lock, but only for a moment. */
+  private static boolean needsACarrier(StepThread thread) {
+    return thread.isRunnable() || (!thread.hasEnded() && thread.call() == null);
   }
 
   /** Names the jobs that are ending the process. */
@@ -254,7 +274,7 @@ final class StepRunner implements AutoCloseable {
     if (spare == null ? hasLostItsCarriers() : hasLostTheThreadsOf(line.of)) {
       tasks.moveTo(line.of, line.waiting);
       for (Task task = line.waiting.poll(); task != null; task = line.waiting.poll()) {
-        if (spare == null || SPARE_CARRIERS == 0) {
+        if (spare == null || Carriers.BUDGET == 0) {
           answer(new Computed.Stalled(task, 0));
         } else {
           answer(new Computed.Slow(task));
@@ -278,7 +298,7 @@ final class StepRunner implements AutoCloseable {
   }
 
   private boolean hasLostItsCarriers() {
-    return threads.stream().filter(it -> it.busyMs >= timeout.toMillis()).count() >= SPARE_CARRIERS;
+    return carriers.areAllTakenBy(it -> it.busyMs >= timeout.toMillis());
   }
 
   private long countMoving() {

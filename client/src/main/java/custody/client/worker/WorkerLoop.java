@@ -83,8 +83,9 @@ final class WorkerLoop {
     this.status = core.status(0);
     this.dialer = dialer;
     this.federation = new FederationWatch(config.federationFile(), dialer.directory(), _ -> true);
-    jobs.forEach(
-        (kind, job) -> runners.put(kind, new StepRunner(job, config.stepTimeout(), this::wake)));
+    var carriers = new Carriers();
+    jobs.forEach((kind, job) ->
+        runners.put(kind, new StepRunner(job, config.stepTimeout(), carriers, this::wake)));
     String site = dialer.credentials().caller().site();
     var fromZone = new Post<>(site, core::onZoneConnected, this::onOrders, this::onZoneLost);
     zone =

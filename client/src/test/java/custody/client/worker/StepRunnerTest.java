@@ -39,6 +39,7 @@ class StepRunnerTest {
   private final CompletableFuture<Step> release = new CompletableFuture<>();
   private final Semaphore hanging = new Semaphore(0);
   private final Semaphore wakes = new Semaphore(0);
+  private final Carriers carriers = new Carriers();
   private final List<Computed> results = new ArrayList<>();
   private final Job job =
       new ScriptedJob(
@@ -61,7 +62,7 @@ class StepRunnerTest {
             hanging.release();
             return release.join(); // Deaf to interrupts.
           });
-  private StepRunner runner = new StepRunner(job, Duration.ofDays(1), wakes::release);
+  private StepRunner runner = new StepRunner(job, Duration.ofDays(1), carriers, wakes::release);
   private long nowMs;
 
   /** As a worker does. On a slow machine, a thread that waits for a core can seem to compute. */
@@ -85,7 +86,7 @@ class StepRunnerTest {
 
   @Test
   void aHungStepFailsButAPauseOfTheWholeProcessDoesNotCount() throws Exception {
-    runner = new StepRunner(job, Duration.ofSeconds(1), wakes::release);
+    runner = new StepRunner(job, Duration.ofSeconds(1), carriers, wakes::release);
     add("hung", HANG);
     runner.supervise(nowMs);
     hanging.acquire();
@@ -102,7 +103,7 @@ class StepRunnerTest {
 
   @Test
   void whenEveryThreadIsLostTheRestWait() throws Exception {
-    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     loseEveryThreadOfNewJobs();
     assertThat(outcomeOf(Start.newBuilder())).isInstanceOf(Computed.Stalled.class);
   }
@@ -110,7 +111,7 @@ class StepRunnerTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aJobStepsHoweverManyOthersSleepThroughInterrupts(boolean havePaid) throws Exception {
-    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     retriesStalled = true;
     int hung = 3 * StepRunner.MAX_THREADS;
     IntStream.range(0, hung).forEach(i -> add("hung-" + i, HANG, havePaid));
@@ -123,7 +124,7 @@ class StepRunnerTest {
   /** As after a restart, which gives the worker the jobs that hang again. */
   @Test
   void aJobThatHasPaidElsewhereStepsHoweverManyNewOnesComputeForEver() throws Exception {
-    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     loseEveryThreadOfNewJobs();
 
     assertThat(outcomeOf(Start.newBuilder().setLastStep(1))).isInstanceOf(Computed.Stepped.class);
@@ -132,10 +133,23 @@ class StepRunnerTest {
   @Test
   @KnownBug("K17")
   void soDoesANewOne() throws Exception {
-    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     loseEveryThreadOfNewJobs();
 
     assertThat(outcomeOf(Start.newBuilder())).isInstanceOf(Computed.Stepped.class);
+  }
+
+  @Test
+  void twoKindsThatComputeForEverLeaveACarrierForOtherVirtualThreads() throws Exception {
+    try (var first = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release)) {
+      runner = first;
+      loseEveryThreadOfNewJobs();
+      results.clear();
+      runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
+      loseEveryThreadOfNewJobs();
+
+      assertThat(Thread.startVirtualThread(() -> {}).join(Duration.ofSeconds(20))).isTrue();
+    }
   }
 
   private void loseEveryThreadOfNewJobs() throws InterruptedException {
@@ -173,7 +187,7 @@ class StepRunnerTest {
 
   @Test
   void newcomersThatIgnoreInterruptsLeaveThreadsForPayingJobs() throws Exception {
-    runner = new StepRunner(job, Duration.ofMillis(200), wakes::release);
+    runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     for (int i = 0; i < 1000; i++) {
       add("hung-" + i, HANG);
     }
@@ -202,7 +216,7 @@ class StepRunnerTest {
               }
               return release.get();
             });
-    runner = new StepRunner(busy, Duration.ofSeconds(30), wakes::release);
+    runner = new StepRunner(busy, Duration.ofSeconds(30), carriers, wakes::release);
     add("computing", HANG);
     add("behind-it", HANG);
     // A minute passes for the supervisor, of which the step gets a few milliseconds.
@@ -228,7 +242,7 @@ class StepRunnerTest {
               }
               return release.get();
             });
-    runner = new StepRunner(endless, Duration.ofMillis(200), wakes::release);
+    runner = new StepRunner(endless, Duration.ofMillis(200), carriers, wakes::release);
     add("endless", HANG);
     superviseUntil(1);
     assertThat(((Computed.Failed) results.getFirst()).problem()).contains("step 1 hung for 200");
@@ -291,7 +305,7 @@ class StepRunnerTest {
               lock.unlock();
               return release.get();
             });
-    runner = new StepRunner(crowded, Duration.ofDays(1), wakes::release);
+    runner = new StepRunner(crowded, Duration.ofDays(1), carriers, wakes::release);
     add("holding", holding, true);
     superviseWhile(() -> !lock.isLocked());
     IntStream.range(0, 63).forEach(i -> add("asleep-" + i, SLEEP, true));
@@ -315,7 +329,7 @@ class StepRunnerTest {
               work.accept(rounds);
               return release.get();
             });
-    runner = new StepRunner(busy, Duration.ofSeconds(20), wakes::release);
+    runner = new StepRunner(busy, Duration.ofSeconds(20), carriers, wakes::release);
     IntStream.range(0, 4).forEach(i -> add("busy-" + i, HANG));
     superviseWhile(() -> hanging.availablePermits() < 4 || rounds.get() == 0);
     superviseWhile(() -> nowMs < 30_000);
