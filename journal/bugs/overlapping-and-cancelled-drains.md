@@ -15,4 +15,12 @@
 
 **Cost.** A whole zone cannot be drained until a drain of part of it has ended or been cancelled. A start scans the zone once for each unfinished drain. A cancel, or a change of a rule that is evicting, scans it once and logs a row for each job that is left, so a call that is sent behind it without waiting may overtake it.
 
-**What is left.** If the leader dies between the names and the cancel, the drain runs on with some jobs named until the call is repeated. It moves them as usual, which clears each name. An eviction that starts again in the very commit in which its rule is replaced is cancelled with no names.
+**What the tester of the fix found** (a model). Its counts and lists were exact in 28 cancels and changes of rule. But with 150,000 jobs a cancel held up other moves for 1.6 to 2.0 s, and reads for 0.7 to 1.1 s: only the scan took turns, and all the names were then submitted at once.
+
+Now the names are logged during the wind-up, with two pages in flight, and only the last page goes with the cancel. A change of rule with a stale `if_version` winds nothing up, or its refusal would leave names behind.
+`DrainEndsTest.aBigCancelLetsOtherChangesByAndCanBeRepeatedAfterAnElection` failed before. In the tester's script the slowest other move took 0.42 to 0.66 s, with the whole cluster on three busy cores. The cost is that the cancel takes a commit for every page or two, so an election is likelier to fall inside it.
+A drain that finishes or gives up with that many jobs left still submits their names at once, as in 0.3.0; that was read, and not run.
+
+It also saw, once each, that the tenth of ten disjoint drains of 150,000 jobs took 6.5 s to start, and that a cancelled drain keeps naming jobs which another drain had sealed, and which then left. Neither was changed.
+
+**What is left.** If the leader dies between the first names and the cancel, or a change of rule is refused after it has wound up (as when another overtakes it), the drain runs on with some jobs named until the call is repeated. It moves them as usual, which clears each name, but a job that leaves in another way stays named. An eviction that starts again in the very commit in which its rule is replaced is cancelled with no names.

@@ -32,6 +32,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,9 @@ final class Drain implements Move.Listener {
   private static final int CATCH_UP_MS = 1000;
 
   private static final int JOBS_BETWEEN_CLOCK_READS = 16;
+
+  /** Of names, while it winds up. The zone's other commands wait behind no more than these. */
+  private static final int PAGES_IN_FLIGHT = 2;
 
   private static final String CANCELLED = "the drain was cancelled";
 
@@ -88,6 +92,7 @@ final class Drain implements Move.Listener {
   private Stage stage = Stage.MOVING;
   private int sitesRevision = -1;
   private int underWay;
+  private int pagesInFlight;
   private double slotMs;
   private long retriedMs;
   private long progressMs;
@@ -131,7 +136,7 @@ final class Drain implements Move.Listener {
     return awaitingNames.isEmpty() && (stage == Stage.FINISHED || Drains.hasEnded(info()));
   }
 
-  /** Moves no more jobs, and goes on once it has been through those that it leaves. */
+  /** Moves no more jobs, and goes on once it has logged all but a page of those that it leaves. */
   void windUp(Runnable onNamed) {
     beginWindingUp();
     awaitingNames.add(onNamed);
@@ -176,7 +181,12 @@ final class Drain implements Move.Listener {
     long nowMs = term.nowMs();
     if (!awaitingNames.isEmpty()) {
       takeTurn(nowMs, this::name);
-      while (todo.isEmpty() && !awaitingNames.isEmpty()) {
+      while (hasPagesToLog() && pagesInFlight < PAGES_IN_FLIGHT) {
+        pagesInFlight++;
+        term.proposals()
+            .submit(Command.newBuilder().setLeaveBehind(takePage()), _ -> pagesInFlight--);
+      }
+      while (todo.isEmpty() && !hasPagesToLog() && !awaitingNames.isEmpty()) {
         awaitingNames.remove().run();
       }
     } else if (drain.getState() != DrainInfo.State.RUNNING) {
@@ -190,6 +200,14 @@ final class Drain implements Move.Listener {
         finish();
       }
     }
+  }
+
+  private boolean hasPagesToLog() {
+    return stage == Stage.WINDING_UP && hasMoreThanAPage();
+  }
+
+  private boolean hasMoreThanAPage() {
+    return ruleFailed.size() + blocked.size() > Limits.PAGE_ITEMS;
   }
 
   private void beginNaming(Stage why) {
@@ -458,20 +476,31 @@ final class Drain implements Move.Listener {
   }
 
   private void submitLeftJobs(boolean finishes) {
-    var batch = LeaveBehind.newBuilder().setDrain(id);
-    var left = new ArrayList<>(ruleFailed.values());
-    blocked.forEach(
-        (job, reason) -> left.add(LeftJob.newBuilder().setJob(job).setReason(reason).build()));
-    left.removeIf(job -> hasGone(term.state().jobs().find(job.getJob())));
-    left.forEach(job -> {
-      if (batch.addJobs(job).getJobsCount() == Limits.PAGE_ITEMS) {
-        term.proposals().submit(Command.newBuilder().setLeaveBehind(batch));
-        batch.clearJobs();
-      }
-    });
+    while (hasMoreThanAPage()) {
+      term.proposals().submit(Command.newBuilder().setLeaveBehind(takePage()));
+    }
     term.proposals()
         .submit(
-            Command.newBuilder().setLeaveBehind(batch.setLast(finishes)),
+            Command.newBuilder().setLeaveBehind(takePage().setLast(finishes)),
             _ -> stage = Stage.FINISHED);
+  }
+
+  /** Forgets the names that it returns. */
+  private LeaveBehind.Builder takePage() {
+    var left = new ArrayList<LeftJob>();
+    fill(left, ruleFailed.values().iterator(), job -> job);
+    fill(
+        left,
+        blocked.entrySet().iterator(),
+        job -> LeftJob.newBuilder().setJob(job.getKey()).setReason(job.getValue()).build());
+    left.removeIf(job -> hasGone(term.state().jobs().find(job.getJob())));
+    return LeaveBehind.newBuilder().setDrain(id).addAllJobs(left);
+  }
+
+  private static <T> void fill(List<LeftJob> page, Iterator<T> from, Function<T, LeftJob> asLeft) {
+    while (page.size() < Limits.PAGE_ITEMS && from.hasNext()) {
+      page.add(asLeft.apply(from.next()));
+      from.remove();
+    }
   }
 }

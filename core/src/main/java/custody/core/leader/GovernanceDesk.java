@@ -89,7 +89,13 @@ record GovernanceDesk(Term term, Queries queries, Arrivals arrivals, DrainDesk d
   }
 
   private void replace(SetPolicyRequest change, long outOfPlace, Answer answer) {
-    drains.windUp(evictionEndedBy(change), answer, to -> adoptInTurn(change, outOfPlace, to));
+    // Winding up logs names, which a change that is going to be refused must not leave behind.
+    String ended = isStale(change) ? "" : evictionEndedBy(change);
+    drains.windUp(ended, answer, to -> adoptInTurn(change, outOfPlace, to));
+  }
+
+  private boolean isStale(SetPolicyRequest change) {
+    return change.hasIfVersion() && change.getIfVersion() != term.state().policy().getVersion();
   }
 
   /** Its id, or "". */
@@ -126,7 +132,7 @@ record GovernanceDesk(Term term, Queries queries, Arrivals arrivals, DrainDesk d
       } else {
         term.commit(newPace, answer, this::policyInForce);
       }
-    } else if (request.hasIfVersion() && request.getIfVersion() != old.getVersion()) {
+    } else if (isStale(request)) {
       throw Refused.notNow(
           "the policy is now version " + old.getVersion() + "; read it and try again");
     } else {

@@ -5,9 +5,11 @@ import static custody.api.DrainInfo.State.FINISHED;
 import static custody.api.DrainInfo.State.PAUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.GetDrainReply;
 import custody.api.LeftJob;
+import custody.api.Limits;
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
@@ -121,6 +123,28 @@ class DrainEndsTest extends Script {
   }
 
   @Test
+  void aBigCancelLetsOtherChangesByAndCanBeRepeatedAfterAnElection() {
+    List<String> jobs = createJobs(z1, "us", 8 * Limits.PAGE_ITEMS, 3_600_000);
+    z1.operator.drain(ofUs("night")).await();
+    z1.setQuorumDelay(200);
+    Call cancel = z1.operator.updateDrain("night", CANCELLED);
+    world.time.runFor(50);
+
+    z1.operator.create("other", "eu", 5000, PayingJob.FOR_EVER).await();
+
+    assertThat(cancel.isAnswered()).isFalse();
+    assertThat(z1.view().drains().getFirst().getLeft()).isStrictlyBetween(0L, jobs.size() - 100L);
+    z1.setQuorumDelay(2);
+    z1.replaceLeader();
+    cancel.await();
+    seconds(10);
+    DrainInfo end = z1.operator.getDrain("night").await().getGetDrain().getDrain();
+    assertThat(end.getLeft())
+        .isEqualTo(jobs.stream().filter(job -> worker(z1).epochOf(job) > 0).count())
+        .isEqualTo(jobs.size() - end.getMoved());
+  }
+
+  @Test
   void evenIfItIsCancelledAsItStarts() {
     List<String> jobs = createJobs(z1, "us", 20, 5000);
     z1.setQuorumDelay(200);
@@ -174,6 +198,20 @@ class DrainEndsTest extends Script {
     assertThat(end.getDrain().getState()).isEqualTo(FINISHED);
     assertThat(end.getDrain().getMoved()).isEqualTo(20);
     assertThat(end.getLeftJobsList()).isEmpty();
+  }
+
+  @Test
+  void withNoNamesHoweverManyJobsItHas() {
+    var _ = createJobs(z1, "us", 2 * Limits.PAGE_ITEMS, 3_600_000);
+    evictSlowly();
+    var stale = SetPolicyRequest.newBuilder().setPolicy(Policy.newBuilder()).setIfVersion(7);
+
+    assertThat(z1.operator.call(Request.newBuilder().setSetPolicy(stale)).await().hasRefusal())
+        .isTrue();
+
+    assertThat(z1.operator.getDrain("policy-1").await().getGetDrain().getLeftJobsList()).isEmpty();
+    Reply lifted = z1.operator.setPolicy(Policy.newBuilder()).await();
+    assertThat(lifted.hasRefusal()).isFalse();
   }
 
   private void evictSlowly() {
