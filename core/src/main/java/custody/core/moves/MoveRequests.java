@@ -448,9 +448,11 @@ public final class MoveRequests {
             ended ->
                 answerOnceLogged(
                     call,
-                    ended.getStanding() == JobRow.Standing.RETIRED
-                        ? here(job, Outcome.RETIRED, "")
-                        : Outcomes.disputed()));
+                    switch (ended.getStanding()) {
+                      case RETIRED -> here(job, Outcome.RETIRED, "");
+                      case STRANDED -> Outcomes.stranded();
+                      default -> Outcomes.disputed();
+                    }));
   }
 
   /**

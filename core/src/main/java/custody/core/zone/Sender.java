@@ -165,7 +165,7 @@ record Sender(ZoneState zone, Scribe scribe) {
     }
     if (job.standing == Standing.HELD || job.standing == Standing.SEALED) {
       job.standing = Standing.STRANDED;
-    } else if (job.standing == Standing.DEPARTED && answer.getEndedEpoch() < epoch) {
+    } else if (hasLetGo(job) && answer.getEndedEpoch() < epoch) {
       job.standing = Standing.STRANDED;
       job.setStay(Stay.getDefaultInstance());
     }
@@ -174,6 +174,12 @@ record Sender(ZoneState zone, Scribe scribe) {
     job.worker = "";
     job.endedEpoch = Math.max(job.endedEpoch, epoch);
     scribe.save(job);
+  }
+
+  /** Whether the job's last record here is a Seal or a Retire, after which no state is kept. */
+  private boolean hasLetGo(Job job) {
+    return job.standing == Standing.DEPARTED
+        || (job.standing == Standing.RETIRED && zone.usesFormat4());
   }
 
   private void depart(Job job, Transfer transfer) {

@@ -111,6 +111,35 @@ class WriteOffTest extends Script {
   }
 
   @Test
+  void norDisputedIfTheJobHasComeBackAndBeenRetired() {
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    Call onwards = z1.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    z3.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    Call retire = z1.operator.retire(JOB);
+    until(() -> z1.view().hasRetired(JOB));
+    Call late = z1.operator.move(JOB, "z3");
+    seconds(1);
+    isolate("z2");
+    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+
+    advances.remove();
+
+    assertThat(onwards.outcome()).isEqualTo(STRANDED);
+    assertThat(onwards.again().outcome()).isEqualTo(STRANDED);
+    assertThat(late.outcome()).isEqualTo(STRANDED);
+    assertThat(retire.await().getRetireJob().getJob().getStatus())
+        .isEqualTo(JobInfo.Status.STRANDED);
+    assertThat(statesIn(z1)).isZero();
+    assertAwaitsNothing(z1);
+  }
+
+  @Test
   void nothingIsSealedToAWrittenOffZoneThatComesBack() {
     int jobs = createJobs(z1, "us", 19, 1000).size() + 1;
     loseZ2();
