@@ -13,3 +13,5 @@ Taking one such step where its due time is known was turned down. That step says
 The first was seen to fail with the fix taken out: both steps were paid.
 
 **Cost.** Workers of 0.2.0 stop. Their jars run unchanged on this release's.
+
+**Two older scripts** play a worker that sends no hash, and so are now refused at their set-up. `one-bad-write-refuses-the-rest` passes once its writes have a `state_hash` and a `delay_ms`, and `worker-hands-back-unpaid-step` once its inventory says `protocol` 1. Nothing else in them was changed.

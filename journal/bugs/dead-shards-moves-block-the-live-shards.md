@@ -11,3 +11,5 @@
 **Test.** `ShardsTest.aFullLineOfMovesThatWaitForADeadShardLeavesRoomForTheOthers` was refused before the fix.
 
 **Cost.** Twice as many moves can wait for one receiver, within the same bound of 50,000.
+
+**The tester of the fix** (a model) reran the script and its control.

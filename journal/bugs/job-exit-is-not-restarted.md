@@ -11,3 +11,5 @@
 **Test.** Both tests of exits in `WorkerProcessIT` now exit with 0 or 2 and require 1. They failed before the fix. The unit was read, and not run under systemd.
 
 **Cost.** A job's own shutdown hooks may be cut short. A job that calls `Runtime.halt(2)` still looks like bad settings, and no JVM can prevent that.
+
+**The tester of the fix** (a model) saw exits of 0 and 2 end with 1, and SIGTERM, SIGINT and SIGHUP stop the worker cleanly.

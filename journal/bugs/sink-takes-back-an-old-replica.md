@@ -15,3 +15,5 @@ An empty replica of 0.3.0 could still have copied the rows, so once the gate is 
 **Turned down.** The tester suggested the entries' format alone. But a replica of 0.3.0 whose rows are flushed to the end of its log meets no such entry, and could be elected. A row that 0.3.0 cannot parse would look like damage to it.
 
 **Cost.** One replica can no longer be tried on this release and then taken back with its data.
+
+**The tester of the fix** (a model) upgraded a cluster a replica at a time under load and kills, with a clean ledger and audit, and saw 0.3.0 refuse the data. An empty replica of 0.3.0 was not tried.
