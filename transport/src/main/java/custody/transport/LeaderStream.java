@@ -305,25 +305,29 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       Gauge.race(
           dialer.dial(site, present.address, loop, () -> {}),
           health,
-          () -> loop.execute(() -> takeDetour(present)));
+          () -> loop.execute(() -> onGrpcWon(present)));
     }
   }
 
   /** The loser may have been replaced meanwhile, as when the far end has hung up first. */
-  private void takeDetour(Attempt<O, I> loser) {
+  private void onGrpcWon(Attempt<O, I> loser) {
     CodedLink.Health health = loser == current ? loser.health() : null;
     if (udp == null || closed || (health != null && !health.lags())) {
       return;
     }
-    LOG.info("Using gRPC to {} for a while, since it has proved much faster than UDP", site);
-    detour.take(System.nanoTime());
+    detour.onWon(System.nanoTime());
     udp.clear();
     if (isOverQuic()) {
       disconnect();
     }
     dialer.udp().hangUp(site, loser.address);
-    search.end();
-    search.setFallback(false);
+    if (detour.isTaken()) {
+      LOG.info("Using gRPC to {} for a while, since it has proved much faster than UDP", site);
+      search.end();
+      search.setFallback(false);
+    } else {
+      LOG.info("Dialing {} again, since UDP lags and gRPC does not", site);
+    }
     tick();
   }
 

@@ -33,6 +33,31 @@ class DetourTest {
     assertThat(lasts(false)).isEqualTo(5);
   }
 
+  @Test
+  void itTakesTwoWinsWithinAMinute() {
+    detour.onTrial(0);
+    assertThat(wins()).isFalse();
+    assertThat(detour.isTrialDue(0)).isTrue();
+
+    second += 60;
+    assertThat(wins()).isFalse();
+    second += 59;
+    assertThat(wins()).isTrue();
+  }
+
+  @Test
+  void oneWinIsEnoughJustAfterADetour() {
+    lasts(true);
+    second += 59;
+    assertThat(wins()).isTrue();
+  }
+
+  /** Returns whether that has begun a detour. */
+  private boolean wins() {
+    detour.onWon(SECONDS.toNanos(second));
+    return detour.isTaken();
+  }
+
   private List<Long> trialsUntil(long end) {
     var trials = new ArrayList<Long>();
     for (; second < end; second++) {
@@ -46,7 +71,9 @@ class DetourTest {
 
   private long lasts(boolean isWell) {
     long began = second;
-    detour.take(SECONDS.toNanos(second));
+    if (!wins()) {
+      wins();
+    }
     while (detour.isTaken()) {
       detour.tick(isWell, SECONDS.toNanos(++second));
     }
