@@ -10,7 +10,7 @@ UDP between two zones was policed to 64 kbit/s, and TCP had no limit. A sealed j
 
 1. A direction **lags** if what was under way 5 s ago still is, and it has carried under 2 Mbit/s (`Lag`). Time in a cut, or spent waiting for a reader, does not count.
 2. The stream then has the same replica echo, over gRPC, what QUIC would carry in 8 s. That must take under 4 s and twelve round trips (`Gauge`). Trials that fail are repeated after 10 s, and then ever more seldom.
-3. If gRPC wins, the stream uses it for 30 s, and four times as long at each repeat, up to 10 minutes (`Detour`). It returns at once if gRPC is silent for 5 s.
+3. If gRPC wins twice (see below), the stream uses it for 30 s, and four times as long at each repeat, up to 10 minutes (`Detour`). It returns at once if gRPC is silent for 5 s.
 
 The QUIC connection is closed at step 3. Otherwise its dead backlog would keep the policer full, and the answers to the far end's own calls would wait behind it.
 
@@ -23,3 +23,23 @@ Switching on suspicion and switching back restarts every message under way, on e
 
 **Cost.** A trial takes part of a link that really is narrow, for 4 s. A link stays on gRPC for up to 10 minutes after its policer has gone. Each return to a policed link stalls big messages for about 6 s.
 A policer of over 2 Mbit/s is still taken for a narrow link, on which the biggest state needs about 20 s. A replica of 0.3.0 answers no trial, so links to it stay on QUIC.
+
+## What the tester of the fix found: healed-link-leaves-udp
+
+**Found by** the second tester of links (a model). A link was narrow for UDP and TCP alike, and healed during a trial. In about one heal of three it then went to gRPC for 30 s, and for 120 s the next time.
+At 250 ms and 3% loss, the p99 of small moves rose from 448 to 860 ms in one run. No answer was wrong.
+
+**Cause.** The race was unfair. TCP began afresh on the healed link, while `Pace` held QUIC's low rate for up to 10 s and `Lag` kept its verdict for up to 5 s.
+
+**Fix.** A first win only replaces the QUIC connection, so both directions start again at full pace. A healed link then stops lagging. A policed one lags again, and is tried at once.
+A detour takes a win within a minute of another win, or of a detour's end (`Detour.onWon`).
+
+**Tests.** `CarriersTest.aLinkThatHealsDuringATrialStaysOnUdp` heals the link as the trial dials, and fails without the fix. Two tests in `DetourTest` pin the minute.
+The tester's script had shown the bug in 5 runs of 7. In one run after the fix, six heals brought no detour, and the p99 afterwards was 328 ms.
+
+**Turned down.** Two wins against the same connection: its pace may still be low at the second, 10 s later.
+
+**Cost.** The first detour comes one dial and one lag later, and the messages under way restart once more. Behind a policer of 64 kbit/s, moves settled in 16 s instead of 10 s (one run each).
+A link that narrows and heals twice within a minute, each time during a trial, still gets a detour.
+
+**Leads not tried.** A win is not checked again if the stream was replaced during the trial. At a round trip of 340 ms a trial is allowed 8 s, so where only one direction is narrow gRPC need hardly be faster to win.
