@@ -7,13 +7,13 @@
 **Cause.** So that lasting cuts do not send the lead round, a replica remembers for five minutes whom it missed, unless it hears them. But callers that have a leader say nothing to a follower, so no heal was ever noticed.
 
 **Fix.** A caller opens a standby at the replica that it has left, and that call arrives when the cut ends. It now clears the memory. It does not count as being heard, which would say that the caller lacks a leader.
-Some workers, such as the Node example, open no standbys. So a leader that loses a party which it had heard in its own term also gives way to an heir that remembers missing as many. If the heir then finds that its own cut has not healed, it gives the lead back. Each replica makes one such trade for as long as it remembers the cut.
+Some workers, such as the Node example, open no standbys. So a leader that loses a party which it had heard in its own term also gives way to an heir that remembers missing as many. If the heir then finds that its own cut has not healed, it gives the lead back. Each replica makes one such trade in five minutes.
 
 **Turned down.** Forgetting after some seconds, and for longer each time. It needs no evidence, but under lasting cuts the lead would go round again.
 
 **Tests.** `IllLeaderTest.cutsThatHaveHealedUnnoticedDoNotKeepALeaderThatLosesOtherWorkers` failed before. `aStalledLeaderHandsOverToAReplicaThatIsReachedAgainByThoseItMissed` and `HearingTest.aFollowerLearnsFromAStandby…` show the standby's part. In the script the third zone pays again after 3 s. With the third leader slowed in place of the third cut, it hands over in 1 s.
 
 **The tester of the fix** (a model) broke its first form, in which no trade was ever undone. With one replica down and another cut from z01's workers for good, a 15 s cut of z02's Node worker handed the lead to the cut-off one. It stayed there after the heal, and z01 paid nothing.
-`IllLeaderTest.aSecondCutLeavesTheLeadWithNoReplicaWhoseFirstOneLasts` failed on that form.
+`IllLeaderTest.aSecondCutLeavesTheLeadWithNoReplicaWhoseFirstOneLasts` failed on that form. It also failed on the second, which the next tester (a model) broke with two such cuts: a heal let the sound replica trade again, while the other had spent its way back.
 
-**Cost.** If the heir's old cut has not healed, two elections are wasted, and its zone pays nothing for the 10 s between them. The heal of a cut from workers with no standbys still goes unnoticed for five minutes, in which that replica is no heir to a leader that is only slow.
+**Cost.** If the heir's old cut has not healed, two elections are wasted, and its zone pays nothing for the 10 s between them. Only one such unnoticed heal is guessed at by each leader in five minutes. The heal of a cut from workers with no standbys still goes unnoticed for five minutes, in which that replica is no heir to a leader that is only slow.

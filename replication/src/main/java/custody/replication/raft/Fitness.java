@@ -78,7 +78,6 @@ final class Fitness {
 
   void onReached(String site) {
     missed.remove(site);
-    hasTraded &= !missed.isEmpty();
   }
 
   void onCpu(double workingShare, double waitingShare) {
@@ -184,7 +183,7 @@ final class Fitness {
     return missed.contains(site);
   }
 
-  /** Whether, for a cut that it still remembers, it gave way to one that had missed as many. */
+  /** Whether it has lately given way to a replica that had missed as many. */
   boolean hasTraded() {
     return hasTraded;
   }

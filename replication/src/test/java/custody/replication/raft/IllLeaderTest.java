@@ -269,14 +269,16 @@ class IllLeaderTest {
     second.hears = Set.of(one, two);
     world.pass(15 * SECOND);
 
-    first.hears = Set.of(two);
-    second.hears = Set.of(one);
-    world.pass(seconds * SECOND);
-    // Those workers stay with whichever leader they have, so nobody else notices the heal.
-    world.awaitLeader().hears = second.leads() ? Set.of(one, two) : Set.of(two);
-    world.pass(30 * SECOND);
+    for (int cut = 0; cut < 2; cut++) {
+      first.hears = Set.of(two);
+      second.hears = Set.of(one);
+      world.pass(seconds * SECOND);
+      // Those workers stay with whichever leader they have, so nobody else notices the heal.
+      world.awaitLeader().hears = second.leads() ? Set.of(one, two) : Set.of(two);
+      world.pass(30 * SECOND);
 
-    assertThat(second.leads()).isTrue();
+      assertThat(second.leads()).isTrue();
+    }
     assertThat(elections()).isLessThanOrEqualTo(3);
   }
 
