@@ -25,6 +25,16 @@ public final class Losses {
             Optional.of(shard.getAwaiting()).filter(it -> !it.isEmpty()).map(it -> "it " + it));
   }
 
+  /** Whether asking again may show that it has lost nothing. */
+  public static boolean mayYetBeCleared(SinkInfo shard) {
+    return !shard.getAwaiting().isEmpty() && in(shard).isEmpty();
+  }
+
+  /** Why the shard is no witness that there is nothing later, if it is none. */
+  public static Optional<String> whyNoWitness(String name, SinkInfo shard) {
+    return possibleIn(shard).map(why -> name + " may lack later records and payments: " + why);
+  }
+
   /** Why a halted shard's heads show nobody where a job is. */
   public static String ofHeads(String shard) {
     return shard + " has halted, and may have lost later records. See `custody status`";

@@ -18,12 +18,11 @@ final class WholeLedger {
     SinkInfo info =
         Polling.until(
             () -> await(client.sink().shard(shard).info()),
-            it -> it.getAwaiting().isEmpty() || Losses.in(it).isPresent(),
+            it -> !Losses.mayYetBeCleared(it),
             client.timeout());
-    Losses.possibleIn(info)
+    Losses.whyNoWitness(shard, info)
         .ifPresent(why -> {
-          throw new Failure(
-              Exit.NO_ANSWER, "%s may lack later records and payments: %s".formatted(shard, why));
+          throw new Failure(Exit.NO_ANSWER, why);
         });
   }
 }

@@ -1,10 +1,12 @@
 package custody.client.audit;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
+import custody.api.GetSinkRequest;
 import custody.api.Losses;
 import custody.api.Refusal;
 import custody.api.Reply;
@@ -12,11 +14,13 @@ import custody.api.Request;
 import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.client.Polling;
 import custody.lineage.Rosters;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -46,6 +50,7 @@ final class Inquiry {
   private final Duration patience;
   private final Set<String> writtenOff = ConcurrentHashMap.newKeySet();
   private final Map<String, String> unreachable = new ConcurrentHashMap<>();
+  private final Map<String, Optional<String>> doubts = new ConcurrentHashMap<>();
 
   Inquiry(Auditor.Calls calls, Federation federation, Rosters rosters, Duration patience) {
     this.calls = calls;
@@ -120,6 +125,27 @@ final class Inquiry {
       }
     }
     return null;
+  }
+
+  /**
+   * Waits out a cold start, once. Gives up on a shard that may have been restored, and says why.
+   */
+  Optional<String> vet(String shard) {
+    var get = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
+    Optional<String> doubt =
+        doubts.computeIfAbsent(
+            shard,
+            _ ->
+                Losses.whyNoWitness(
+                    shard,
+                    Polling.until(
+                        () ->
+                            requireNonNullElse(ask(shard, get), Reply.getDefaultInstance())
+                                .getGetSink(),
+                        not(Losses::mayYetBeCleared),
+                        patience)));
+    doubt.ifPresent(why -> unreachable.putIfAbsent(shard, why));
+    return doubt;
   }
 
   /** What the sink has for each job, leaving out those whose shard is unreachable. */

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -207,6 +208,33 @@ class AuditorTest {
     assertThat(lineage.status()).isEqualTo(Lineage.Status.INCOMPLETE);
     assertThat(lineage.problem()).contains("sink has halted");
     assertThat(lineage.bySink()).isNull();
+  }
+
+  /** It knows of no job, and awaits a zone for so many answers to GetSink. */
+  private static Lineage lineageAtAWaitingSink(int answers, Duration patience) {
+    var left = new AtomicInteger(answers);
+    var heads = HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("a"));
+    Auditor.Calls calls =
+        (_, request) -> {
+          var reply = Reply.newBuilder().setGetHeads(heads);
+          if (request.hasGetSink()) {
+            reply
+                .getGetSinkBuilder()
+                .setAwaiting(left.getAndDecrement() > 0 ? "has restarted" : "");
+          }
+          return completedFuture(reply.build());
+        };
+    return new Auditor(calls, FEDERATION, patience).lineage("a");
+  }
+
+  @Test
+  void norIsOneUntilItHasHeardThatItLostNothing() {
+    Lineage lineage = lineageAtAWaitingSink(Integer.MAX_VALUE, Duration.ofMillis(200));
+    assertThat(lineage.status()).isEqualTo(Lineage.Status.INCOMPLETE);
+    assertThat(lineage.problem()).contains("has restarted");
+
+    assertThat(lineageAtAWaitingSink(2, Duration.ofMinutes(1)).status())
+        .isEqualTo(Lineage.Status.UNKNOWN_JOB);
   }
 
   @Test
