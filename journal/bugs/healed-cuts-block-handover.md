@@ -17,3 +17,6 @@ Some workers, such as the Node example, open no standbys. So a leader that loses
 `IllLeaderTest.aSecondCutLeavesTheLeadWithNoReplicaWhoseFirstOneLasts` failed on that form. It also failed on the second, which the next tester (a model) broke with two such cuts: a heal let the sound replica trade again, while the other had spent its way back.
 
 **Cost.** If the heir's old cut has not healed, two elections are wasted, and its zone pays nothing for the 10 s between them. Only one such unnoticed heal is guessed at by each leader in five minutes. The heal of a cut from workers with no standbys still goes unnoticed for five minutes, in which that replica is no heir to a leader that is only slow.
+
+**Still open.** The same tester let the lasting cut grow older than five minutes. The cut-off replica had then forgotten it, so it took the lead at the next short cut and never gave it back, and z01 paid nothing for the 45 s that were watched.
+By reading, the first form of the handover had this too. No fix has been tried. `IllLeaderTest.norOnceThatReplicaHasForgottenItsCut` is marked as a known bug.

@@ -40,6 +40,8 @@ The tester's script had shown the bug in 5 runs of 7. In one run after the fix, 
 **Turned down.** Two wins against the same connection: its pace may still be low at the second, 10 s later.
 
 **Cost.** The first detour comes one dial and one lag later, and the messages under way restart once more. Behind a policer of 64 kbit/s, moves settled in 16 s instead of 10 s (one run each).
-A link that narrows and heals twice within a minute, each time during a trial, still gets a detour.
+
+**Still open.** A link that narrows and heals twice within a minute, each time during a trial, still gets a detour. The next tester (a model) met that at the sixth heal of one run, where p99 rose from 426 to 667 ms.
+No fix has been tried. `DetourTest.aWinIsForgottenOnceTheLinkHasBeenWellOverUdp` is marked as a known bug.
 
 **Leads not tried.** A win is not checked again if the stream was replaced during the trial. At a round trip of 340 ms a trial is allowed 8 s, so where only one direction is narrow gRPC need hardly be faster to win.

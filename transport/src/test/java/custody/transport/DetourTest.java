@@ -3,6 +3,7 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,18 @@ class DetourTest {
     lasts(true);
     second += 59;
     assertThat(wins()).isTrue();
+  }
+
+  /** Between the two the stream did not lag, so the first win was only that of a heal. */
+  @Test
+  @KnownBug("udp-policer-holds-a-link")
+  void aWinIsForgottenOnceTheLinkHasBeenWellOverUdp() {
+    wins();
+    while (second < 30) {
+      detour.tick(true, SECONDS.toNanos(++second));
+    }
+
+    assertThat(wins()).isFalse();
   }
 
   /** Returns whether that has begun a detour. */

@@ -2,6 +2,7 @@ package custody.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.replication.raft.World.Run;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -255,6 +256,16 @@ class IllLeaderTest {
   @ParameterizedTest
   @ValueSource(ints = {15, 60})
   void aSecondCutLeavesTheLeadWithNoReplicaWhoseFirstOneLasts(int seconds) {
+    assertTheLeadComesBackAfterShortCuts(15, seconds);
+  }
+
+  @Test
+  @KnownBug("healed-cuts-block-handover")
+  void norOnceThatReplicaHasForgottenItsCut() {
+    assertTheLeadComesBackAfterShortCuts(320, 22);
+  }
+
+  private void assertTheLeadComesBackAfterShortCuts(int afterSeconds, int seconds) {
     world.crash(world.followers().getLast().number);
     Run second = world.followers().getFirst();
     String one = "the workers of z01";
@@ -267,7 +278,7 @@ class IllLeaderTest {
     assertThat(second.leads()).isTrue();
     first.hears = Set.of();
     second.hears = Set.of(one, two);
-    world.pass(15 * SECOND);
+    world.pass(afterSeconds * SECOND);
 
     for (int cut = 0; cut < 2; cut++) {
       first.hears = Set.of(two);
