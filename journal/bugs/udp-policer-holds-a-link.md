@@ -31,17 +31,11 @@ At 250 ms and 3% loss, the p99 of small moves rose from 448 to 860 ms in one run
 
 **Cause.** The race was unfair. TCP began afresh on the healed link, while `Pace` held QUIC's low rate for up to 10 s and `Lag` kept its verdict for up to 5 s.
 
-**Fix.** A first win only replaces the QUIC connection, so both directions start again at full pace. A healed link then stops lagging. A policed one lags again, and is tried at once.
-A detour takes a win within a minute of another win, or of a detour's end (`Detour.onWon`).
+**It is open.** `CarriersTest.aLinkThatHealsDuringATrialStaysOnUdp` heals the link as the trial dials, and is marked as a known bug. The tester's script shows it in 5 runs of 7.
 
-**Tests.** `CarriersTest.aLinkThatHealsDuringATrialStaysOnUdp` heals the link as the trial dials, and fails without the fix. Two tests in `DetourTest` pin the minute.
-The tester's script had shown the bug in 5 runs of 7. In one run after the fix, six heals brought no detour, and the p99 afterwards was 328 ms.
+**What failed.** A first win only replaced the QUIC connection, so that both directions started again at full pace, and a detour took a second win within a minute. That made the bug rarer: the next tester (a model) met it at the sixth heal of a run.
+But `CarriersTest.itReturnsToThatTrickleIfTcpThenFails` then failed in 3 runs of 16, with no stream for 30 s after TCP was cut. Without the change it passed 24 of 24, in 15 or 16 s each. We did not find out why. A stall is worse than a slow link, so the change was undone.
 
 **Turned down.** Two wins against the same connection: its pace may still be low at the second, 10 s later.
-
-**Cost.** The first detour comes one dial and one lag later, and the messages under way restart once more. Behind a policer of 64 kbit/s, moves settled in 16 s instead of 10 s (one run each).
-
-**Still open.** A link that narrows and heals twice within a minute, each time during a trial, still gets a detour. The next tester (a model) met that at the sixth heal of one run, where p99 rose from 426 to 667 ms.
-No fix has been tried. `DetourTest.aWinIsForgottenOnceTheLinkHasBeenWellOverUdp` is marked as a known bug.
 
 **Leads not tried.** A win is not checked again if the stream was replaced during the trial. At a round trip of 340 ms a trial is allowed 8 s, so where only one direction is narrow gRPC need hardly be faster to win.

@@ -6,8 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * Decides when a stream goes round a path that lets little UDP through, as a policer does. To QUIC
  * that looks like a narrow or lossy link, on which gRPC would do no better. So gRPC is tried beside
- * it, and taken only if it proves much faster twice: a first win may only mean that the link has
- * just healed, and QUIC's pace has yet to rise. Confined to its stream's thread.
+ * it, and taken only if it proves much faster. Confined to its stream's thread.
  */
 final class Detour {
   /** A trial takes some of a narrow link from the stream, so those that fail grow rare. */
@@ -23,11 +22,7 @@ final class Detour {
   /** If gRPC is silent for this long, any UDP is better. */
   private static final long SILENT_NANOS = SECONDS.toNanos(5);
 
-  /** For this long after a win, or after a detour, one more win is enough. */
-  private static final long RECALL_NANOS = MINUTES.toNanos(1);
-
   private long trialNanos;
-  private long forgetNanos;
   private long pauseNanos = LEAST_PAUSE_NANOS;
   private long lengthNanos = SHORTEST_NANOS;
   private long endNanos;
@@ -36,7 +31,6 @@ final class Detour {
 
   Detour(long now) {
     trialNanos = now;
-    forgetNanos = now;
     endNanos = now - 2 * LONGEST_NANOS;
   }
 
@@ -51,23 +45,12 @@ final class Detour {
     pauseNanos = Math.min(2 * pauseNanos, MOST_PAUSE_NANOS);
   }
 
-  /** Either way the stream must drop its QUIC connection, since a new one starts at full pace. */
-  void onWon(long now) {
-    pauseNanos = LEAST_PAUSE_NANOS;
-    if (now - forgetNanos < 0) {
-      take(now);
-    } else {
-      trialNanos = now;
-      forgetNanos = now + RECALL_NANOS;
-    }
-  }
-
-  private void take(long now) {
+  void take(long now) {
     boolean repeats = now - endNanos < LONGEST_NANOS;
     lengthNanos = repeats ? Math.min(4 * lengthNanos, LONGEST_NANOS) : SHORTEST_NANOS;
     endNanos = now + lengthNanos;
-    forgetNanos = endNanos + RECALL_NANOS;
     wellNanos = now;
+    pauseNanos = LEAST_PAUSE_NANOS;
     isTaken = true;
   }
 

@@ -305,29 +305,25 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       Gauge.race(
           dialer.dial(site, present.address, loop, () -> {}),
           health,
-          () -> loop.execute(() -> onGrpcWon(present)));
+          () -> loop.execute(() -> takeDetour(present)));
     }
   }
 
   /** The loser may have been replaced meanwhile, as when the far end has hung up first. */
-  private void onGrpcWon(Attempt<O, I> loser) {
+  private void takeDetour(Attempt<O, I> loser) {
     CodedLink.Health health = loser == current ? loser.health() : null;
     if (udp == null || closed || (health != null && !health.lags())) {
       return;
     }
-    detour.onWon(System.nanoTime());
+    LOG.info("Using gRPC to {} for a while, since it has proved much faster than UDP", site);
+    detour.take(System.nanoTime());
     udp.clear();
     if (isOverQuic()) {
       disconnect();
     }
     dialer.udp().hangUp(site, loser.address);
-    if (detour.isTaken()) {
-      LOG.info("Using gRPC to {} for a while, since it has proved much faster than UDP", site);
-      search.end();
-      search.setFallback(false);
-    } else {
-      LOG.info("Dialing {} again, since UDP lags and gRPC does not", site);
-    }
+    search.end();
+    search.setFallback(false);
     tick();
   }
 

@@ -15,6 +15,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.knownbug.KnownBug;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -190,6 +191,7 @@ class CarriersTest {
   }
 
   @Test
+  @KnownBug("udp-policer-holds-a-link")
   void aLinkThatHealsDuringATrialStaysOnUdp() throws Exception {
     var stream = overQuic(open(route, NEVER));
     police(32_000);

@@ -3,7 +3,6 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,43 +33,6 @@ class DetourTest {
     assertThat(lasts(false)).isEqualTo(5);
   }
 
-  @Test
-  void itTakesTwoWinsWithinAMinute() {
-    detour.onTrial(0);
-    assertThat(wins()).isFalse();
-    assertThat(detour.isTrialDue(0)).isTrue();
-
-    second += 60;
-    assertThat(wins()).isFalse();
-    second += 59;
-    assertThat(wins()).isTrue();
-  }
-
-  @Test
-  void oneWinIsEnoughJustAfterADetour() {
-    lasts(true);
-    second += 59;
-    assertThat(wins()).isTrue();
-  }
-
-  /** Between the two the stream did not lag, so the first win was only that of a heal. */
-  @Test
-  @KnownBug("udp-policer-holds-a-link")
-  void aWinIsForgottenOnceTheLinkHasBeenWellOverUdp() {
-    wins();
-    while (second < 30) {
-      detour.tick(true, SECONDS.toNanos(++second));
-    }
-
-    assertThat(wins()).isFalse();
-  }
-
-  /** Returns whether that has begun a detour. */
-  private boolean wins() {
-    detour.onWon(SECONDS.toNanos(second));
-    return detour.isTaken();
-  }
-
   private List<Long> trialsUntil(long end) {
     var trials = new ArrayList<Long>();
     for (; second < end; second++) {
@@ -84,9 +46,7 @@ class DetourTest {
 
   private long lasts(boolean isWell) {
     long began = second;
-    if (!wins()) {
-      wins();
-    }
+    detour.take(SECONDS.toNanos(second));
     while (detour.isTaken()) {
       detour.tick(isWell, SECONDS.toNanos(++second));
     }
