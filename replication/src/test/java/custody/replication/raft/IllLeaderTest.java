@@ -2,7 +2,6 @@ package custody.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.knownbug.KnownBug;
 import custody.replication.raft.World.Run;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -14,6 +13,7 @@ class IllLeaderTest {
   private static final int SECOND = 20;
   private static final Set<String> SITES = Set.of("z01", "z02", "z03");
 
+  private final String two = "the workers of z02";
   private final World world = new World(1, 3).calm();
   private final Run first = world.awaitLeader();
   private final long firstTerm = first.raft.term();
@@ -260,16 +260,41 @@ class IllLeaderTest {
   }
 
   @Test
-  @KnownBug("healed-cuts-block-handover")
   void norOnceThatReplicaHasForgottenItsCut() {
     assertTheLeadComesBackAfterShortCuts(320, 22);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the workers of z01", "z01"})
+  void norIfItWasCutOffAsAFollowerAndNeverKnew(String one) {
+    world.crash(world.followers().getLast().number);
+    first.hears = Set.of(one, two);
+    world.pass(15 * SECOND);
+
+    assertTheLeadComesBack(first, one, 22);
+
+    assertThat(elections()).isEqualTo(2);
+  }
+
+  @Test
+  void cutsThatBeginUnderOneLeaderAndLastDoNotSendTheLeadRound() {
+    world.runs().forEach(run -> run.hears = SITES);
+    world.pass(15 * SECOND);
+    world.run(1).hears = Set.of("z02", "z03");
+    world.run(2).hears = Set.of("z01", "z03");
+    world.run(3).hears = Set.of("z01", "z02");
+    world.pass(30 * SECOND);
+    long settled = elections();
+
+    world.pass(250 * SECOND);
+
+    assertThat(elections()).isEqualTo(settled).isLessThanOrEqualTo(3);
   }
 
   private void assertTheLeadComesBackAfterShortCuts(int afterSeconds, int seconds) {
     world.crash(world.followers().getLast().number);
     Run second = world.followers().getFirst();
     String one = "the workers of z01";
-    String two = "the workers of z02";
     first.hears = Set.of(one, two);
     world.pass(15 * SECOND);
     first.hears = Set.of(two);
@@ -280,17 +305,24 @@ class IllLeaderTest {
     second.hears = Set.of(one, two);
     world.pass(afterSeconds * SECOND);
 
+    assertTheLeadComesBack(second, one, seconds);
+
+    assertThat(elections()).isLessThanOrEqualTo(3);
+  }
+
+  /** Twice it loses z02's workers for so long, while the other replica never hears {@code one}. */
+  private void assertTheLeadComesBack(Run sound, String one, int seconds) {
+    Run cutOff = world.followers().getFirst();
     for (int cut = 0; cut < 2; cut++) {
-      first.hears = Set.of(two);
-      second.hears = Set.of(one);
+      cutOff.hears = Set.of(two);
+      sound.hears = Set.of(one);
       world.pass(seconds * SECOND);
       // Those workers stay with whichever leader they have, so nobody else notices the heal.
-      world.awaitLeader().hears = second.leads() ? Set.of(one, two) : Set.of(two);
+      world.awaitLeader().hears = sound.leads() ? Set.of(one, two) : Set.of(two);
       world.pass(30 * SECOND);
 
-      assertThat(second.leads()).isTrue();
+      assertThat(sound.leads()).isTrue();
     }
-    assertThat(elections()).isLessThanOrEqualTo(3);
   }
 
   private void cutLeaderFromWorkersOf(String zone) {
