@@ -23,4 +23,4 @@ A drain that finishes or gives up with that many jobs left still submits their n
 
 It also saw, once each, that the tenth of ten disjoint drains of 150,000 jobs took 6.5 s to start, and that a cancelled drain keeps naming jobs which another drain had sealed, and which then left. Neither was changed.
 
-**What is left.** If the leader dies between the first names and the cancel, or a change of rule is refused after it has wound up (as when another overtakes it), the drain runs on with some jobs named until the call is repeated. It moves them as usual, which clears each name, but a job that leaves in another way stays named. An eviction that starts again in the very commit in which its rule is replaced is cancelled with no names.
+**What is left.** An election between the first names and the cancel [left those names on a running drain](half-a-cancel-leaves-names.md), which is fixed. An eviction that starts again in the very commit in which its rule is replaced is cancelled with no names.

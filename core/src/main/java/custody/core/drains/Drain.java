@@ -99,6 +99,7 @@ final class Drain implements Move.Listener {
   private boolean hasProgressed;
   private int refreshing;
   private boolean lookedAgain;
+  private boolean isNew = true;
 
   Drain(Term term, Moves moves, DrainFeed feed, DrainRow drain) {
     DrainPlan plan = drain.getInfo().getPlan();
@@ -147,6 +148,17 @@ final class Drain implements Move.Listener {
     if (stage == Stage.MOVING || stage == Stage.NAMING) {
       beginNaming(Stage.WINDING_UP);
     }
+  }
+
+  /**
+   * Whether an earlier wind-up has logged names, and no request is under way to end the drain. It
+   * says so once at most.
+   */
+  boolean findsAbandonedNames() {
+    boolean mayHave = isNew && stage == Stage.MOVING && !isOver() && info().getLeft() > 0;
+    isNew = false;
+    return mayHave
+        && term.state().drains().hasLeft(id, job -> job.getReason().startsWith(CANCELLED));
   }
 
   /** It takes long only if the drain has not wound up. */

@@ -13,6 +13,7 @@ import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
+import custody.core.log.LeaveBehind;
 import custody.core.moves.Moves;
 import custody.core.queries.Previews;
 import custody.core.queries.Queries;
@@ -144,13 +145,34 @@ public final class DrainDesk {
     } else if (isStarting && term.state().drains().find(id) == null) {
       term.logged().after(() -> answer.attempt(() -> update(request, answer)));
     } else {
-      windUp(
-          id,
-          answer,
-          to -> {
-            logLeftJobs(id);
-            log(request, to);
-          });
+      cancel(request, answer);
+    }
+  }
+
+  private void cancel(UpdateDrainRequest request, Answer answer) {
+    windUp(
+        request.getId(),
+        answer,
+        to -> {
+          logLeftJobs(request.getId());
+          log(request, to);
+        });
+  }
+
+  /**
+   * The request that wound the drain up was lost with its leader, or refused. A cancel goes on. An
+   * eviction's rule still stands, so it ends and starts again, which alone takes names back.
+   */
+  private void dealWithAbandonedNames(String id) {
+    var nobody = new Answer(0, _ -> {});
+    var update = UpdateDrainRequest.newBuilder().setId(id);
+    if (Governance.isEviction(id)) {
+      var end = LeaveBehind.newBuilder().setDrain(id).setLast(true);
+      term.proposals().submit(Command.newBuilder().setLeaveBehind(end));
+      term.proposals().submit(Command.newBuilder().setRestartEviction(id));
+      log(update.setState(info(id).getState()).build(), nobody);
+    } else {
+      cancel(update.setState(DrainInfo.State.CANCELLED).build(), nobody);
     }
   }
 
@@ -234,7 +256,11 @@ public final class DrainDesk {
     for (String id : List.copyOf(active.keySet())) {
       Drain drain = active.get(id);
       if (drain != null && !updating.contains(id)) {
-        drain.flush();
+        if (drain.findsAbandonedNames()) {
+          dealWithAbandonedNames(id);
+        } else {
+          drain.flush();
+        }
       }
     }
     feed.flush();

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -152,6 +153,21 @@ public final class Drains {
             LeftJob.parser(),
             (_, left) -> reply.addLeftJobs(left));
     return last == null ? reply : reply.setNext(reply.getLeftJobs(Limits.PAGE_ITEMS - 1).getJob());
+  }
+
+  /** Whether the drain has named such a job. */
+  public boolean hasLeft(String id, Predicate<LeftJob> which) {
+    var found = new boolean[1];
+    ByteString names = Key.of(Keys.LEFT_JOBS, id);
+    store.scan(
+        names,
+        names,
+        LeftJob.parser(),
+        (_, left) -> {
+          found[0] = which.test(left);
+          return !found[0];
+        });
+    return found[0];
   }
 
   public Stream<DrainInfo> unfinished() {

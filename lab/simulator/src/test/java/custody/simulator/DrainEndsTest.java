@@ -5,6 +5,7 @@ import static custody.api.DrainInfo.State.FINISHED;
 import static custody.api.DrainInfo.State.PAUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Caller;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.GetDrainReply;
@@ -14,15 +15,21 @@ import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetPolicyRequest;
+import custody.api.UpdateDrainRequest;
+import custody.core.zone.Drains;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job belongs to one operator's drain at a time, which moves it or names it. */
 class DrainEndsTest extends Script {
   private static final String NOT_US = "labels.region != 'us'";
+
+  /** Of names, so that a cancel is not yet in flight when the first of them are logged. */
+  private static final int MORE_THAN_TWO_ROUNDS = 5 * Limits.PAGE_ITEMS + 100;
 
   private static DrainPlan.Builder slow(String id) {
     return DrainPlan.newBuilder().setId(id).setPerMinute(30);
@@ -212,6 +219,59 @@ class DrainEndsTest extends Script {
     assertThat(z1.operator.getDrain("policy-1").await().getGetDrain().getLeftJobsList()).isEmpty();
     Reply lifted = z1.operator.setPolicy(Policy.newBuilder()).await();
     assertThat(lifted.hasRefusal()).isFalse();
+  }
+
+  /** Makes a call once, and replaces the leader when the first names are logged and it is not. */
+  private void electAmidNames(Request.Builder call) {
+    z1.setQuorumDelay(200);
+    var operator = new Caller("z1", Caller.Role.OPERATOR, "ada");
+    z1.call(Call.CLIENT, operator, call.build(), _ -> {});
+    until(() -> z1.view().drains().getFirst().getLeft() > 0);
+    z1.setQuorumDelay(2);
+    z1.replaceLeader();
+    assertThat(z1.view().drains()).noneMatch(Drains::hasEnded);
+    seconds(10);
+  }
+
+  @Test
+  void theNextLeaderEndsACancelThatIsNotRepeated() {
+    List<String> jobs = createJobs(z1, "us", MORE_THAN_TWO_ROUNDS, 3_600_000);
+    z1.operator.drain(ofUs("night")).await();
+
+    electAmidNames(
+        Request.newBuilder()
+            .setUpdateDrain(UpdateDrainRequest.newBuilder().setId("night").setState(CANCELLED)));
+
+    assertCountsExactly("night", jobs);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RUNNING", "PAUSED"})
+  void butAnEvictionWhoseRuleStillStandsGoesOnAsItWasWithNoNames(DrainInfo.State state) {
+    List<String> jobs = createJobs(z1, "us", MORE_THAN_TWO_ROUNDS, 3_600_000);
+    evictSlowly();
+    long moved = z1.operator.updateDrain("policy-1", state).await().getUpdateDrain().getMoved();
+
+    electAmidNames(
+        Request.newBuilder()
+            .setSetPolicy(SetPolicyRequest.newBuilder().setPolicy(Policy.newBuilder())));
+
+    GetDrainReply now = z1.operator.getDrain("policy-1").await().getGetDrain();
+    assertThat(now.getDrain().getLeft()).isZero();
+    assertThat(now.getLeftJobsList()).isEmpty();
+    assertThat(now.getDrain().getState()).isEqualTo(state);
+    assertThat(now.getDrain().getMoved() > moved + 2).isEqualTo(state != PAUSED);
+    z1.operator.setPolicy(Policy.newBuilder()).await();
+    assertCountsExactly("policy-1", jobs);
+  }
+
+  private void assertCountsExactly(String id, List<String> jobs) {
+    seconds(10);
+    DrainInfo end = z1.operator.getDrain(id).await().getGetDrain().getDrain();
+    assertThat(end.getState()).isEqualTo(CANCELLED);
+    assertThat(end.getLeft())
+        .isEqualTo(jobs.stream().filter(job -> worker(z1).epochOf(job) > 0).count())
+        .isEqualTo(jobs.size() - end.getMoved());
   }
 
   private void evictSlowly() {

@@ -1,0 +1,20 @@
+# half-a-cancel-leaves-names
+
+**Found by** the fixer of [overlapping-and-cancelled-drains](overlapping-and-cancelled-drains.md) (a model), by reading, as a cost of that fix. It was shown in the simulator, and not on real processes.
+
+**How it showed.** A leader died during the cancel of a drain of 5,000 jobs, and nobody repeated the call. The drain ran on, with 2,000 jobs named as left because "the drain was cancelled". So did an eviction whose rule was being replaced. A job that then left in another way would have stayed named.
+
+**Cause.** The names take many entries, and the cancel comes last.
+
+**Fix.** A leader that takes up a drain with such names deals with them first, with entries that 0.3.0 has.
+
+- An operator's drain is cancelled. That call got no answer, so it may still take effect.
+- An eviction's rule still stands, since the change was lost or refused. It is ended and started again, which erases its names, and is paused again if it was.
+
+**Tests.** `DrainEndsTest.theNextLeaderEndsACancel…` and `butAnEvictionWhoseRuleStillStands…`, which failed before the fix.
+
+**Cost.** A new leader reads the names of an unfinished drain that has any.
+
+**Turned down.** An entry that takes names back would be a new format. Hiding them while the drain runs would leave its last count wrong.
+
+**What stays,** by reading. Names with other reasons, which were true when they were logged, stay until the drain moves those jobs. If an eviction's three commands fall into two entries, as under a backlog, it reads as finished for one commit, and an election just then can undo its pause.
