@@ -26,4 +26,7 @@ The tests of the rows with bold words failed before the fix.
 
 **Cost.** A move that loses a race with another waits 100 ms before it pins again. A request with its own id for a job in a written-off zone gets an error that says so, and no longer the outcome `STRANDED`.
 
-**What stays,** by reading. A copy that is held up until the job has moved on, come back and become stranded or disputed there hears that, as the outcome for its old epoch, whatever a later copy heard. The job cannot move by then.
+**That error is for good,** and the fixer of requests (a model) found nothing true to put in its place. Only the lost zone knew which ids it had refused, so `STRANDED` could be a second outcome. Nor is it a refusal, since a zone that was written off by force may still run and seal a copy.
+It comes at once, and no other unanswered move has its code, `FAILED_PRECONDITION`. The manual now tells callers to stop repeating there.
+
+A copy that was held up could still [hear `STRANDED` or `DISPUTED`](late-copy-hears-stranded.md).

@@ -417,6 +417,8 @@ class MoverTest {
 
     assertNoAnswer(DAY, "z02 is written off");
     assertNoAnswer(pinned, "z02 is written off");
+    // By this code a caller knows that no repeat will learn more.
+    assertThat(failure(client.move(DAY)).code()).isEqualTo(Status.Code.FAILED_PRECONDITION);
 
     // z01 never heard that z02 had admitted the job.
     serve("z01", JobInfo.Status.STRANDED);

@@ -292,6 +292,11 @@ public final class ZoneLeader implements Leader {
     }
 
     @Override
+    public void onStranded(Job job) {
+      moves.onStranded(job);
+    }
+
+    @Override
     public void onRefused(Job job) {
       moves.onRefused(job);
       onSinkAnswer(job);

@@ -58,6 +58,9 @@ public final class Advancer {
     /** The sink has taken records. The log may not say so yet. */
     void onTaken(Job job, long endedEpoch, long nowMs);
 
+    /** The sink has the job as stranded, and the log is about to say so. */
+    void onStranded(Job job);
+
     /** The log says that the sink has the job as forked or stranded. */
     void onRefused(Job job);
   }
@@ -355,6 +358,9 @@ public final class Advancer {
         // Only the sink itself, having seen every record, may put a job in dispute or strand it.
         believed.addJobs(answer);
         refused.add(job);
+        if (answer.getResult() == Advanced.Result.STRANDED) {
+          listener.onStranded(job);
+        }
       }
     }
     if (believed.getJobsCount() > 0) {

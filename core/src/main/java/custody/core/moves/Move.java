@@ -66,6 +66,9 @@ public final class Move {
   /** Whether the sink may still lack records before its Seal. */
   boolean followsUnconfirmed = true;
 
+  /** Whether the log is about to close its transfer as stranded, whatever verdict may yet come. */
+  boolean stranded;
+
   boolean reclaiming;
   boolean answered;
 

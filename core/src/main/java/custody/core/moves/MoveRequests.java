@@ -415,8 +415,9 @@ public final class MoveRequests {
   private MoveReply whyNotHeld(Job job, long epoch) {
     Head head = job.head();
     var elsewhere = MoveReply.newBuilder().setZone(head.getPeer()).setEpoch(head.getEpoch() + 1);
+    var atOtherEpoch = here(job, Outcome.EPOCH_NOT_HELD, "the job is at epoch " + head.getEpoch());
     return switch (job.standing()) {
-      case HELD -> here(job, Outcome.EPOCH_NOT_HELD, "the job is at epoch " + head.getEpoch());
+      case HELD -> atOtherEpoch;
       case SEALED ->
           moves.isAdmitted(head)
               ? elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build()
@@ -425,8 +426,9 @@ public final class MoveRequests {
                   epoch == head.getEpoch() ? Outcome.IN_ANOTHER_MOVE : Outcome.EPOCH_NOT_HELD,
                   "the job is sealed to " + head.getPeer());
       case DEPARTED -> elsewhere.setOutcome(Outcome.EPOCH_NOT_HELD).build();
-      case DISPUTED -> Outcomes.disputed();
-      case STRANDED -> Outcomes.stranded();
+      // A later copy of a request for an earlier epoch may have had its outcome elsewhere.
+      case DISPUTED -> epoch < head.getEpoch() ? atOtherEpoch : Outcomes.disputed();
+      case STRANDED -> epoch < head.getEpoch() ? atOtherEpoch : Outcomes.stranded();
       case STRANGER, RETIRED, UNRECOGNIZED ->
           MoveReply.newBuilder().setOutcome(Outcome.EPOCH_NOT_HELD).build();
     };
@@ -445,14 +447,13 @@ public final class MoveRequests {
     term.jobs()
         .awaitEnd(
             call.identity.job(),
-            ended ->
-                answerOnceLogged(
-                    call,
-                    switch (ended.getStanding()) {
-                      case RETIRED -> here(job, Outcome.RETIRED, "");
-                      case STRANDED -> Outcomes.stranded();
-                      default -> Outcomes.disputed();
-                    }));
+            ended -> {
+              if (ended.getStanding() == JobRow.Standing.RETIRED) {
+                answerOnceLogged(call, here(job, Outcome.RETIRED, ""));
+              } else {
+                refuse(call, whyNotHeld(term.state().jobs().find(job.id()), call.identity.epoch()));
+              }
+            });
   }
 
   /**

@@ -331,7 +331,7 @@ public final class Moves {
         move.run().route.neighbour().onAbort(verdict.record().getPolicyVersion());
       }
     }
-    if (move == null || !move.awaitsVerdict()) {
+    if (move == null || !move.awaitsVerdict() || move.stranded) {
       return null;
     }
     move.verdict = type;
@@ -378,6 +378,13 @@ public final class Moves {
         move.fencedMs = nowMs;
       }
       endIfOver(move, nowMs);
+    }
+  }
+
+  /** The sink's word that the job is stranded is on its way to the log. */
+  public void onStranded(Job job) {
+    for (Move move = byJob.get(job); move != null; move = move.earlier) {
+      move.stranded = true;
     }
   }
 

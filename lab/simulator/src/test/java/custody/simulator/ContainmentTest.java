@@ -64,6 +64,19 @@ class ContainmentTest extends Script {
   }
 
   @Test
+  void aDisputeIsNotTheOutcomeOfALateCopyForAnEarlierEpoch() {
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    z1.restore(backup);
+    awaitDispute(z1);
+
+    assertThat(z1.operator.move(JOB, 1, "z3", 0).outcome())
+        .isEqualTo(MoveReply.Outcome.EPOCH_NOT_HELD);
+  }
+
+  @Test
   void aRestoredZoneThatForgotARefusalMovesTheJobOnlyOnce() {
     SimulatedSite.Backup backup = z1.backUp();
     network.cut("z1", "z2");

@@ -2,11 +2,13 @@ package custody.simulator;
 
 import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
 import static custody.api.MoveReply.Outcome.DONE;
+import static custody.api.MoveReply.Outcome.EPOCH_NOT_HELD;
 import static custody.api.MoveReply.Outcome.GAVE_UP;
 import static custody.api.MoveReply.Outcome.STRANDED;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.DrainPlan;
 import custody.api.GetHeadsRequest;
@@ -19,9 +21,12 @@ import custody.api.Request;
 import custody.api.WriteOffRequest;
 import custody.api.ZoneInfo;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sink's operator writes off zones. */
 class WriteOffTest extends Script {
@@ -137,6 +142,72 @@ class WriteOffTest extends Script {
         .isEqualTo(JobInfo.Status.STRANDED);
     assertThat(statesIn(z1)).isZero();
     assertAwaitsNothing(z1);
+  }
+
+  /** The Java client goes on after EPOCH_NOT_HELD, and finds what another copy has heard. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateCopyHearsOnlyThatItsEpochIsOverThoughTheJobHasComeBackAndIsStranded(boolean retires) {
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    if (retires) {
+      z1.operator.retire(JOB);
+      until(() -> z1.view().hasRetired(JOB));
+    }
+    Call waiting = z1.operator.move(JOB, 1, "z3", 0);
+    seconds(1);
+    isolate("z2");
+    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    advances.remove();
+    until(() -> status(z1) == JobInfo.Status.STRANDED);
+
+    assertThat(List.of(waiting, waiting.again(), z1.operator.move(JOB, 1, "z3", 0)))
+        .extracting(Call::outcome)
+        .containsOnly(EPOCH_NOT_HELD);
+    assertThat(z1.operator.move(JOB, "z3").outcome()).isEqualTo(STRANDED);
+  }
+
+  /** z2's Admit gets to z1 after the sink's word that the job is stranded, and before z1's log. */
+  private Call admitAsTheJobIsStranded(Supplier<Call> start) {
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call call = start.get();
+    until(() -> holds(z2));
+    assertPaysIn(z2);
+    isolate("z2");
+    Network.Tap stranded =
+        network.hold(packet ->
+            packet.goes(SINK, "z1")
+                && packet.body() instanceof Reply reply
+                && reply.getAdvance().getJobsList().stream()
+                    .anyMatch(job -> job.getResult() == Advanced.Result.STRANDED));
+    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    awaitPacket(stranded);
+    z1.setQuorumDelay(200);
+    stranded.deliver();
+    world.time.runFor(50);
+    verdicts.deliver();
+    return call;
+  }
+
+  @Test
+  void aMoveWhoseAdmitComesAsItIsBeingStrandedHasOneOutcome() {
+    Call move = admitAsTheJobIsStranded(() -> z1.operator.move(JOB, "z2"));
+
+    assertThat(move.outcome()).isEqualTo(STRANDED);
+    assertThat(move.again().outcome()).isEqualTo(STRANDED);
+  }
+
+  @Test
+  void andItsDrainNamesTheJob() {
+    var night = DrainPlan.newBuilder().setId("night").addTo("z2");
+    admitAsTheJobIsStranded(() -> z1.operator.drain(night)).await();
+
+    assertThat(awaitEnd(z1, "night").getLeftJobsList())
+        .extracting(LeftJob::getJob)
+        .containsExactly(JOB);
   }
 
   @Test
