@@ -12,4 +12,4 @@
 
 **Cost.** A reservation that a release overtook is sent again, 250 ms later.
 
-**What stays,** by reading. A zone's deposed leader can still send a reservation that its successor never released, or send it to a later leader of the sink. The id then belongs to that zone, as after a create that got no answer.
+It missed [a deposed leader's reservation](deposed-leader-holds-an-id.md).

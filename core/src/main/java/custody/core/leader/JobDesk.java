@@ -192,6 +192,10 @@ final class JobDesk {
             });
   }
 
+  void onSinkConnected(int shard) {
+    reservations.get(shard).onConnected();
+  }
+
   void flush() {
     reservations.forEach(Reservations::flush);
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** R8: has a shard name the one zone that may start each chain, and gives unused ids back. */
 final class Reservations {
@@ -38,6 +39,12 @@ final class Reservations {
   private final ListMultimap<String, Runnable> awaitingUse = ArrayListMultimap.create();
 
   private long serial;
+
+  /** The newest stream to the shard, and the newest since which a barrier has begun, and passed. */
+  private long stream = 1;
+
+  private long askedStream;
+  private long ledStream;
 
   Reservations(Term term, SinkLink sink) {
     this.term = term;
@@ -78,13 +85,33 @@ final class Reservations {
     outbox.add(new Ask(job, true, term.nowMs(), next));
   }
 
+  void onConnected() {
+    stream++;
+  }
+
   void flush() {
     if (sink.isReachable()) {
       outbox.flush();
     }
   }
 
-  private Outbox.Letter<Ask, Request, SinkLink.Said> pack(SequencedCollection<Ask> line) {
+  /**
+   * Only the shard's leader that took a release knows of it. So a deposed leader must ask nothing
+   * of one that it reached after its successor may have released an id.
+   */
+  private boolean hasLedSinceConnecting() {
+    if (askedStream != stream) {
+      long asked = stream;
+      askedStream = asked;
+      term.barriers().after(() -> ledStream = asked);
+    }
+    return ledStream == stream;
+  }
+
+  private Outbox.@Nullable Letter<Ask, Request, SinkLink.Said> pack(SequencedCollection<Ask> line) {
+    if (!hasLedSinceConnecting()) {
+      return null;
+    }
     var call = new Call();
     while (!line.isEmpty() && call.asks.size() < Limits.PAGE_ITEMS) {
       call.add(line.removeFirst());

@@ -212,6 +212,7 @@ public final class ZoneLeader implements Leader {
 
   public void onSinkConnected(int shard) {
     sink.get(shard).onConnected();
+    jobs.onSinkConnected(shard);
   }
 
   public void onSinkReply(int shard, Reply reply) {

@@ -52,7 +52,7 @@ public final class SinkLeader implements Leader {
   private final Turns turns;
   private final MarkDesk marks;
   private final WriteOffDesk writeOffs;
-  private final LateReserves lateReserves;
+  private final LateReserves lateReserves = new LateReserves();
   private final ArchiveReader archive;
   private final ArchiveWatch watch;
   private final Archiver archiver;
@@ -81,7 +81,6 @@ public final class SinkLeader implements Leader {
     this.leaps = new Leaps(notebook, host);
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
     this.writeOffs = new WriteOffDesk(state, witnesses, proposals, host);
-    this.lateReserves = new LateReserves(state.ledger());
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.watch =
         new ArchiveWatch(

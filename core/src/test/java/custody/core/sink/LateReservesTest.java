@@ -31,6 +31,14 @@ final class LateReservesTest {
     assertThat(reserve("z01", 4).getReserve().getZonesList()).containsExactly("z01");
   }
 
+  /** A zone that was restored from a backup has gone back to lower serials. */
+  @Test
+  void andSoDoesAnOlderOneForAnotherId() {
+    Reply reply = call("z01", ReserveRequest.newBuilder().addJobs("other").setSerial(1));
+
+    assertThat(reply.getReserve().getZonesList()).containsExactly("z01");
+  }
+
   private Reply reserve(String zone, long serial) {
     return call(zone, ReserveRequest.newBuilder().addJobs("j").setSerial(serial));
   }

@@ -8,11 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** A refusal changes nothing, even when the zone had already reserved the id. */
 class RefusedCreateTest extends Script {
-  private final Network.Tap reservations =
-      network.record(packet ->
-          packet.goes("z2", SINK)
-              && packet.body() instanceof Request request
-              && request.hasReserve());
+  private final Network.Tap reservations = network.record(RefusedCreateTest::isReservation);
 
   @Test
   void theIdIsFreeForAnotherZone() {
@@ -51,6 +47,48 @@ class RefusedCreateTest extends Script {
 
     assertThat(z3.operator.create("new", "eu").await().getCreateJob().getCreated()).isTrue();
     assertThat(refused.await().hasRefusal()).isTrue();
+  }
+
+  @Test
+  void aDeposedLeadersReservationTakesNoIdThatItsSuccessorRefused() {
+    Network.Tap late = network.hold(RefusedCreateTest::isReservation);
+    Call create = z2.operator.create("new", "eu");
+    awaitPacket(late);
+    late.remove();
+    z2.replaceLeader();
+    z2.operator.drain(DrainPlan.newBuilder().setId("empty")).await();
+    assertThat(create.await().getRefusal().getMessage()).contains("closed");
+
+    late.deliver();
+    seconds(1);
+
+    assertThat(z3.operator.create("new", "eu").await().getCreateJob().getCreated()).isTrue();
+  }
+
+  @Test
+  void norIfItRunsOnAndReachesALaterLeaderOfTheSink() {
+    Network.Tap lost = network.hold(RefusedCreateTest::isReservation);
+    Call create = z2.operator.create("new", "eu");
+    awaitPacket(lost);
+    lost.remove();
+    ZoneTerm old = z2.depose();
+    old.loop().pause();
+    z2.elect();
+    z2.operator.drain(DrainPlan.newBuilder().setId("empty")).await();
+    assertThat(create.await().getRefusal().getMessage()).contains("closed");
+
+    world.sinks.getFirst().replaceLeader();
+    old.reconnect();
+    old.loop().resume();
+    seconds(3);
+
+    assertThat(z3.operator.create("new", "eu").await().getCreateJob().getCreated()).isTrue();
+  }
+
+  private static boolean isReservation(Packet packet) {
+    return packet.goes("z2", SINK)
+        && packet.body() instanceof Request request
+        && request.hasReserve();
   }
 
   private void refuseAfterReserving() {
