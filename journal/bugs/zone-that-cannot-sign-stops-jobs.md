@@ -22,7 +22,7 @@
 **What failed.** The first fix had no probe. It passed, since the test changed the leader, who asks for a signature at once. The tester's second find was in a zone that had had nothing to sign.
 
 **The tester of the fix** (a model) reran both scripts with their controls, and tried removed tokens, rotations, one signature a second, a peer on 0.3.0 and a drain of 40,000 over 2 Mbit/s. All held.
-It saw a stalled drain's leader use 40 to 54% of a core, against 11 to 32% on 0.3.0, since the jobs that wait are looked at again four times a second. By its reading, small moves that get through could hide a stalled bulk lane from `isStalled`.
+It saw a stalled drain's leader use 40 to 54% of a core, against 11 to 32% on 0.3.0, since the jobs that wait are looked at again four times a second. By its reading, small moves that get through could hide a stalled bulk lane from `isStalled`, [and they did](small-moves-hide-a-stuck-backlog.md).
 
 **What no fix can reach.** A key can fail between a Seal and its signature, as a receiver can die just after one. So moves that begin within about 10 s of the loss wait for the keys, sealed.
 

@@ -20,6 +20,10 @@ final class Load {
     return bytes[traffic.ordinal()] < limit * traffic.share();
   }
 
+  boolean has(Traffic traffic) {
+    return bytes[traffic.ordinal()] > 0;
+  }
+
   long total() {
     return Arrays.stream(bytes).sum();
   }

@@ -38,6 +38,9 @@ public final class Route {
   /** When the load last shrank, or began. */
   private long progressMs;
 
+  /** The same of its backlog, which can be stuck while requests overtake it. */
+  private long backlogProgressMs;
+
   Route(Term term, Moves all, Neighbour neighbour) {
     this.term = term;
     this.all = all;
@@ -97,9 +100,9 @@ public final class Route {
 
   /** Whether a drain can send no more until a verdict comes, and none has for long. */
   boolean isStalled() {
-    return load.total() > 0
-        && term.nowMs() - progressMs > term.setting(Setting.SILENT_AFTER_MS)
-        && (vacancies() <= 0 || !load.isBelow(window.bytes(), Traffic.BACKLOG));
+    long longAgoMs = term.nowMs() - term.setting(Setting.SILENT_AFTER_MS);
+    return (progressMs < longAgoMs && load.total() > 0 && vacancies() <= 0)
+        || (backlogProgressMs < longAgoMs && !load.isBelow(window.bytes(), Traffic.BACKLOG));
   }
 
   boolean isWindowInUse() {
@@ -118,6 +121,9 @@ public final class Route {
     if (load.total() == 0) {
       progressMs = term.nowMs();
     }
+    if (!load.has(Traffic.BACKLOG)) {
+      backlogProgressMs = term.nowMs();
+    }
     move.weighs = true;
     load.add(move);
     neighbour.room().onSent(move.footprint);
@@ -128,6 +134,9 @@ public final class Route {
     if (move.weighs) {
       move.weighs = false;
       progressMs = term.nowMs();
+      if (move.run().traffic == Traffic.BACKLOG) {
+        backlogProgressMs = progressMs;
+      }
       load.remove(move);
       neighbour.room().onDecided(move.footprint);
     }

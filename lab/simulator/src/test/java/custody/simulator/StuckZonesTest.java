@@ -54,6 +54,31 @@ final class StuckZonesTest extends Script {
   }
 
   @Test
+  void norDoBigOnesThatGetNoVerdictWhileSmallMovesToThatZoneDo() {
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("labels.region != 'us'")).await();
+    z3.operator.setPolicy(Policy.newBuilder().setEnter("labels.region == 'us'")).await();
+    for (int i = 0; i < 12; i++) {
+      z1.operator.create("big-" + i, "eu", 20_000, PayingJob.FOR_EVER, 500_000).await();
+    }
+    List<String> us = createJobs(z1, "us", 40, 1000);
+    List<String> small = createJobs(z1, "asia", 15, 1000);
+    Network.Tap big =
+        network.hold(it -> it.goes("z1", "z2") && it.body().getSerializedSize() > 100_000);
+
+    z1.operator
+        .drain(DrainPlan.newBuilder().setId("most").setUnless("labels.region == 'asia'"))
+        .await();
+    for (String job : small) {
+      assertThat(z1.operator.move(job, "z2").outcome()).isEqualTo(MoveReply.Outcome.DONE);
+      seconds(1);
+    }
+
+    assertThat(us).allMatch(job -> worker(z3).epochOf(job) > 0);
+    big.remove();
+    assertThat(awaitEnd(z1, "most").getLeftJobsList()).isEmpty();
+  }
+
+  @Test
   void aZoneThatCannotSignDoesNotEvenOutItsWorkers() {
     List<String> jobs = createJobs(z1, "eu", 40, 1000);
     loseKeys(z1);
