@@ -10,7 +10,7 @@ UDP between two zones was policed to 64 kbit/s, and TCP had no limit. A sealed j
 
 1. A direction **lags** if what was under way 5 s ago still is, and it has carried under 2 Mbit/s (`Lag`). Time in a cut, or spent waiting for a reader, does not count.
 2. The stream then has the same replica echo, over gRPC, what QUIC would carry in 8 s. That must take under 4 s and twelve round trips (`Gauge`). Trials that fail are repeated after 10 s, and then ever more seldom.
-3. If gRPC wins twice (see below), the stream uses it for 30 s, and four times as long at each repeat, up to 10 minutes (`Detour`). It returns at once if gRPC is silent for 5 s.
+3. If gRPC wins, the stream uses it for 30 s, and four times as long at each repeat, up to 10 minutes (`Detour`). It returns at once if gRPC is silent for 5 s.
 
 The QUIC connection is closed at step 3. Otherwise its dead backlog would keep the policer full, and the answers to the far end's own calls would wait behind it.
 
@@ -31,10 +31,11 @@ At 250 ms and 3% loss, the p99 of small moves rose from 448 to 860 ms in one run
 
 **Cause.** The race was unfair. TCP began afresh on the healed link, while `Pace` held QUIC's low rate for up to 10 s and `Lag` kept its verdict for up to 5 s.
 
-**It is open.** `CarriersTest.aLinkThatHealsDuringATrialStaysOnUdp` heals the link as the trial dials, and is marked as a known bug. The tester's script shows it in 5 runs of 7.
+**It is open.** `CarriersTest.aLinkThatHealsDuringATrialStaysOnUdp` heals the link as the trial dials, and is marked as a known bug. It failed as expected in 36 runs of 36: on two cores, on a loaded machine, and eight at once on one core. It would pass if the trial timed out after its dial. The tester's script shows it in 5 runs of 7.
 
 **What failed.** A first win only replaced the QUIC connection, so that both directions started again at full pace, and a detour took a second win within a minute. That made the bug rarer: the next tester (a model) met it at the sixth heal of a run.
-But `CarriersTest.itReturnsToThatTrickleIfTcpThenFails` then failed in 3 runs of 16, with no stream for 30 s after TCP was cut. Without the change it passed 24 of 24, in 15 or 16 s each. We did not find out why. A stall is worse than a slow link, so the change was undone.
+But `CarriersTest.itReturnsToThatTrickleIfTcpThenFails` then failed in 3 runs of 16, with no stream for 30 s after TCP was cut. Without the change it passed 24 of 24, in 15 or 16 s each. A stall is worse than a slow link, so the change was undone.
+Traces of two such failures show why. The change made a stream dial while the repeats of its dials to two dead replicas kept the policer full, and [such a dial can starve](lost-handshake.md). So it must wait for that bug's fix.
 
 **Turned down.** Two wins against the same connection: its pace may still be low at the second, 10 s later.
 

@@ -9,6 +9,7 @@ import custody.api.Replies;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.knownbug.KnownBug;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -17,6 +18,7 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -91,12 +93,7 @@ class SharedConnectionTest {
   void aHelloIsRepeatedOnADirectRouteToo() throws Exception {
     try (var late = new DatagramSocket(Addresses.resolve(zone.leader))) {
       late.setSoTimeout(60_000);
-      zone.dialer("z02/worker", Route.DIRECT)
-          .udp()
-          .connection("z01", zone.leader)
-          .calls()
-          .newCall(SessionGrpc.getOpenMethod(), CallOptions.DEFAULT.withExecutor(Runnable::run))
-          .start(new ClientCall.Listener<>() {}, new Metadata());
+      dial(Route.DIRECT);
 
       // QUIC's own repeats are encrypted afresh. Only a packet's last bytes are not QUIC's.
       var seen = new HashSet<String>();
@@ -107,6 +104,47 @@ class SharedConnectionTest {
       }
       assertThat(seen).hasSizeLessThan(6);
     }
+  }
+
+  @Test
+  @KnownBug("lost-handshake")
+  void aDialThatHasWaitedOutACutRepeatsItsCertificateIfThatIsLost() throws Exception {
+    zone.startReplica(3);
+    var dials = new HashSet<String>();
+    var firstSeen = new HashMap<String, Long>();
+    relay.tamper =
+        packet -> {
+          // RFC 9000, section 17.2. Only a hello has an id that is longer than ours.
+          if (packet[0] < 0 && packet[5] > Long.BYTES) {
+            if (dials.add(HexFormat.of().formatHex(packet, 6, 6 + packet[5]))) {
+              events.add("dial");
+            }
+            long now = System.nanoTime();
+            long seen =
+                firstSeen.computeIfAbsent(HexFormat.of().formatHex(packet, 0, 1000), _ -> now);
+            return now - seen > SECONDS.toNanos(6) ? List.of(packet) : List.of();
+          } else if (!relay.losesAnswers) {
+            relay.losesAnswers = true;
+            return List.of(packet);
+          } else if ((packet[0] & 0xf0) == 0xe0 && packet.length > 200) {
+            events.add("certificate");
+          }
+          return List.of();
+        };
+
+    dial(route);
+
+    assertThat(List.of(next(events), next(events), next(events)))
+        .containsExactly("dial", "certificate", "certificate");
+  }
+
+  private void dial(Route by) {
+    zone.dialer("z02/worker", by)
+        .udp()
+        .connection("z01", zone.leader)
+        .calls()
+        .newCall(SessionGrpc.getOpenMethod(), CallOptions.DEFAULT.withExecutor(Runnable::run))
+        .start(new ClientCall.Listener<>() {}, new Metadata());
   }
 
   @Test
