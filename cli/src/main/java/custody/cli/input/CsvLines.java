@@ -64,6 +64,13 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
             .anyMatch(i -> line.cells().get(i).contains("\\") && !bare(line, i).isEmpty());
   }
 
+  /** Databases write tabs and bars with no quoting, so two stray quotes swallow what is between. */
+  boolean mayHoldRows(Line line) {
+    return (separator == '\t' || separator == '|')
+        && line.cells().stream()
+            .anyMatch(cell -> BREAK.matchesAnyOf(cell) && cell.indexOf(separator) >= 0);
+  }
+
   /** Whether no line break ends this line, which must be the last. */
   boolean isUnfinished(Line last) {
     String rest = text.substring(last.offset());

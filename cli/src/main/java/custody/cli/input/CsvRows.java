@@ -117,6 +117,14 @@ final class CsvRows {
           line,
           "it has %d of %d cells, so it may be cut off. Add the rest, even if they are empty"
               .formatted(cells.size(), width));
+    } else if (cells.size() > names.size()) {
+      sink.problem(
+          line,
+          "it has %d cells under %d headings. Quote the cell that holds a separator, or remove the extra ones"
+              .formatted(cells.size(), names.size()));
+    } else if (lines.mayHoldRows(row)) {
+      sink.problem(
+          line, "a cell in quotes may be several rows. Export it with commas, or use JSON Lines");
     } else if (columns.idsAreNew() && columns.mayBeHeader(notes.idOf(cells), cells)) {
       sink.problem(
           line, "it may be another file's header. Import each file by itself, or use JSON Lines");
@@ -145,7 +153,7 @@ final class CsvRows {
 
   /** As what follows the last bar of a Markdown table is. */
   private boolean isUnnamed(int column) {
-    return column < names.size() && "".equals(names.get(column));
+    return "".equals(names.get(column));
   }
 
   private static boolean lostSpaces(Line row, int column, CsvLines lines) {
@@ -155,7 +163,7 @@ final class CsvRows {
   private void readCells(long line, List<String> cells) {
     Map<String, String> row = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {
-      String name = i < names.size() ? names.get(i) : "";
+      String name = names.get(i);
       if (name == null || (name.equals(STATE) ? cells.get(i).isEmpty() : isBlank(cells.get(i)))) {
         continue;
       } else if (name.isEmpty()) {

@@ -1,5 +1,6 @@
 package custody.cli.input;
 
+import com.google.common.base.Strings;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
@@ -8,6 +9,7 @@ import java.io.StringReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** JSON Lines: one object a line, whose members are the columns. */
 final class JsonRows {
@@ -64,11 +66,12 @@ final class JsonRows {
       } else if (name.equals("labels") && json.peek() == JsonToken.BEGIN_OBJECT) {
         json.beginObject();
         while (json.hasNext()) {
-          readCell(json, RowFile.LABEL + json.nextName(), cells);
+          String label = RowFile.LABEL + json.nextName();
+          put(cells, label, readCell(json, label));
         }
         json.endObject();
       } else {
-        readCell(json, name, cells);
+        put(cells, name, Strings.emptyToNull(readCell(json, name)));
       }
     }
     json.endObject();
@@ -87,20 +90,21 @@ final class JsonRows {
     return number;
   }
 
-  private static void readCell(JsonReader json, String name, Map<String, String> cells)
-      throws IOException {
-    String value =
-        switch (json.peek()) {
-          case STRING -> json.nextString();
-          case NUMBER -> name.startsWith(RowFile.LABEL) ? json.nextString() : exact(json, name);
-          case BOOLEAN -> String.valueOf(json.nextBoolean());
-          case NULL -> {
-            json.nextNull();
-            yield "";
-          }
-          default -> throw new IllegalArgumentException("\"" + name + "\" must be a string");
-        };
-    if (!value.isEmpty() && cells.put(name, value) != null) {
+  private static @Nullable String readCell(JsonReader json, String name) throws IOException {
+    return switch (json.peek()) {
+      case STRING -> json.nextString();
+      case NUMBER -> name.startsWith(RowFile.LABEL) ? json.nextString() : exact(json, name);
+      case BOOLEAN -> String.valueOf(json.nextBoolean());
+      case NULL -> {
+        json.nextNull();
+        yield null;
+      }
+      default -> throw new IllegalArgumentException("\"" + name + "\" must be a string");
+    };
+  }
+
+  private static void put(Map<String, String> cells, String name, @Nullable String value) {
+    if (value != null && cells.put(name, value) != null) {
       throw new IllegalArgumentException("\"" + name + "\" is given twice. Remove one");
     }
   }

@@ -6,7 +6,7 @@ import java.util.Map;
  * One row of a file.
  *
  * @param line where it starts, from 1
- * @param cells those that are not empty, by column, exactly as they were written
+ * @param cells those that were given, by column, exactly as they were written
  */
 public record Row(long line, Map<String, String> cells) {
   /** The cell without the spaces around it, or the fallback if that leaves nothing. */

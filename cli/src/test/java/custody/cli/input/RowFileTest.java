@@ -11,6 +11,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -69,7 +70,7 @@ class RowFileTest {
             "4 bad lines",
             "line 5: the job is missing",
             "line 6: a is also on line 3",
-            "line 7: cell 4 has no heading",
+            "line 7: it has 4 cells under 3 headings",
             "line 8: 1.23457E+17 is a number that a tool rounded");
   }
 
@@ -89,6 +90,11 @@ class RowFileTest {
         "'Loan 1\njob\nloan 2' | line 1: it is above the header",
         "'Loan 1\njob' | line 1: it is above the header",
         "'job,zone,state\na,z01,x\nb,z0' | line 3: it has 2 of 3 cells",
+        "'job,state,\na,1250,JPY' | line 2: cell 3 has no heading",
+        "'job,state,zone\na,1250,JPY,' | line 2: it has 4 cells under 3 headings",
+        "'job|state|zone\na|1250|JPY|' | line 2: it has 4 cells under 3 headings",
+        "'job\tzone\na\t\"\nb\tx\nc\t\"' | line 2: a cell in quotes may be several rows",
+        "'job|zone\na|\"\nb|\"' | line 2: a cell in quotes may be several rows",
         "'job,label:sum\na,1\nTotal,1' | line 3: it may be a total",
         "'job\na\n\n(2 rows)' | line 4: it counts 2 rows, and the file has 1",
         "'job\n# exported 7 January\na\nb' | line 2: it may be a total or a note",
@@ -174,6 +180,14 @@ class RowFileTest {
     Path file = Files.writeString(directory.resolve("jobs.csv"), text);
     assertThat(reader.<String>read(file, COLUMNS, row -> row.cells().getOrDefault("state", "")))
         .containsExactly("  12 ", "x,\ny ", " ", "1 2");
+  }
+
+  @Test
+  void aLabelThatIsWrittenOutInJsonMayBeEmpty() throws IOException {
+    String text = "{\"job\":\"a\",\"labels\":{\"pinned\":\"\",\"tier\":null},\"label:x\":\"\"}";
+    Path file = Files.writeString(directory.resolve("jobs.jsonl"), text);
+    assertThat(reader.read(file, COLUMNS, Row::cells))
+        .containsExactly(Map.of("job", "a", "label:pinned", ""));
   }
 
   @Test
