@@ -204,8 +204,12 @@ function reportInventory(complete) {
   for (const { dueAtMs = nowMs, failure } of runs.values()) {
     if (!failure) overdueMs = Math.max(overdueMs, Math.floor(nowMs - dueAtMs));
   }
-  const unreachableShards = shards.filter((shard) => !shard.isConnected).length;
-  const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, unreachableShards };
+  const silent = shards.flatMap((shard, index) => (shard.isConnected ? [] : [1n << BigInt(index)]));
+  const unreachable = {
+    unreachableShards: silent.length,
+    unreachableShardBits: String(silent.reduce((bits, bit) => bits | bit, 0n)),
+  };
+  const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, ...unreachable };
   const held = { count: runs.size, complete, jobs, marks: Array.from(marks, (mark) => mark ?? {}) };
   zone.send({ inventory: { ...self, ...newest, ...held } });
 }

@@ -16,6 +16,8 @@ const streams = [];
 const requests = [];
 /** @type {any[]} */
 const reports = [];
+/** @type {any} */
+let inventory;
 mock.method(
   LeaderStream.prototype,
   'keepOpen',
@@ -26,6 +28,7 @@ mock.method(
 mock.method(LeaderStream.prototype, 'send', (/** @type {any} */ message) => {
   requests.push(...(message.requests ?? []));
   reports.push(...(message.jobs ?? []));
+  inventory = message.inventory ?? inventory;
 });
 mock.method(X509Certificate.prototype, 'toLegacyObject', () => ({ subject: { O: 'z01' } }));
 mock.method(console, 'log', () => {});
@@ -68,6 +71,10 @@ async function next(sent) {
 function answer({ id }, result, problem = '') {
   sink.onMessage({ replies: [{ id, write: { results: [{ result, problem, waitMs: 0 }] } }] });
 }
+
+// An inventory says which shards do not answer, since a count alone stands for all of them.
+zone.onConnected();
+assert.equal(inventory.unreachableShardBits, '1');
 
 // A step that cannot be encoded fails, and none of it is sent.
 start('flawed', '12');
