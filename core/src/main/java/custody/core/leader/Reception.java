@@ -99,6 +99,7 @@ final class Reception {
             .addAllRooms(vacancies.offer())
             .setRoomInDoubt(vacancies.areInDoubt())
             .setCannotSign(term.certifier().isStuck())
+            .putAllKindsUnpayable(term.pool().unpayableKinds())
             .setShardsUnpayable(term.pool().unpayableShards() | sink.awaiting());
     if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
       pong.setAdvert(term.state().advert());

@@ -71,15 +71,16 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
   }
 
   private @Nullable String whyNotYetInDrain(Head job, String zone, long aheadBytes) {
-    return (shardsLostIn(zone) >> sink.shards().indexOf(job.getJob()) & 1) != 0
+    return (shardsLostIn(zone, job.getKind()) >> sink.shards().indexOf(job.getJob()) & 1) != 0
         ? zone + " " + CANNOT_PAY
         : whyNotYet(job, zone, aheadBytes);
   }
 
-  private long shardsLostIn(String zone) {
-    long there = neighbours.get(zone).room().unpayableShards();
+  /** With the kind "", those that are lost to every kind. */
+  private long shardsLostIn(String zone, String kind) {
+    long there = neighbours.get(zone).room().unpayableShards(kind);
     long all = -1L >>> (Long.SIZE - sink.shards().count());
-    return there == 0 ? 0 : there & all & ~term.pool().unpayableShards();
+    return there == 0 ? 0 : there & all & ~term.pool().unpayableShards(kind);
   }
 
   /** Why no job that went there could pay, or "". It follows the zone's name. */
@@ -90,7 +91,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     } else if (room.cannotSign()) {
       return CANNOT_SIGN;
     }
-    return shardsLostIn(zone) == 0 ? "" : CANNOT_PAY;
+    return shardsLostIn(zone, "") == 0 ? "" : CANNOT_PAY;
   }
 
   /** Why the job could not pay there yet. Until this is null, a move waits unsealed. */
@@ -129,7 +130,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
    */
   long spareBytes(Head job, String to) {
     return term.pool().hasHeardAll()
-            && shardsLostIn(to) == 0
+            && shardsLostIn(to, job.getKind()) == 0
             && sink.all().stream().allMatch(shard -> shard.accepts(to))
         ? neighbours.get(to).room().freeBytes(job.getKind()) - Footprint.of(Limits.STATE_BYTES)
         : 0;

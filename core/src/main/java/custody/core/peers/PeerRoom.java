@@ -3,6 +3,7 @@ package custody.core.peers;
 import custody.api.Pong;
 import custody.api.Room;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What another zone's workers can still take: what it last said, less what has been sent since. */
@@ -15,6 +16,7 @@ public final class PeerRoom {
   private boolean inDoubt = true;
   private boolean cannotSign;
   private long unpayableShards;
+  private Map<String, Long> unpayableKinds = Map.of();
   private long onTheWayBytes;
   private long spentBytes;
 
@@ -24,6 +26,7 @@ public final class PeerRoom {
     inDoubt = pong.getRoomInDoubt();
     cannotSign = pong.getCannotSign();
     unpayableShards = pong.getShardsUnpayable();
+    unpayableKinds = pong.getKindsUnpayableMap();
     spentBytes = onTheWayBytes;
   }
 
@@ -48,12 +51,21 @@ public final class PeerRoom {
 
   /** Whether it is worth asking again. */
   boolean isStale() {
-    return inDoubt || cannotSign || unpayableShards != 0 || spentBytes > STALE_BYTES;
+    return inDoubt
+        || cannotSign
+        || unpayableShards != 0
+        || !unpayableKinds.isEmpty()
+        || spentBytes > STALE_BYTES;
   }
 
   /** A bit for each shard of the sink that none of its workers reaches. */
   public long unpayableShards() {
     return unpayableShards;
+  }
+
+  /** The same, of its workers that have this kind. */
+  public long unpayableShards(String kind) {
+    return unpayableShards | unpayableKinds.getOrDefault(kind, 0L);
   }
 
   public boolean cannotSign() {

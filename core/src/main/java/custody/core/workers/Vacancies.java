@@ -16,7 +16,7 @@ public final class Vacancies {
   private static final int MAX_GROUPED_KINDS = 256;
 
   /** Other zones send no job of a kind beyond these. */
-  private static final int MAX_LISTED_KINDS = 10_000;
+  static final int MAX_LISTED_KINDS = 10_000;
 
   /** The rest is for states that grow, and for jobs that several zones send at once. */
   private static final int OFFERED_PERCENT = 90;
@@ -115,7 +115,7 @@ public final class Vacancies {
     List<WorkerLink> offering = sure.isEmpty() ? workers : sure;
     long bytes = -pool.unplaced.bytesOf(kinds);
     for (WorkerLink worker : offering) {
-      boolean counts = worker.isHeard() && worker.metMs <= allAliveMs;
+      boolean counts = worker.isHeard() && worker.metMs <= allAliveMs && !isOutdone(worker);
       bytes += counts ? Math.max(0, worker.load.freeBytes(percent)) : 0;
     }
     for (WorkerLink worker : doubted) {
@@ -124,5 +124,16 @@ public final class Vacancies {
       }
     }
     return Math.max(0, bytes);
+  }
+
+  /** Others are told that a kind pays where its best worker does, so a worse one's room is none. */
+  private boolean isOutdone(WorkerLink worker) {
+    return worker.isReady()
+        && worker.handicap() > 0
+        && pool.all().stream()
+            .anyMatch(other ->
+                other.handicap() < worker.handicap()
+                    && pool.isLive(other)
+                    && !Collections.disjoint(other.kinds, worker.kinds));
   }
 }

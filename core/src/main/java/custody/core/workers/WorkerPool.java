@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which workers are alive, and which has room for a job. It keeps the log's list up to date. */
@@ -139,7 +140,32 @@ public final class WorkerPool {
 
   /** A bit for each shard of the sink that its workers have all said they do not reach. */
   public long unpayableShards() {
-    return links.values().stream()
+    return missedByAll(links.values().stream());
+  }
+
+  /** The same, of the workers that have this kind. With none, it is of them all. */
+  public long unpayableShards(String kind) {
+    return unpayableShards()
+        | missedByAll(
+            state.workers().having(kind).stream().flatMap(id -> Stream.ofNullable(links.get(id))));
+  }
+
+  /** The kinds that can pay on fewer shards than the zone as a whole. */
+  public Map<String, Long> unpayableKinds() {
+    long ofAll = unpayableShards();
+    var kinds = new TreeMap<String, Long>();
+    links.values().stream()
+        .filter(worker -> worker.isReady() && worker.unreachableBits() != ofAll)
+        .flatMap(worker -> worker.kinds.stream())
+        .distinct()
+        .limit(Vacancies.MAX_LISTED_KINDS)
+        .forEach(kind -> kinds.put(kind, unpayableShards(kind) & ~ofAll));
+    kinds.values().removeIf(bits -> bits == 0);
+    return kinds;
+  }
+
+  private long missedByAll(Stream<WorkerLink> workers) {
+    return workers
         .filter(worker -> worker.isReady() && isLive(worker))
         .mapToLong(WorkerLink::unreachableBits)
         .reduce((one, other) -> one & other)

@@ -190,6 +190,46 @@ final class WorkerPoolTest extends Script {
     z1.addWorker();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainWaitsForTheWorkerOfItsKindToReachTheSink(boolean anotherKindIsCutOffHere) {
+    SimulatedWorker cutOff = worker(z2);
+    addWorker(z2, it -> it.clearKinds().addKinds("other"));
+    cutOff.cutFromSink();
+    if (anotherKindIsCutOffHere) {
+      addWorker(z1, it -> it.clearKinds().addKinds("other"));
+      worker(z1).cutFromSink();
+    }
+    seconds(8);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    seconds(5);
+    assertThat(count(RecordType.SEAL)).isZero();
+    cutOff.resume();
+    assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
+  }
+
+  @Test
+  void norForOneOfAnotherKind() {
+    addWorker(z2, it -> it.clearKinds().addKinds("other"));
+    worker(z2).cutFromSink();
+    seconds(8);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    within(3000, () -> holds(z2));
+  }
+
+  @Test
+  void aDrainSendsOnlyWhatFitsOnTheWorkersThatReachTheSink() {
+    SimulatedWorker cutOff = worker(z2);
+    addWorker(z2, inventory -> inventory.setRoomBytes(TEN_JOBS));
+    cutOff.cutFromSink();
+    createJobs(z1, "eu", 29, 5000);
+    seconds(8);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    seconds(10);
+    assertThat(cutOff.jobCount()).isZero();
+    assertThat(z2.view().countHeld()).isBetween(8, 10);
+  }
+
   @Test
   void aMoveWaitsUnsealedForAZoneWhoseWorkerIsAway() {
     worker(z2).leave();
