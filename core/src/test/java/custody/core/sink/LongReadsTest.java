@@ -12,6 +12,7 @@ import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,6 +62,24 @@ final class LongReadsTest {
     assertAPaymentOvertakes(replies);
     sink.settle();
     assertThat(results(replies.getFirst())).containsExactly(REPEATED, REPEATED);
+  }
+
+  /** As after Starts in the same epoch, whose workers begin from old states. */
+  @Test
+  void andOneRequestThatReplaysAThousandSmallJobs() {
+    List<String> jobs = IntStream.range(0, 1000).mapToObj(job -> "job" + job).toList();
+    jobs.forEach(sink::open);
+    IntStream.rangeClosed(1, STEPS).forEach(step -> sink.call(stepOfEach(jobs, step)));
+
+    List<Reply> replies = sink.send(stepOfEach(jobs, 1));
+
+    assertAPaymentOvertakes(replies);
+    sink.settle();
+    assertThat(results(replies.getFirst())).hasSize(1000).containsOnly(REPEATED);
+  }
+
+  private static Write.Builder[] stepOfEach(List<String> jobs, int step) {
+    return jobs.stream().map(job -> step(job, step, 0)).toArray(Write.Builder[]::new);
   }
 
   /** Parsed, their payments are six times what the leader may keep. */

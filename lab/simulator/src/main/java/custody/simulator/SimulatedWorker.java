@@ -44,6 +44,8 @@ final class SimulatedWorker {
   private boolean ignoresOrders;
   private String fatalJob = "";
   private int fatalAfterMs;
+  private String slowJob = "";
+  private int slowMs;
   private int reportEveryMs;
   private long reportedMs;
 
@@ -116,6 +118,12 @@ final class SimulatedWorker {
   void dieOf(String job, int afterMs) {
     fatalJob = job;
     fatalAfterMs = afterMs;
+  }
+
+  /** Each computation of this job takes that long. */
+  void slowDown(String job, int ms) {
+    slowJob = job;
+    slowMs = ms;
   }
 
   /** As if it could not read them. */
@@ -231,6 +239,8 @@ final class SimulatedWorker {
   private void compute(Task task) {
     if (task.job().equals(fatalJob)) {
       world.time.after(fatalAfterMs, this::kill);
+    } else if (task.job().equals(slowJob)) {
+      world.time.after(slowMs, () -> loop.run(() -> core.onComputed(task.compute(job), clockMs())));
     } else {
       core.onComputed(task.compute(job), clockMs());
     }

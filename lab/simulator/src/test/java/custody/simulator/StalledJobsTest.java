@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs that stop paying are got going again, or else the zone says that they have stopped. */
 final class StalledJobsTest extends Script {
@@ -50,6 +52,26 @@ final class StalledJobsTest extends Script {
         .isEqualTo(JobInfo.Status.FAILED);
     assertThat(others).allMatch(job -> worker(z1).epochOf(job) > 0);
     z1.operator.retire(JOB).await();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSoundJobWhoseReplayIsSlowIsNotHeldInItsPlace(int killerIndex) {
+    List<String> jobs = createJobs(z1, "eu", 2, 2000);
+    String killer = jobs.get(killerIndex);
+    String slow = jobs.get(1 - killerIndex);
+    for (int second = 0; second < 120; second++) {
+      if (z1.workers().isEmpty()) {
+        z1.addWorker();
+      }
+      worker(z1).dieOf(killer, 4000);
+      worker(z1).slowDown(slow, 9000);
+      seconds(1);
+    }
+    assertThat(Stream.of(killer, slow))
+        .map(job -> z1.operator.getJob(job).await().getGetJob().getStatus())
+        .containsExactly(JobInfo.Status.FAILED, JobInfo.Status.RUNNING);
+    jobs.forEach(job -> z1.operator.retire(job).await());
   }
 
   @Test
