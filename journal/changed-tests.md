@@ -46,6 +46,24 @@ Others' later changes were read in the same way. They are as strict, but for the
 A third reader (a model), who wrote none of them, read four more. `RecipeTest` and `CodedLinkTest.norOnAQuietLink` are stricter. `IllLeaderTest` lost a test of 2 s that its test of 1.5 s implies.
 `CarriersTest`'s policed link was an expected failure that asked for any event within 10 s, and now asks for the reply itself, over gRPC, with the 30 s of promise 4 for each event.
 
+## The last changes, up to f2ae178a
+
+A fourth reader (a model), who wrote none of them, read these. One was weaker, and is restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The planted bug `done-on-any-verdict` | 4087d5d4 let it show as `DONE_IS_DURABLE` or `DRAINS_END` | **Weaker.** The first seed fails by `DRAINS_END` and ends the run, so no planted bug showed any more that `DONE_IS_DURABLE` can fail. It expects that alone again, from a script in `HandoffTest`, and is caught |
+| `MoverTest` | A request with its own id for a stranded job expects an error, and not `STRANDED` | As strict, for [a changed product](bugs/java-repeat-moves-after-epoch-not-held.md), with an upgrade step. It still fails if the client waits for the lost zone, and a new test requires that the error is no refusal |
+| `RestoredSinkIT` | `payments` of a halted sink exits with 3. One test stops the zones during the restore | Stricter: the rows are still required, and so is the status. The two other tests still halt the sink under zones that keep running |
+| `ContainmentTest` | An expected failure became a test of both orders of two branches | Stricter. The new expected failure fails at its last assertion, and not in its set-up |
+| `WorkerProcessIT` | Jobs exit with 0 and 2, not 7 | Stricter: the worker's own status is now checked, on the two that a unit would not restart |
+| `IllLeaderTest` | A test of one short cut has two, and shares its body with an expected failure | Stricter, with the same bound on elections |
+| `StepRunnerTest`, `JobLoaderTest` | A constructor has another argument | As strict, and one test is new |
+| `CustodyClientTest`, `ScriptedSites`, `ArchiveTest`, `OldDataTest`, `leader-stream.test.js` | Only new cases, and what they need | Stricter |
+| `PayingSink` | A later leader has another secret | As strict, and nearer to real ones, whose secrets are random |
+| The script `one-bad-write-refuses-the-rest` | [Its writes have a hash and a delay](bugs/K11.md) | As strict. On processes the bad write is still refused for its NUL, and both good ones are paid |
+| The script `worker-hands-back-unpaid-step` | Its worker gives `protocol` 1 | As strict. It passes, and fails with the zone's check of receipts taken out |
+
 ## Tests that could not fail, or could by chance
 
 | Test | Flaw | Today |

@@ -60,6 +60,7 @@ The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCal
 A second client that records every call ran for 130 s with 13 faults, eight of them cuts between it and a leader. All 38 of its checks held, on 34,974 attempts, 4,875 Seals and 98,626 payments.
 A later run, once overlapping drains were refused, had 28 faults, with cuts of the client from leaders, and 21 drains. All 38 held again, on 48,961 attempts.
 An HTTP `Abort` that a TCP proxy held up ended the job's next move on 0.3.0, and does not now.
+A `RetireJob` that was held up so, until its repeat had heard "not here" and the job had been created, was told to come again, and the job paid on.
 
 ## Cost
 
@@ -91,4 +92,4 @@ These came from testers' reading.
 | The client's first credentials; a second header in a file; `policy set` run again | All real, and fixed: [credentials](bugs/client-keeps-dead-credentials.md), [header](bugs/import-pays-a-second-header.md), [policy](bugs/policy-set-leaves-its-eviction.md) |
 | A call that a revocation cuts off exits with 1 | No longer, by reading: `Errors` gives 3 for any failure that is not a refusal |
 | A repeated move is called a refusal after the first attempt moved the job | Not found, by reading. With its id it goes to the zone that sealed it, and without one it is [a new request with nothing to do](bugs/move-again-is-refused.md) |
-| An input that passes the leader's checks could make every replica throw as it applies it | None found, by reading: each field that a record limits is limited at the leader, and a caller's name by its certificate |
+| An input that passes the leader's checks could make every replica throw as it applies it | None found, by reading: each field that a record limits is limited at the leader, and a caller's name by its certificate. Nothing threw in 600 seeds of `BadInputTest` either |

@@ -47,3 +47,4 @@ Those fixes did not cure the drill. [Three more causes](busy-zones-copy-their-ad
 In the run on 15 cores z26 never came back, and rightly. The scenario wipes two of its followers 25 s apart, and later kills its leader. On so few cores the first had not finished its copy when the second was wiped, so most of its disks were empty at once, and it waited for an operator to vouch.
 
 Before the faults begin, the jobs' payments and the peak rate already take 18 of 20 cores. During them, the start-up and compiling of restarted replicas take about 5. So a backlog builds on 20 cores whatever the links do.
+The simulator has no cores to run short of, so what remains has no test but the drill.

@@ -45,5 +45,6 @@ With 150 quiet senders on one link, an overflow taught each a loss, and the pari
 ## Overload is refused only after seconds
 
 **Open, and no fix was tried.** In the recorded floods the median refusal takes 2 ms, since the Java client makes it, and p99 is 0.8 to 2.5 s. Those are the calls that reached a leader which had a core for under a third of the time. Nothing is lost, and no process ends.
+`lab/benchmarks/overload 0-2 3 10 20` is that flood. No test shows it, since in simulated time a leader never waits for a core.
 
 A refusal says that the move changed nothing, and a call may be the repeat of one that is sealed. So only the thread that owns the state can refuse it. Sockets' threads could end the stream without that claim, but its caller would then send all its calls again.

@@ -31,7 +31,8 @@ Each test failed before the fix, and all but the last are in `ContainmentTest`.
 | "Done", to a repeat | 0.3.0 had logged the dispute, and noted no refused Seal. A zone now notes its disputed jobs' Seals as it takes format 4 | `norForADisputeFromBeforeTheUpgrade` |
 | "Done", with no restore at all | A job left a zone, went on and came back while the sink was silent, and that first zone was written off by force. Such a move now hears `STRANDED` | `WriteOffTest.nobodyHearsDoneOfAMoveThatTheWriteOffKeptFromTheSink` |
 
-Found by reading, and changed with no test of their own: a holder that heard of a later head dropped records that the sink had yet to see, as did one that heard that its job was stranded. And `drain jobs` could list a refused Seal for a drain that 0.2.0 began.
+Found by reading: a holder that heard of a later head dropped records that the sink had yet to see, as did one that heard that its job was stranded. And `drain jobs` could list a refused Seal for a drain that 0.2.0 began.
+A second reader (a model) wrote `FalseSealsTest` for those three. Each test fails with its change taken out, the first two by a wrong "done".
 One way is [open](restored-receiver-admits-what-it-aborted.md). The fix caused [departed-job-reads-as-sealed-again](departed-job-reads-as-sealed-again.md).
 
 ## The simulator

@@ -13,3 +13,4 @@
 ## A lead that was not a bug
 
 Only its owner can read a file, so replicas whose user has different uids cannot archive on NFS. That mode is meant, and the command then fails, naming the replica and the file, with nothing freed. The manual now says that the uid must be the same.
+One run on processes, with a follower under another uid and a local directory, ended so, with exit 1, and jobs went on paying.

@@ -8,7 +8,8 @@ Testers (models) noted these from reading. "Shown" means that the test failed be
 | One dead shard stops all evening out | Shown and fixed: workers that lack the same shards count as equals. | `WorkersAndShardsTest.loadsAreEvenedOutWhileAShardIsDown` |
 | Two workers that each lack another shard keep their jobs | Shown. Workers now say which shards they lack, and each job goes to one that reaches its own. | `WorkersAndShardsTest.workersThatEachLackAnotherShardSwapTheirJobs` |
 | The 1,001st job that kills workers is not held | Shown, and [fixed by a new format](sizes-die-with-leader-and-worker.md). | `StalledJobsTest.overAThousandKillersAreAllHeldThroughAnElection` |
-| A sound job with a slow replay is blamed in a killer's place | It followed from [the killer's being cleared](late-killer-never-found.md). A killer now stays a suspect, and does not run during another's lone trial. | |
+| A sound job with a slow replay is blamed in a killer's place | It followed from [the killer's being cleared](late-killer-never-found.md). A killer now stays a suspect, and does not run during another's lone trial. In the simulator only the killer was held, at the fourth death, for 40 mixes of deaths after 0 to 10 s and replays of 1 to 30 s. | `StalledJobsTest.aSoundJobWhoseReplayIsSlowIsNotHeldInItsPlace`, which holds both once that trial is shared |
+| A request with the first writes of 1,000 jobs that started again from old states stops the sink's leader | It has the cause and fix of [a listing that did so](listing-a-job-stalls-sink.md). | `LongReadsTest.andOneRequestThatReplaysAThousandSmallJobs`, which fails without the slices |
 | A failed job past the end of a cut inventory is shown as running | Failed jobs are now listed first. | `ZoneReportsTest.anInventoryOfTheLongestNamesStillFitsInAMessage` |
 | A worker with one bad name among its kinds is ignored | [Shown and fixed](worker-with-bad-kind-is-ignored.md). | |
 | A page of late jobs hides the rest | [Shown and fixed](late-jobs-hide-others.md). | |
