@@ -14,8 +14,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Asks the others whether a replica may give up its data. The replica has not opened that data, and
@@ -29,7 +31,7 @@ final class Inquiry implements Mesh.Listener {
 
   /** What the replica would do, which decides whose word it needs. */
   enum Purpose {
-    /** Needs a leader that has let it go. */
+    /** Needs a leader that has let it go, and is refused by a member that still counts it. */
     ERASE,
     /** Needs a leader, or all the others to be whole, since they may be waiting for it. */
     SET_ASIDE
@@ -40,14 +42,17 @@ final class Inquiry implements Mesh.Listener {
   private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
   private final Set<Member> members;
   private final Set<Member> whole = new HashSet<>();
+  private final int number;
   private final Purpose purpose;
   private final EventLoop thread;
   private final Mesh mesh;
+  private volatile Optional<String> countedAt = Optional.empty();
   private int ticks;
 
   Inquiry(
       int number, Map<Integer, String> members, Peers peers, EventLoop thread, Purpose purpose) {
     this.members = RaftReplica.toMembers(members);
+    this.number = number;
     this.purpose = purpose;
     this.thread = thread;
     var self = Member.newBuilder().setNumber(number).setAddress(members.getOrDefault(number, ""));
@@ -64,6 +69,11 @@ final class Inquiry implements Mesh.Listener {
       timer.cancel(false);
       thread.submit(mesh::close).syncUninterruptibly();
     }
+  }
+
+  /** The address at which a member still counts the replica, if that is why it may not erase. */
+  Optional<String> countedAt() {
+    return countedAt;
   }
 
   private void tick() {
@@ -103,6 +113,14 @@ final class Inquiry implements Mesh.Listener {
       case SET_ASIDE -> isFromLeader || othersAreWhole;
     }) {
       granted.complete(true);
+    } else if (purpose == Purpose.ERASE) {
+      Stream.concat(standing.getVotersList().stream(), standing.getAwaitedList().stream())
+          .filter(member -> member.getNumber() == number)
+          .findAny()
+          .ifPresent(self -> {
+            countedAt = Optional.of(self.getAddress());
+            granted.complete(false);
+          });
     }
   }
 

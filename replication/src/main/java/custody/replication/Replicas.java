@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Opens replicas. */
@@ -25,18 +26,26 @@ public final class Replicas {
   }
 
   /**
-   * For a replica that its site's description omits, and that must not start. Erases its data if
-   * the leader says that the group has let it go too. Blocks for up to some seconds.
+   * For a replica that its site's description omits, which its group may have yet to follow. Blocks
+   * for up to some seconds.
+   *
+   * @param purge whether to erase its data if the leader says that the group has let it go
+   * @return the address at which a member still counts it, or nothing if it has been let go
+   * @throws IOException also if nobody said either
    */
-  public static boolean eraseIfRemoved(int number, Path data, Peers peers, EventLoop thread)
-      throws IOException {
+  public static Optional<String> askIfCounted(
+      int number, Path data, boolean purge, Peers peers, EventLoop thread) throws IOException {
     try (var directory = new DataDirectory(data)) {
-      boolean isRemoved =
-          new Inquiry(number, peers.listed(), peers, thread, Inquiry.Purpose.ERASE).isGranted();
-      if (isRemoved) {
-        directory.eraseAll();
+      var inquiry = new Inquiry(number, peers.listed(), peers, thread, Inquiry.Purpose.ERASE);
+      if (inquiry.isGranted()) {
+        if (purge) {
+          directory.eraseAll();
+        }
+        return Optional.empty();
+      } else if (inquiry.countedAt().isEmpty()) {
+        throw new IOException("no other replica said whether it has left");
       }
-      return isRemoved;
+      return inquiry.countedAt();
     }
   }
 

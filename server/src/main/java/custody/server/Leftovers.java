@@ -1,6 +1,7 @@
 package custody.server;
 
 import custody.api.Caller;
+import custody.api.Member;
 import custody.api.Site;
 import custody.keys.SiteDirectory;
 import custody.lineage.Descriptions;
@@ -10,25 +11,26 @@ import custody.transport.Dialer;
 import custody.transport.Directory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** The job states of a zone's replica that was removed while it was down. */
+/** A replica that its federation file no longer lists, and that its site may still count. */
 final class Leftovers {
   private Leftovers() {}
 
   /**
-   * Does nothing unless the description shows this replica to have been removed.
+   * Returns this replica as its site still counts it, or nothing if the file does not omit it.
    *
-   * @throws IllegalArgumentException saying whether its states could be erased
+   * @throws IllegalArgumentException if it has been let go, once a zone's job states are erased
+   * @throws UncheckedIOException if nobody can say yet
    */
-  static void eraseAndRefuse(ServerConfig config, Credentials credentials, Directory directory) {
+  static Optional<Member> askSite(
+      ServerConfig config, Credentials credentials, Directory directory) {
     Caller self = credentials.caller();
     Site site = directory.site(self.site());
-    Path data = config.directory().resolve("data");
-    if (site == null || self.role() != Caller.Role.PEER || self.isOfSink() || !Files.exists(data)) {
-      return;
+    if (site == null || self.role() != Caller.Role.PEER) {
+      return Optional.empty();
     }
     int number =
         IntStream.rangeClosed(1, Descriptions.highestNumber(site))
@@ -36,21 +38,29 @@ final class Leftovers {
             .findAny()
             .orElse(0);
     if (!Descriptions.hasRemoved(site, number)) {
-      return;
+      return Optional.empty();
     }
+    String omitted = "%s does not list %s".formatted(config.federationFile(), self);
     try (var loop = new Loop(_ -> {});
         var dialer = new Dialer(credentials, directory, config.route(), loop.thread())) {
       var peers = new CertifiedPeers(self.site(), dialer);
-      throw new IllegalArgumentException(
-          "%s does not list %s, which was removed. %s"
-              .formatted(
-                  config.federationFile(),
-                  self,
-                  Replicas.eraseIfRemoved(number, data, peers, loop.thread())
-                      ? "Its job states are now erased; delete its directory"
-                      : "No leader confirmed that, so it still holds job states; once `custody status` is well, delete its directory"));
+      Path data = config.directory().resolve("data");
+      String address =
+          Replicas.askIfCounted(number, data, /* purge= */ !self.isOfSink(), peers, loop.thread())
+              .orElseThrow(() ->
+                  new IllegalArgumentException(
+                      "%s, which was removed. %s its directory"
+                          .formatted(
+                              omitted,
+                              self.isOfSink()
+                                  ? "Delete"
+                                  : "Its job states are now erased; delete")));
+      return Optional.of(Member.newBuilder().setNumber(number).setAddress(address).build());
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot erase " + data + ": " + e.getMessage(), e);
+      throw new UncheckedIOException(
+          "%s, and it keeps its data: %s. Start it again or, once `custody status` is well, delete its directory"
+              .formatted(omitted, e.getMessage()),
+          e);
     }
   }
 }

@@ -30,6 +30,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -101,10 +102,13 @@ public final class Server implements AutoCloseable {
     Credentials credentials = Credentials.load(config.directory());
     Caller self = credentials.caller();
     var directory = new Directory(federation, self.site());
-    Leftovers.eraseAndRefuse(config, credentials, directory);
-    Member member = find(self, credentials, directory, config.federationFile());
+    Member member =
+        Leftovers.askSite(config, credentials, directory)
+            .orElseGet(() -> find(self, credentials, directory, config.federationFile()));
     String site = self.site();
     requireSigned(site, directory, config.federationFile());
+    var members = new HashMap<>(Membership.addresses(requireNonNull(directory.site(site))));
+    members.putIfAbsent(member.getNumber(), member.getAddress());
 
     var loop = new Loop(failure::complete);
     undo.push(loop::close);
@@ -116,7 +120,7 @@ public final class Server implements AutoCloseable {
     var replication =
         new ReplicaConfig(
             member.getNumber(),
-            Membership.addresses(requireNonNull(directory.site(site))),
+            members,
             config.directory().resolve("data"),
             requireNonNull(directory.site(site)).getRootKey(),
             peers,
