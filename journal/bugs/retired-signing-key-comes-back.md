@@ -6,12 +6,14 @@
 
 **Cause.** A roster takes each replica's last key file, and old files stay. Only revoked keys were checked.
 
-**Fix.** Before a roster is signed, the keys that it drops are added to `root/retired-keys`. A replica that offers one of those is treated as having no key to offer: it keeps its place, and the command says why.
+**Fix.** A zone has always kept every roster that was in force. `GetZone` gives them when asked, and a key that is in one of them, but not in the present one, is retired. A replica that offers one is treated as having no key to offer: it keeps its place, and the command says why.
 
-**Test.** `KilledChangesTest.aRetiredKeyDoesNotReturnWhenItsSuccessorIsLost`, which failed before the fix.
+**Tests.** `KilledChangesTest.aRetiredKeyDoesNotReturnWhenItsSuccessorIsLost` and `norOneOfWhoseRetirementTheRootDirectoryKnowsNothing`, and `KeysIT.signingKeysRotate…` on real processes.
 
-**Cost.** One more file in `root/`. It cannot know the keys that were retired before it existed; `--revoke` covers those.
+**What failed.** The first fix listed the dropped keys in a file in `root/`. The fixer of keys (a model) followed a lead, and showed with the second test that it missed those which 0.3.0 had retired. A restored `root/` forgot some too. The file is gone.
 
-**Turned down.** Deleting a retired key's file. A rotation that is interrupted may still need it.
+**Cost.** Two fields in the API, and one more call in each change of roster. A leader that still runs 0.3.0 names no rosters, so the check begins once the zone is upgraded.
 
-**The tester of the fix** read it and found nothing, but had no time to run it.
+**Turned down.** Deleting a retired key's file: a rotation that is interrupted may still need it. Having the zone refuse the roster: the root key would have signed it by then, and a change of replicas would stop halfway.
+
+**The tester of the fix** read its first form and found nothing, but had no time to run it.

@@ -38,6 +38,7 @@ import custody.api.UpdateDrainRequest;
 import custody.api.WatchDrainReply;
 import custody.api.WatchDrainRequest;
 import custody.api.ZoneInfo;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -57,6 +58,13 @@ public final class ZoneClient {
 
   public CompletableFuture<ZoneInfo> info() {
     return call(request().setGetZone(GetZoneRequest.getDefaultInstance()), Reply::getGetZone);
+  }
+
+  /** Every roster that has been in force, oldest first. A leader of 0.3.0 gives none. */
+  public CompletableFuture<List<String>> rosters() {
+    return call(
+        request().setGetZone(GetZoneRequest.newBuilder().setWithAllRosters(true)),
+        reply -> reply.getGetZone().getAllRostersList());
   }
 
   public CompletableFuture<JobInfo> job(String job) {

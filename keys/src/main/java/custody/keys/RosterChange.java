@@ -29,12 +29,15 @@ public record RosterChange(SiteChange change) {
     long lastSigned = Rotation.roster(change.directory()).version();
     change.tellItself();
     Roster before = change.sites().roster(zone.getName());
+    List<String> retired = retiredKeys(zone, before);
     var keys = new ArrayList<String>();
     var unasked = new ArrayList<String>();
     // Asks the replicas themselves: a roster of keys that they lack would stop the zone signing.
     for (Replica replica : change.sites().askReplicas(zone)) {
       ReplicaInfo info = replica.info();
-      if (info != null && info.getSigningKeysCount() > 0 && isRetired(info, zone, before)) {
+      if (info != null
+          && info.getSigningKeysCount() > 0
+          && retired.contains(info.getSigningKeysList().getLast())) {
         keys.add(presentKey(replica, before));
         unasked.add("replica " + replica.number() + " has only retired keys");
       } else if (info != null && info.getSigningKeysCount() > 0) {
@@ -48,7 +51,6 @@ public record RosterChange(SiteChange change) {
     checkDistinct(keys);
     zone.getRevokedKeysList().forEach(key -> checkRevocable(zone, key, keys));
     revoked.forEach(key -> checkRevocable(zone, key, keys));
-    retiredKeys().add(before.keys().stream().filter(key -> !keys.contains(key)).toList());
     // A roster that was signed but never installed is superseded too.
     Roster roster =
         keys.equals(before.keys()) && lastSigned == before.version()
@@ -60,16 +62,12 @@ public record RosterChange(SiteChange change) {
     return new Outcome(before, roster, told, unasked);
   }
 
-  /** A revoked key is refused outright, and one in force stays until a roster has dropped it. */
-  private boolean isRetired(ReplicaInfo replica, Site zone, Roster inForce) {
-    String key = replica.getSigningKeysList().getLast();
-    return retiredKeys().all().contains(key)
-        && !inForce.keys().contains(key)
-        && !zone.getRevokedKeysList().contains(key);
-  }
-
-  private RetiredKeys retiredKeys() {
-    return new RetiredKeys(new SiteDirectory(change.directory()));
+  /** Their files stay on the replicas' disks. Revoked ones are left out, to be refused outright. */
+  private List<String> retiredKeys(Site zone, Roster inForce) {
+    return change.sites().rosters(zone.getName()).stream()
+        .flatMap(roster -> roster.keys().stream())
+        .filter(key -> !inForce.keys().contains(key) && !zone.getRevokedKeysList().contains(key))
+        .toList();
   }
 
   private void install(Site zone, Roster roster, List<String> revoked) {

@@ -31,6 +31,9 @@ public interface RunningSites {
 
   Roster roster(String zone);
 
+  /** Every one that has been in force. */
+  List<Roster> rosters(String zone);
+
   /** Returns once the site has stored its description, and its replicas match it. */
   void tellItself(Site site);
 

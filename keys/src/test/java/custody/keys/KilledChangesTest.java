@@ -17,6 +17,7 @@ import custody.transport.Trust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -227,6 +229,20 @@ class KilledChangesTest {
   }
 
   @Test
+  void norOneOfWhoseRetirementTheRootDirectoryKnowsNothing() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    var keys = new ArrayList<>(sites.roster.keys());
+    String old = keys.set(0, SigningKeys.add(sites.zone.resolve("replica-1")));
+    // As 0.3.0 did it.
+    sites.install(Rotation.nextRoster(sites.zone, 1, keys));
+    Files.delete(sites.zone.resolve("replica-1/signing/0002.key"));
+
+    sites.run(SiteChange::apply);
+
+    assertThat(sites.roster.keys()).doesNotContain(old);
+  }
+
+  @Test
   void nothingIsRevokedWhileAWorkerNeedsItOrNoLeaderCanSay() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     Path old = home.resolve("old");
@@ -261,6 +277,7 @@ class KilledChangesTest {
   private static final class FakeSites implements RunningSites {
     final Path zone;
     final Map<String, Site> known = new HashMap<>();
+    final List<Roster> replaced = new ArrayList<>();
     Roster roster;
     ReplicaInfo said = ReplicaInfo.newBuilder().setRole(ReplicaInfo.Role.LEADER).build();
     Runnable afterWrite = () -> {};
@@ -320,6 +337,11 @@ class KilledChangesTest {
     }
 
     @Override
+    public List<Roster> rosters(String zone) {
+      return Stream.concat(replaced.stream(), Stream.of(roster)).toList();
+    }
+
+    @Override
     public void tellItself(Site site) {
       tell(List.of(site.getName()), site);
     }
@@ -338,7 +360,10 @@ class KilledChangesTest {
     @Override
     public long install(Roster next) {
       assertThat(next.note().equals(roster.note()) || next.version() > roster.version()).isTrue();
-      write(() -> roster = next);
+      write(() -> {
+        replaced.add(roster);
+        roster = next;
+      });
       return 0;
     }
 

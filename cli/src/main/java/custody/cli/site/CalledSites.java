@@ -61,8 +61,14 @@ final class CalledSites implements RunningSites, AutoCloseable {
 
   @Override
   public Roster roster(String zone) {
-    String rootKey = Sites.site(client.directory(), zone).getRootKey();
-    return Roster.open(zone(zone).getRoster(), zone, rootKey);
+    return open(zone, zone(zone).getRoster());
+  }
+
+  @Override
+  public List<Roster> rosters(String zone) {
+    return CustodyClient.await(client.zone(zone).rosters()).stream()
+        .map(note -> open(zone, note))
+        .toList();
   }
 
   @Override
@@ -115,6 +121,10 @@ final class CalledSites implements RunningSites, AutoCloseable {
 
   private CustodyClient open(Directory directory) {
     return new CustodyClient(directory, credentials, _ -> Route.DIRECT, connection.timeout());
+  }
+
+  private Roster open(String zone, String note) {
+    return Roster.open(note, zone, Sites.site(client.directory(), zone).getRootKey());
   }
 
   private ZoneInfo zone(String name) {

@@ -44,6 +44,11 @@ class KeysIT {
       assertThat(signingKeys()).hasSize(3).doesNotContainAnyElementsOf(old);
       traffic.awaitMore();
 
+      Path newest = zone.resolve("replica-3/signing/0002.key");
+      Path aside = Files.move(newest, cluster.file("aside.key"));
+      cluster.run("keys", "rotate-signing", "z01").exits(1).says("3 has only retired keys");
+      Files.move(aside, newest);
+
       Path after = cluster.file("after.jsonl");
       cluster.ok("lineage", "export", "busy-0", "--out", after);
       cluster.ok("verify", before, after);

@@ -6,11 +6,13 @@ import custody.api.DrainPlan;
 import custody.api.DrainPreview;
 import custody.api.GetDrainRequest;
 import custody.api.GetJobRequest;
+import custody.api.GetZoneRequest;
 import custody.api.JobInfo;
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Request.CallCase;
+import custody.api.ZoneInfo;
 import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Host;
@@ -65,7 +67,8 @@ public final class Queries {
         Inputs.atMost("the request", bytes, GET_JOB_BYTES, "bytes");
         barriers.read(answer, () -> reply.setGetJob(describe(asked, ownSite)));
       }
-      case GET_ZONE -> turns.read(caller, request, answer, () -> reply.setGetZone(leader.zone()));
+      case GET_ZONE ->
+          turns.read(caller, request, answer, () -> reply.setGetZone(zone(request.getGetZone())));
       case GET_POLICY ->
           turns.read(caller, request, answer, () -> reply.setGetPolicy(state.policy()));
       case GET_DRAIN -> {
@@ -136,6 +139,12 @@ public final class Queries {
       }
       default -> throw Refused.invalid(state.name() + " does not serve " + request.getCallCase());
     }
+  }
+
+  private ZoneInfo.Builder zone(GetZoneRequest asked) {
+    return asked.getWithAllRosters()
+        ? leader.zone().addAllAllRosters(state.archive().rostersOf(state.name()))
+        : leader.zone();
   }
 
   private JobInfo describe(GetJobRequest asked, boolean ownSite) {

@@ -63,6 +63,14 @@ public final class Archive {
     return note == null ? null : note.getValue();
   }
 
+  /** Those that have been in force here for that zone, oldest first. */
+  public List<String> rostersOf(String zone) {
+    var notes = new ArrayList<String>();
+    store.forEach(
+        Key.of(Keys.ROSTERS, zone), StringValue.parser(), (_, note) -> notes.add(note.getValue()));
+    return notes;
+  }
+
   public MerkleTree tree() {
     return tree;
   }
@@ -133,14 +141,11 @@ public final class Archive {
   /** Certifies the zone's own roster at this leaf. */
   public RosterLeaf proveRoster(Certificate certificate, long leaf) {
     var proven = RosterLeaf.newBuilder().setIndex(leaf).setCertificate(certificate);
-    store.forEach(
-        Key.of(Keys.ROSTERS, certificate.getZone()),
-        StringValue.parser(),
-        (_, note) -> {
-          if (Roster.leafHash(note.getValue()).equals(tree.leafHash(leaf))) {
-            proven.setRoster(note.getValue());
-          }
-        });
+    for (String note : rostersOf(certificate.getZone())) {
+      if (Roster.leafHash(note).equals(tree.leafHash(leaf))) {
+        proven.setRoster(note);
+      }
+    }
     return proven.addAllProof(tree.proveInclusion(leaf, certificate.getSize())).build();
   }
 
