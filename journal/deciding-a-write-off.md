@@ -18,6 +18,10 @@ A zone that is cut off from the sink cannot be told of a write-off until it reac
 
 **What cannot be fixed.** A zone that is cut off from the sink, the other zones and the operator for over 90 s looks exactly like a lost one.
 
+**Elections.** The fixer of keys (a model) read whether they could decide one wrongly, and found no way. A new leader counts the silence from when it took office, which only lengthens the wait (`WriteOffTest.norOneThatIsCutOffForAMinuteWhoeverLeadsTheSink`).
+A shard that never keeps a leader for 90 s puts the write-off off for as long, unless it is forced. The lost zone cannot cause that, since a leader gives way only to an heir that hears what it misses.
+The timer in `Witnesses` also restarts, but it only ends the 10 s in which a cold start holds up all payments, and no write-off waits for it.
+
 ## Options that were not built
 
 | Option | Why not |
