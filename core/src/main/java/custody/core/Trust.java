@@ -3,7 +3,6 @@ package custody.core;
 import custody.api.Certificate;
 import custody.api.Federation;
 import custody.api.Head;
-import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Shards;
 import custody.api.Site;
@@ -74,12 +73,15 @@ public final class Trust {
     rosters.forEach((zone, roster) -> info.putRosterVersions(zone, roster.version()));
   }
 
-  /** The file's sites that {@link #learn(Site)} would take as news. A file writes nobody off. */
+  /** The file's sites that are news. A file writes nobody off, and takes nothing back. */
   public List<Site> newsIn(Federation federation) {
     return Shards.sitesIn(federation).stream()
         .filter(site -> {
           Site known = sites.get(site.getName());
-          return !site.getWrittenOff() && (known == null || known.getVersion() < site.getVersion());
+          return !site.getWrittenOff()
+              && (known == null
+                  || (known.getVersion() < site.getVersion()
+                      && !Descriptions.revives(known, site)));
         })
         .toList();
   }
@@ -101,24 +103,15 @@ public final class Trust {
     }
     check(site);
     requireSigned(site);
-    if (known != null) {
-      checkNumbers(known, site);
+    if (known != null && Descriptions.revives(known, site)) {
+      throw Refused.notNow(
+          "this description of %s frees a key or a replica's number that is never used again; start from the newest site.json"
+              .formatted(site.getName()));
     }
     if (known != null && known.getRootKey().isEmpty()) {
       throw Refused.notNow(
           "the first root key of %s is taken only from the replicas' federation file"
               .formatted(site.getName()));
-    }
-  }
-
-  /** A removed replica's certificate would be good again. */
-  private static void checkNumbers(Site known, Site next) {
-    for (Member replica : next.getReplicasList()) {
-      if (Descriptions.hasRemoved(known, replica.getNumber())) {
-        throw Refused.notNow(
-            "replica %d of %s was removed, and its number is never used again; start from the newest site.json"
-                .formatted(replica.getNumber(), next.getName()));
-      }
     }
   }
 

@@ -156,6 +156,35 @@ class TrustTest {
   }
 
   @Test
+  void noCallerOrFileTakesBackARemovalOrARevocation() {
+    Site.Builder present = site.toBuilder().setVersion(3).setHighestNumber(4).addRevokedKeys("key");
+    trust.learn(Descriptions.sign(present.build(), root));
+    present.setVersion(9);
+
+    for (Site.Builder fromBackup :
+        List.of(
+            present.clone().setHighestNumber(3),
+            present.clone().addReplicas(Member.newBuilder().setNumber(4)),
+            present.clone().clearRevokedKeys())) {
+      Site offered = Descriptions.sign(fromBackup.build(), root);
+      assertThat(trust.newsIn(Federation.newBuilder().addZones(offered).build()))
+          .doesNotContain(offered);
+      assertThatThrownBy(() -> trust.checkOffered(offered))
+          .hasMessageContaining("newest site.json");
+    }
+    Site next = Descriptions.sign(present.build(), root);
+    assertThat(trust.newsIn(Federation.newBuilder().addZones(next).build())).contains(next);
+  }
+
+  @Test
+  void aSiteThatMissedARemovalBy020StillTakesTheFirstSignedDescription() {
+    trust.learn(
+        site.toBuilder().setVersion(3).addReplicas(Member.newBuilder().setNumber(4)).build());
+    Site signed = rooted(site, 5, root);
+    assertThat(trust.newsIn(Federation.newBuilder().addZones(signed).build())).contains(signed);
+  }
+
+  @Test
   void noCallerBringsBackARemovedReplicasNumberOrADescriptionTooBigToList() {
     Site known =
         Descriptions.sign(site.toBuilder().setVersion(3).setHighestNumber(4).build(), root);

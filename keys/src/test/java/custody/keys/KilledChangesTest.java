@@ -203,6 +203,22 @@ class KilledChangesTest {
   }
 
   @Test
+  void norDoesItForgetANumberHoweverHighItsVersionIsTaken() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    Path file = sites.zone.resolve(SiteKeys.SITE);
+    String backup = Files.readString(file);
+    SiteKeys.addReplicas(sites.zone, List.of("d:1"));
+    sites.tellItself(SiteKeys.removeReplicas(sites.zone, Set.of(4)));
+    Files.writeString(file, backup);
+    for (String address : List.of("x:1", "y:1", "z:1")) {
+      SiteKeys.readdress(sites.zone, List.of(address, "b:1", "c:1"));
+    }
+
+    assertThatThrownBy(new SiteChange(sites.zone, sites)::requireCurrent)
+        .hasMessageContaining("newest site.json");
+  }
+
+  @Test
   void aRevokedKeyDoesNotReturnWhenItsSuccessorIsLost() throws IOException {
     var sites = new FakeSites(home.resolve("z01"), 0);
     String old = sites.roster.keys().getFirst();

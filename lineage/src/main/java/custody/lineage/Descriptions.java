@@ -71,10 +71,17 @@ public final class Descriptions {
         .build();
   }
 
-  /** Whether the later would trust a key or a roster again that the earlier has given up. */
+  /** Whether the later frees a key, a roster or a replica's number that the earlier has spent. */
   public static boolean revives(Site earlier, Site later) {
     return !later.getRevokedKeysList().containsAll(earlier.getRevokedKeysList())
-        || !later.getRetiredRostersList().containsAll(earlier.getRetiredRostersList());
+        || !later.getRetiredRostersList().containsAll(earlier.getRetiredRostersList())
+        // Releases that signed nothing kept no count of numbers.
+        || (claimsSignature(earlier) && freesNumber(earlier, later));
+  }
+
+  private static boolean freesNumber(Site earlier, Site later) {
+    return highestNumber(later) < highestNumber(earlier)
+        || later.getReplicasList().stream().anyMatch(it -> hasRemoved(earlier, it.getNumber()));
   }
 
   private static <T> List<T> lacking(List<T> own, List<T> others) {

@@ -73,7 +73,7 @@ public final class Federations {
         && known.getVersion() < site.getVersion()
         && Descriptions.revives(known, site)) {
       throw Failure.badInput(
-          "version %d of %s trusts keys that version %d revoked or retired, so it was made from an old site.json. Its operator must start again from the newest",
+          "version %d of %s frees keys that version %d revoked or retired, or a replica's number, so it was made from an old site.json. Its operator must start again from the newest",
           site.getVersion(), site.getName(), known.getVersion());
     }
     directory.learn(site);

@@ -50,8 +50,7 @@ public final class ReplicaCommand {
               description = "Where each will listen.")
           List<String> addresses) {
     Path file = own.connection.home().federationFile();
-    Federations.checkCurrent(file, own.description());
-    List<Member> added = SiteKeys.addReplicas(own.directory(), addresses);
+    List<Member> added = own.change(change -> SiteKeys.addReplicas(change.directory(), addresses));
     var _ = Federations.add(file, List.of(own.description()));
     own.output.show(
         Map.of("added", added),

@@ -26,7 +26,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +106,11 @@ class ReshapeIT {
   }
 
   @Test
-  void aReplacementThatWasCutShortIsNoticedAndFinished() {
+  void aReplacementThatWasCutShortIsNoticedAndFinished() throws IOException {
+    Path backup = cluster.file("backup");
+    for (String part : List.of("federation.json", "z01/site.json", "z01/root", "z01/operator")) {
+      copyTree(cluster.home().resolve(part), backup.resolve(part));
+    }
     cluster.ok("replica", "add", "z01", processes.freeAddress());
     cluster.serve("node", "z01/replica-4");
     // As far as `replica remove` gets before it changes the roster.
@@ -115,6 +123,21 @@ class ReshapeIT {
 
     cluster.ok("replica", "remove", "z01", 1, "--timeout", "2m");
     eventually(() -> cluster.ok("status"));
+
+    cluster
+        .run("replica", "add", "z01", processes.freeAddress(), "--home", backup)
+        .exits(1)
+        .says("newest site.json");
+    assertThat(backup.resolve("z01/replica-4")).doesNotExist();
+  }
+
+  private static void copyTree(Path from, Path to) throws IOException {
+    Files.createDirectories(to.getParent());
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
   }
 
   @Test

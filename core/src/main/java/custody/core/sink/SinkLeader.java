@@ -28,6 +28,7 @@ import custody.core.queries.Turns;
 import custody.lineage.Hashes;
 import custody.lineage.Roster;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -96,7 +97,10 @@ public final class SinkLeader implements Leader {
         new Payers(state.steps(), calendar, leaps, witnesses, archive, proposals, barriers, host);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
-    proposals.submit(learn(Shards.sinksIn(federation).getFirst()), _ -> barriers.release());
+    // This only marks the start of the term, so it must bring no description that is not news.
+    Site first = Shards.sinksIn(federation).getFirst();
+    Site known = Objects.requireNonNullElse(state.trust().site(first.getName()), first);
+    proposals.submit(learn(known), _ -> barriers.release());
   }
 
   /** From now on, nothing is archived past the last payment that the database is known to have. */

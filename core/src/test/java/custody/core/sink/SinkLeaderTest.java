@@ -19,6 +19,10 @@ import custody.core.Committed;
 import custody.core.Host;
 import custody.core.MemoryStore;
 import custody.core.log.Entry;
+import custody.lineage.Descriptions;
+import custody.lineage.Ed25519;
+import custody.lineage.NoteSigner;
+import java.security.KeyPair;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +124,25 @@ final class SinkLeaderTest implements Host, Clocks {
     assertThat(replies)
         .extracting(reply -> reply.getWrite().getResultsCount())
         .containsExactly(1, 2);
+  }
+
+  @Test
+  void aNewLeaderLogsNoDescriptionOfTheSinkThatFreesAReplicasNumber() {
+    KeyPair keys = Ed25519.generate();
+    var root = new NoteSigner(Caller.SINK, keys.getPrivate(), keys.getPublic());
+    var sink = Site.newBuilder().setName(Caller.SINK).setRootKey(root.verifierKey());
+    Site present = Descriptions.sign(sink.setVersion(3).setHighestNumber(4).build(), root);
+    Site fromBackup = Descriptions.sign(sink.setVersion(4).clearHighestNumber().build(), root);
+    var shard = new SinkState(Shard.WHOLE, new Ledger(new MemoryStore()));
+    shard.trust().learn(present);
+    var file = Federation.newBuilder().setSink(fromBackup).build();
+
+    new SinkLeader(shard, file, this, this, ArchiveFiles.NONE, ByteString.copyFromUtf8("secret"))
+        .flush();
+
+    assertThat(log).isNotEmpty();
+    log.forEach(entry -> shard.apply(new Committed(entry)));
+    assertThat(shard.trust().site(Caller.SINK)).isEqualTo(present);
   }
 
   private static Request arrival(long id) {
