@@ -121,7 +121,7 @@ public record SiteDirectory(Path path) {
         .findFirst()
         .orElseThrow(() ->
             new IllegalArgumentException(
-                "%s holds no authority that %s lists: restore the newest of both"
+                "%s holds no authority that %s lists: restore the newest of both or, if that is lost, make one with `custody keys rotate-tls`"
                     .formatted(root(), siteFile())));
   }
 

@@ -50,6 +50,19 @@ class ChangesTest {
   }
 
   @Test
+  void aRootFromBeforeARotationNamesTheCure() throws IOException {
+    rotate();
+    Rotation.dropOldAuthorities(zone);
+    Files.delete(new SiteDirectory(zone).authorityFiles().getLast());
+    Path laptop = home.resolve("laptop");
+    assertRefused(() -> SiteKeys.issue(zone, Caller.Role.OPERATOR, "alice", laptop), "rotate-tls");
+
+    rotate();
+    SiteKeys.issue(zone, Caller.Role.OPERATOR, "alice", laptop);
+    assertThat(accepts(Rotation.dropOldAuthorities(zone), laptop)).isTrue();
+  }
+
+  @Test
   void anAuthorityIssuesNothingUntilItIsPromotedAndNothingIsRevokedUntilAllAreRenewed() {
     Site before = new SiteDirectory(zone).site();
     Site added = Rotation.addAuthority(zone);

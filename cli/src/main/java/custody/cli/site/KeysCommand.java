@@ -195,7 +195,7 @@ public final class KeysCommand {
     sayRenewed(
         own,
         own.change(change -> new TlsRotation(change).begin(skipped)),
-        " Then run `custody keys revoke-old-tls %s`: until then the old ones work too."
+        " Back up root/ again, since it holds the new authority. Then run `custody keys revoke-old-tls %s`: until then the old ones work too."
             .formatted(own.name));
   }
 

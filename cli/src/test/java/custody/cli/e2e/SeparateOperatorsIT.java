@@ -82,7 +82,7 @@ class SeparateOperatorsIT {
         .exits(0)
         .says("Roster 2", "is known to east, sink");
 
-    as("west", "keys", "rotate-tls", "west").exits(0);
+    as("west", "keys", "rotate-tls", "west").exits(0).says("Back up root/ again");
     as("west", "keys", "revoke-old-tls", "west").exits(1).says("still has its old certificate");
     as("west", "keys", "issue", "west", "worker", "worker").exits(0);
     for (String part : List.of("replica-1", "replica-2", "replica-3", "worker")) {
