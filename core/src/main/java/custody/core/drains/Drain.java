@@ -80,6 +80,7 @@ final class Drain implements Move.Listener {
   private final String id;
   private final long horizon;
   private final Predicate<Job> selector;
+  private final Predicate<Job> hasEndedDispute;
   private final Function<Head, @Nullable LeftJob> failures;
   private final Cause cause;
   private final Spread spread = new Spread();
@@ -101,7 +102,7 @@ final class Drain implements Move.Listener {
   private boolean lookedAgain;
   private boolean isNew = true;
 
-  Drain(Term term, Moves moves, DrainFeed feed, DrainRow drain) {
+  Drain(Term term, Moves moves, DrainFeed feed, DrainRow drain, Predicate<Job> hasEndedDispute) {
     DrainPlan plan = drain.getInfo().getPlan();
     this.term = term;
     this.moves = moves;
@@ -116,6 +117,7 @@ final class Drain implements Move.Listener {
     this.progressMs = term.nowMs();
     Predicate<Head> selects = term.state().routing().selector(plan);
     this.selector = Drains.takesEverything(plan) ? _ -> true : job -> selects.test(job.head());
+    this.hasEndedDispute = hasEndedDispute;
     this.failures = term.state().routing().failures(plan);
     todo.addAll(term.state().jobs().activeJobs());
   }
@@ -277,7 +279,7 @@ final class Drain implements Move.Listener {
   private boolean takes(Job job) {
     boolean inTime =
         job.hasStay() ? job.arrival() < horizon : job.standing() == JobRow.Standing.RETIRED;
-    return inTime && selector.test(job);
+    return inTime && (job.isOwedTo(id) || !hasEndedDispute.test(job)) && selector.test(job);
   }
 
   /** A job that the drain does not take is named if that is only because its rule failed. */

@@ -21,12 +21,14 @@ import custody.core.rows.DrainRow;
 import custody.core.term.Term;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
+import custody.core.zone.Job;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers requests about drains, and runs each one that is unfinished. */
@@ -34,6 +36,7 @@ public final class DrainDesk {
   private final Term term;
   private final Moves moves;
   private final Queries queries;
+  private final Predicate<Job> hasEndedDispute;
   private final Map<String, Drain> active = new TreeMap<>();
   private final DrainFeed feed;
 
@@ -43,10 +46,11 @@ public final class DrainDesk {
   /** These stand still, since one that finished behind its pause in the log would undo that. */
   private final Multiset<String> updating = HashMultiset.create();
 
-  public DrainDesk(Term term, Moves moves, Queries queries) {
+  public DrainDesk(Term term, Moves moves, Queries queries, Predicate<Job> hasEndedDispute) {
     this.term = term;
     this.moves = moves;
     this.queries = queries;
+    this.hasEndedDispute = hasEndedDispute;
     this.feed = new DrainFeed(term, queries);
   }
 
@@ -246,7 +250,7 @@ public final class DrainDesk {
     for (DrainRow drain : term.state().drains().recent()) {
       String id = drain.getInfo().getPlan().getId();
       if (!Drains.hasEnded(drain.getInfo()) && !active.containsKey(id)) {
-        active.put(id, new Drain(term, moves, feed, drain));
+        active.put(id, new Drain(term, moves, feed, drain, hasEndedDispute));
       }
     }
   }

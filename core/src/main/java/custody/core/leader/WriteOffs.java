@@ -33,13 +33,17 @@ final class WriteOffs {
   }
 
   /** A false branch that came from a zone that is now written off needs nobody's attention. */
+  boolean hasEndedDispute(Job job) {
+    return job.standing() == Standing.DISPUTED && isInForce(forkedBy(job));
+  }
+
   long countOpenDisputes() {
     Jobs jobs = term.state().jobs();
     if (jobs.countDisputed() == 0 || inForce.isEmpty()) {
       return jobs.countDisputed();
     }
     return jobs.activeJobs().stream()
-        .filter(job -> job.standing() == Standing.DISPUTED && !isInForce(forkedBy(job)))
+        .filter(job -> job.standing() == Standing.DISPUTED && !hasEndedDispute(job))
         .count();
   }
 

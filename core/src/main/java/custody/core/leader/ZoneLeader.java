@@ -104,7 +104,7 @@ public final class ZoneLeader implements Leader {
     queries = new Queries(state, host, term.barriers(), catalogue);
     reception = new Reception(term, sink, queries);
     jobs = new JobDesk(term, sink, catalogue, reception.arrivals());
-    drains = new DrainDesk(term, moves, queries);
+    drains = new DrainDesk(term, moves, queries, writeOffs::hasEndedDispute);
     governance = new GovernanceDesk(term, queries, reception.arrivals(), drains);
     governance.found(
         federation,

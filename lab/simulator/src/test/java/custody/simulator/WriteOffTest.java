@@ -443,6 +443,21 @@ class WriteOffTest extends Script {
   }
 
   @Test
+  void aDrainNamesAFalseCopyOnlyUntilThen() {
+    Network.Tap advances = forkIntoZ3();
+    advances.deliver();
+    until(() -> z3.view().disputes(JOB));
+    z3.operator.drain(DrainPlan.newBuilder().setId("before")).await();
+    assertThat(awaitEnd(z3, "before").getLeftJobsList()).hasSize(1);
+
+    assertThat(writeOff("z1", true).hasWriteOff()).isTrue();
+    seconds(3);
+    z3.operator.drain(DrainPlan.newBuilder().setId("after")).await();
+    assertThat(awaitEnd(z3, "after").getLeftJobsList()).isEmpty();
+    assertPaysIn(z2);
+  }
+
+  @Test
   void evenIfThatBranchWasSealedOnwardsBeforeTheSinkRefusedIt() {
     Network.Tap advances = forkIntoZ3();
     var _ = network.hold(Packet::isEnvelope);
