@@ -32,4 +32,4 @@ Its own then counts as *lasting*, and nobody trades with it for five minutes, un
 
 **Turned down.** Never forgetting: a replica whose cut had healed unnoticed would never again relieve a slow leader. Remembering for longer, for trades alone: that misses the replica that never led.
 
-**Cost.** One more field between replicas, which older ones ignore. Where every replica has a lasting cut, one more election. While every replica that is up is cut from someone, none can know which cut will end first. If it is the follower's, and its workers open no standbys, the other zone still waits for up to five minutes. Before, that wait fell on the case in which the newer cut ended first, and it now falls on the other.
+**Cost.** One more field between replicas, which older ones ignore. Where every replica has a lasting cut, one more election. While every replica that is up is cut from someone, none can know which cut will end first. If it is the follower's, and its workers open no standbys, the other zone still waits for up to five minutes. Before, that wait fell on the case in which the newer cut ended first, and it now falls on the other. `IllLeaderTest.theLeadGoesToAReplicaWhoseOlderCutHealsFirst`, marked as a known bug, shows it.

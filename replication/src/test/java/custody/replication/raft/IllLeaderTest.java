@@ -2,6 +2,7 @@ package custody.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.replication.raft.World.Run;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -274,6 +275,27 @@ class IllLeaderTest {
     assertTheLeadComesBack(first, one, 22);
 
     assertThat(elections()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("healed-cuts-block-handover")
+  void theLeadGoesToAReplicaWhoseOlderCutHealsFirst() {
+    world.crash(world.followers().getLast().number);
+    Run follower = world.followers().getFirst();
+    String one = "the workers of z01";
+    first.hears = Set.of(one, two);
+    world.pass(15 * SECOND);
+    first.hears = Set.of(one);
+    follower.hears = Set.of(two);
+    world.pass(60 * SECOND);
+
+    // The follower's cut heals, but z01's workers have a leader, and tell it nothing.
+    for (int second = 0; second < 60; second++) {
+      follower.hears = follower.leads() ? Set.of(one, two) : Set.of(two);
+      world.pass(SECOND);
+    }
+
+    assertThat(follower.leads()).isTrue();
   }
 
   @Test
