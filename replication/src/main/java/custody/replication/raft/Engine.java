@@ -6,9 +6,9 @@ import static java.util.Objects.requireNonNull;
 import custody.replication.proto.Append;
 import custody.replication.proto.Appended;
 import custody.replication.proto.Canvass;
+import custody.replication.proto.LogRecord;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
-import custody.replication.proto.Position;
 import custody.replication.raft.Entries.Payload;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
@@ -157,7 +157,7 @@ final class Engine {
   void receive(Member from, Message message) {
     if (message.hasAppend() && message.getTerm() >= node.term()) {
       answering = message.getAppend().toBuilder().clearRecords().build();
-      checkAgreement(message.getTerm(), answering);
+      checkAgreement(message.getTerm(), message.getAppend());
     }
     if (elections.shouldAskAgain(message)) {
       var trial = Canvass.newBuilder().setTrial(true).setLast(node.log.last());
@@ -252,15 +252,23 @@ final class Engine {
 
   /** The library would pass over this, which only vouching for an old disk can bring about. */
   private void checkAgreement(long term, Append append) {
-    Position previous = append.getPrevious();
     long committed = node.committed();
-    boolean isCommittedHere =
-        previous.getIndex() >= node.log.base().getIndex() && previous.getIndex() <= committed;
+    boolean agrees =
+        !differsFromCommitted(append.getPrevious().getTerm(), append.getPrevious().getIndex())
+            && (committed < append.getTermStart() || node.log.termAt(committed) == term);
+    for (LogRecord record : append.getRecordsList()) {
+      agrees &= !differsFromCommitted(record.getTerm(), record.getIndex());
+    }
     checkState(
-        (!isCommittedHere || node.log.holds(previous))
-            && (committed < append.getTermStart() || node.log.termAt(committed) == term),
+        agrees,
         "the leader lacks entries that this replica committed, so an old disk was vouched for;"
             + " keep a copy of this replica's data, then empty its directory");
+  }
+
+  private boolean differsFromCommitted(long term, long index) {
+    return index <= node.committed()
+        && index >= node.log.base().getIndex()
+        && !node.log.holds(Messages.position(term, index));
   }
 
   private void send(Member to, RaftMessage message) {

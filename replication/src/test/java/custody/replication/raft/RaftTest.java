@@ -706,6 +706,36 @@ class RaftTest {
     assertThatThrownBy(() -> world.pass(5 * ELECTION_TICKS)).hasMessageContaining("vouched for");
   }
 
+  /** The library keeps only what it knows to be committed, which the follower knew sooner. */
+  @Test
+  void andRatherThanLetOneReplaceAnEntryThatItHasApplied() {
+    world.write();
+    Run leader = world.awaitLeader();
+    Run ahead = world.followers().getFirst();
+    Run behind = world.followers().getLast();
+    MemoryStore old = leader.disk.durablePart();
+    world.cut = it -> it.from().equals(ahead) || it.to().equals(behind);
+    leader.propose();
+    world.settle();
+    Position applied = leader.disk.last();
+    assertThat(ahead.appliedIndex()).isEqualTo(applied.getIndex());
+    world.isolate(ahead.number);
+    world.forgetAfter(old.last());
+    for (Run run : List.of(leader, behind)) {
+      world.replaceDisk(run.number, old.durablePart());
+      world.start(run.number).raft.vouch();
+    }
+    world.pass(20 * ELECTION_TICKS);
+    world.write();
+    world.awaitLeader().raft.retire();
+    world.pass(20 * ELECTION_TICKS);
+
+    world.heal();
+
+    assertThatThrownBy(() -> world.pass(5 * ELECTION_TICKS)).hasMessageContaining("vouched for");
+    assertThat(ahead.disk.last()).isEqualTo(applied);
+  }
+
   @Test
   void aFailedWriteStopsTheReplicaBeforeItAcknowledges() {
     Run leader = world.awaitLeader();
