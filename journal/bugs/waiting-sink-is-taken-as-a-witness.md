@@ -19,3 +19,8 @@ The Java client asks the zones before it believes such a shard's "no such job". 
 **The tester of the fix** (a model) found that it had missed `lineage show`, `where` and `export`, which named an old holder with exit 0. They were taken to be covered by the audit's marks, which they do not use. They now wait in the same way, at the same cost: `AuditorTest.norIsOneUntil…`, which failed before.
 
 **Left as they were.** `audit` shows the shard each zone's mark itself, and is incomplete without a zone. The list of a write-off goes by the rule for payments. A backup with no job and no database awaits nobody, so it is believed until a zone reaches it.
+
+**Two later leads,** followed by the fixer of the sink (a model):
+
+- `payments` listed first and waited afterwards. If the true data was put back during that wait, it had printed the backup's ledger, or "no such job", and did not exit with 3. It now waits first, lists in any case, and asks again. `PaymentsCommandTest` failed before. A dead shard now costs it two timeouts.
+- `job list` exits with 3 while a restored zone has forgotten a job that the sink places there. That is right, since the list lacks the job, and it ends with the zone's write-off. But the message blamed the sink. It now points to `audit`, which names the zone: `CustodyClientTest.aJobThatItsZoneHasForgottenIsReferredToTheAudit`.

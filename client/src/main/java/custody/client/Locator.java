@@ -167,7 +167,7 @@ final class Locator {
     // It may be in a zone that is written off, or that the federation file lacks.
     throw CustodyException.refused(
         Status.Code.UNAVAILABLE,
-        "no zone that was asked has the job \"%s\" just now, and the sink has not said where it is: see `custody status`, and try again"
+        "no zone that was asked has the job \"%s\" just now: see `custody status`, and try again. If this lasts, `custody audit` shows whether a restored zone has forgotten it"
             .formatted(job));
   }
 

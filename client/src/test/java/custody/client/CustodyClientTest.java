@@ -82,6 +82,21 @@ class CustodyClientTest {
   }
 
   @Test
+  void aJobThatItsZoneHasForgottenIsReferredToTheAudit() {
+    var atSink = SinkJob.newBuilder().setHead(Head.newBuilder().setJob("j").setZone("z01"));
+    sites.serve(
+        "sink", _ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
+    for (String zone : List.of("z01", "z02")) {
+      sites.serve(zone, _ -> job("j", zone, JobInfo.Status.DEPARTED, 0));
+    }
+
+    CustodyException failure = failure(client.locate("j"));
+
+    assertThat(failure.code()).isEqualTo(Status.Code.UNAVAILABLE);
+    assertThat(failure).hasMessageContaining("custody audit");
+  }
+
+  @Test
   void usesASitesOwnCredentialsOrElseTheFirst() {
     sites.serve("z02", _ -> Reply.newBuilder());
     sites.serve("sink", _ -> Reply.newBuilder());

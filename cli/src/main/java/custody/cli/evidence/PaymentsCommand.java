@@ -4,6 +4,7 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.Effect;
 import custody.api.Payment;
+import custody.api.Shards;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -38,24 +39,37 @@ public final class PaymentsCommand implements Runnable {
   }
 
   private void read(CustodyClient client, Consumer<Payment> each) {
+    Shards shards = client.directory().shards();
+    List<String> asked = job == null ? shards.sites() : List.of(shards.siteOf(job));
+    boolean isKnown;
+    try {
+      // What ends the wait may be the return of the true data, so it comes before the listing.
+      asked.forEach(shard -> WholeLedger.require(client, shard));
+    } finally {
+      isKnown = list(client, each);
+    }
+    asked.forEach(shard -> WholeLedger.require(client, shard));
+    if (job != null && !isKnown) {
+      throw Failure.badInput("the sink has no job \"%s\". Check the id", job);
+    }
+  }
+
+  /** Returns false if the sink lacks the job. */
+  private boolean list(CustodyClient client, Consumer<Payment> each) {
     if (job == null) {
       Sites.merge(
           client.directory().shards().sites(),
           shard -> client.sink().shard(shard).paymentsAfter(0),
           SinkClient.BY_TIME,
           each);
-      client.directory().shards().sites().forEach(shard -> WholeLedger.require(client, shard));
-      return;
+      return true;
     }
     boolean isKnown =
         !job.isEmpty() && await(client.sink().heads(List.of(job))).getFirst().hasHead();
     if (isKnown) {
       client.sink().payments(job).forEach(each);
     }
-    WholeLedger.require(client, client.directory().shards().siteOf(job));
-    if (!isKnown) {
-      throw Failure.badInput("the sink has no job \"%s\". Check the id", job);
-    }
+    return isKnown;
   }
 
   private static void add(Payment step, Listing.Rows rows) {
