@@ -17,7 +17,7 @@ These were settled by reasoning and by the model of R14. Only the chosen ones we
 | What is hashed? | Each entry's bytes as the log holds them | Decisions as they are stored, which means encoding each again, in a way that two releases must agree on. Payments alone miss a lost Seal. |
 | How is an old position checked? | 16 bytes of hash for each entry, in pages | One row for each term, with a random id, as in PostgreSQL's timelines. It is smaller, but passes a virtual machine whose memory was restored too, once it has caught up. |
 | Where does the chain start? | At the entry that brings the key | At the upgrade: replicas have applied different amounts by then, and would disagree. |
-| When does a zone log it? | Beside the confirmation or the Create that the reply causes anyway, and otherwise once a second | At every reply: two entries a second for each shard of an idle zone. |
+| When does a zone log it? | Beside the confirmation or the Create that the reply causes anyway, and at once when a probe brings it | At every reply: an entry for each. Once a second, which [lost marks](bugs/zone-loses-a-mark-with-its-leader.md) |
 
 ## Traps
 

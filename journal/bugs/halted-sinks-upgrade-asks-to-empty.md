@@ -12,6 +12,6 @@
 
 All three failed before. On processes, the old code showed the first two, and stayed so after the third replica. Now the payments can be read after each step, and nothing is to be emptied (one run each).
 
-**Why an entry that may not be committed is enough.** A leader logs a mark only if it gave it and lacks it. The one false alarm is a deposed leader that is shown its successor's mark. That successor committed without it, so any majority that is put back has another replica with a later log, which has all that was committed and still shuns the halt.
+**Why an entry that may not be committed is enough.** A leader logs a mark only if it gave it and lacks it. It first confirms that it still leads, since [a deposed one lacks its successor's marks](deposed-leader-logs-a-false-halt.md).
 
 **Cost.** A replica whose true data was put back beside a halted one reads its unapplied log once more. While a replica of 0.3.0 runs, it does not keep a halt out, as [before](K12.md).

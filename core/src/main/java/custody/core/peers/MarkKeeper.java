@@ -12,9 +12,6 @@ import java.util.stream.Stream;
 
 /** Keeps one shard's newest mark in the zone's log, and shows it with every request (R14). */
 final class MarkKeeper {
-  /** How often a mark that only a probe brought is worth an entry of its own. */
-  private static final int IDLE_MS = 1000;
-
   /**
    * The newest mark that the zone has from others of one kind. They may have made it up, so it
    * never stands for the zone's own, and is dropped once the shard has seen it.
@@ -38,10 +35,10 @@ final class MarkKeeper {
       }
     }
 
-    void log() {
+    void log(boolean isUrgent) {
       if (!mark.equals(logged)) {
         logged = mark;
-        keep(slot, mark);
+        keep(slot, mark, isUrgent);
       }
     }
   }
@@ -54,16 +51,17 @@ final class MarkKeeper {
   private final Hearsay ofWorkers;
   private final Hearsay ofRelays;
   private long loggedPosition;
-  private long hearsayLoggedMs;
-  private long loggedMs;
+
+  /** Of the newest mark that did not wait for another entry to ride in. */
+  private long hurriedPosition;
+
+  private boolean awaitsProbe;
 
   MarkKeeper(Term term, int shard) {
     this.term = term;
     this.shard = shard;
     newest.hear(term.state().sinkMarks().of(shard));
-    loggedPosition = newest.get().getPosition();
-    loggedMs = term.nowMs();
-    hearsayLoggedMs = loggedMs - IDLE_MS;
+    loggedPosition = hurriedPosition = newest.get().getPosition();
     ofWorkers = new Hearsay(1);
     ofRelays = new Hearsay(2);
   }
@@ -72,8 +70,19 @@ final class MarkKeeper {
     return Stream.of(ofWorkers.mark, ofRelays.mark).filter(it -> it.getPosition() > 0).toList();
   }
 
+  /** While the shard answers, this probe will bring a mark as new as any that the zone has. */
+  void onProbing() {
+    if (awaitsProbe) {
+      logOwnNow();
+      ofWorkers.log(/* isUrgent= */ true);
+    }
+    awaitsProbe = true;
+  }
+
   /** The shard has answered a probe that showed these. */
   void onShown(List<Mark> shown) {
+    awaitsProbe = false;
+    logOwnNow();
     for (Hearsay hearsay : List.of(ofWorkers, ofRelays)) {
       if (shown.contains(hearsay.mark)
           || hearsay.mark.getPosition() <= newest.get().getPosition()) {
@@ -82,19 +91,14 @@ final class MarkKeeper {
     }
   }
 
-  /** While the shard answers, the zone's own mark is as new within a second, and is logged. */
-  void onWorkersMark(Mark mark, boolean isReachable) {
+  void onWorkersMark(Mark mark) {
     ofWorkers.hear(mark);
-    if (!isReachable && term.nowMs() - hearsayLoggedMs >= IDLE_MS) {
-      hearsayLoggedMs = term.nowMs();
-      ofWorkers.log();
-    }
   }
 
   /** Call before acting on the reply, which may confirm records that are then never sent again. */
   void onRelayed(Reply reply) {
     ofRelays.hear(reply.getMark());
-    ofRelays.log();
+    ofRelays.log(/* isUrgent= */ false);
   }
 
   Mark newest() {
@@ -116,16 +120,26 @@ final class MarkKeeper {
         reply.hasReserve()
             || reply.getAdvance().hasHeads()
             || reply.getAdvance().getJobsCount() > 0;
-    if (mark.getPosition() > loggedPosition
-        && (causesEntry || term.nowMs() - loggedMs >= IDLE_MS)) {
+    if (causesEntry && mark.getPosition() > loggedPosition) {
       loggedPosition = mark.getPosition();
-      loggedMs = term.nowMs();
-      keep(shard, mark);
+      keep(shard, mark, /* isUrgent= */ false);
     }
   }
 
-  private void keep(int slot, Mark mark) {
-    var keep = KeepMark.newBuilder().setShard(slot).setMark(mark);
-    term.proposals().submitUnhurried(Command.newBuilder().setKeepMark(keep), _ -> {});
+  private void logOwnNow() {
+    Mark mark = newest.get();
+    if (mark.getPosition() > hurriedPosition) {
+      loggedPosition = hurriedPosition = mark.getPosition();
+      keep(shard, mark, /* isUrgent= */ true);
+    }
+  }
+
+  private void keep(int slot, Mark mark, boolean isUrgent) {
+    var keep = Command.newBuilder().setKeepMark(KeepMark.newBuilder().setShard(slot).setMark(mark));
+    if (isUrgent) {
+      term.proposals().submit(keep);
+    } else {
+      term.proposals().submitUnhurried(keep, _ -> {});
+    }
   }
 }

@@ -306,7 +306,7 @@ public final class SinkLink {
 
   void onInventory(Inventory inventory) {
     if (shard < inventory.getMarksCount()) {
-      marks.onWorkersMark(inventory.getMarks(shard), isReachable());
+      marks.onWorkersMark(inventory.getMarks(shard));
     }
     testimony.onHeard(inventory.getWorker());
   }
@@ -371,6 +371,7 @@ public final class SinkLink {
     if (testimony.tick() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
       probedMs = term.nowMs();
       pulse.onAsked();
+      marks.onProbing();
       lastProbeId += Channel.ID_STEP;
       List<Mark> hearsay = marks.hearsay();
       probes.put(lastProbeId, new Probe(probedMs, hearsay));

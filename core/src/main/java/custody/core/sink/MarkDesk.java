@@ -19,6 +19,7 @@ import java.util.function.BiPredicate;
 final class MarkDesk {
   private static final int STRANGER_MS = 10_000;
   private static final int MAX_STRANGERS = 32;
+  private static final String JUDGING = "the sink is looking for a caller's mark in its log";
 
   private final History history;
   private final Proposals<Reply.Builder> proposals;
@@ -57,6 +58,9 @@ final class MarkDesk {
       // A worker that is not told to wait says that it cannot pay, and its jobs go to another.
       throw caller.role() == Caller.Role.WORKER ? Refused.notNow(why) : Refused.unavailable(why);
     }
+    if (judging && holdsMarks(caller)) {
+      throw Refused.unavailable(JUDGING);
+    }
     return request.hasMark() ? request.toBuilder().clearMark().build() : request;
   }
 
@@ -74,12 +78,12 @@ final class MarkDesk {
     }
     if (!judging) {
       judging = true;
-      proposals.submit(
-          Command.newBuilder()
-              .setJudgeMark(JudgeMark.newBuilder().setMark(mark).setShownBy(holder)),
-          _ -> judging = false);
+      var shown = JudgeMark.newBuilder().setMark(mark).setShownBy(holder);
+      // A deposed leader lacks its successor's marks, and even an uncommitted entry condemns a log.
+      host.afterBarrier(
+          () -> proposals.submit(Command.newBuilder().setJudgeMark(shown), _ -> judging = false));
     }
-    throw Refused.unavailable("the sink is looking for the caller's mark in its log");
+    throw Refused.unavailable(JUDGING);
   }
 
   Answer answer(Caller caller, Request request, Answer answer) {

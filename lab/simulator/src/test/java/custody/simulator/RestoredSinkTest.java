@@ -14,6 +14,11 @@ import custody.api.Request;
 import custody.api.SinkInfo;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
+import custody.core.Committed;
+import custody.core.Key;
+import custody.core.log.Command;
+import custody.core.log.HistoryRow;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +101,81 @@ final class RestoredSinkTest extends Script {
     assertPaysNothingFor(30);
     assertThat(info().getHalted()).contains("z1");
     sink.restore(whole);
+  }
+
+  @Test
+  void aZoneStoresAMarkAsItGetsIt() {
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    seconds(3);
+    SimulatedSite.Backup old = sink.backUp();
+    long backedUp = newestMark();
+    awaitPayment(JOB);
+    z1.workers().getFirst().pause();
+    awaitPacket(
+        network.record(it ->
+            it.goes(SINK, "z1")
+                && it.body() instanceof Reply reply
+                && reply.hasAdvance()
+                && reply.getMark().getPosition() > backedUp));
+    world.time.runFor(50);
+
+    assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
+  }
+
+  @Test
+  void andADeadWorkersLastOneIfTheSinkStoppedJustAfterGivingIt() {
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    seconds(3);
+    Network.Tap allButWrites =
+        network.hold(it -> it.body() instanceof Request request && !request.hasWrite());
+    SimulatedSite.Backup old = sink.backUp();
+    long backedUp = newestMark();
+    var reported = new ArrayList<Mark>();
+    worker(z1)
+        .setMistake(report -> {
+          reported.addAll(report.getInventory().getMarksList());
+          return report;
+        });
+    until(() -> reported.stream().anyMatch(mark -> mark.getPosition() > backedUp));
+    z1.workers().getFirst().pause();
+    seconds(10);
+    allButWrites.remove();
+
+    assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
+  }
+
+  private long newestMark() {
+    return requireNonNull(sink.store().get(Key.of('e'), HistoryRow.parser())).getPosition();
+  }
+
+  private void assertHaltsThoughZ1LosesItsLeaderAndWorker(SimulatedSite.Backup old) {
+    z1.depose().loop().kill();
+    z1.workers().getFirst().kill();
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old);
+    z1.elect();
+    z1.addWorker();
+
+    assertPaysNothingFor(30);
+    assertThat(info().getHalted()).contains("z1");
+    sink.restore(whole);
+  }
+
+  /** A replica with such an entry in its log would take its own data for a restored one. */
+  @Test
+  void aDeposedLeaderThatIsShownItsSuccessorsMarkLogsNoHalt() {
+    SinkTerm deposed = sink.depose();
+    sink.elect();
+    Network.Tap doubts =
+        network.record(it ->
+            it.body() instanceof Reply reply
+                && reply.getRefusal().getMessage().contains("is looking for"));
+    awaitPacket(doubts);
+    seconds(1);
+
+    assertThat(deposed.depose().stream().flatMap(it -> new Committed(it).commands().stream()))
+        .noneMatch(Command::hasJudgeMark);
   }
 
   @Test

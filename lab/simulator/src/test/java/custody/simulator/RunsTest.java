@@ -54,7 +54,7 @@ class RunsTest extends Script {
     assertThat(moves).allMatch(move -> move.again().outcome() == DONE);
   }
 
-  /** A Seal, a verdict and a settlement. Confirmations and marks ride on those. */
+  /** A Seal, a verdict and a settlement. Confirmations and their marks ride on those. */
   @ParameterizedTest
   @ValueSource(ints = {80, 700})
   void aLoneMoveCostsThreeEntriesAndFourMessages(int gapMs) {
@@ -70,7 +70,10 @@ class RunsTest extends Script {
     }
     seconds(1);
 
-    assertThat(z1.countEntries() + z2.countEntries() - before).isLessThan(3 * jobs.size() + 5);
+    // Moves or none, each of the two zones stores the mark of a probe twice a second.
+    int probes = 2 * (jobs.size() * gapMs + 1000) / 500;
+    assertThat(z1.countEntries() + z2.countEntries() - before - probes)
+        .isLessThan(3 * jobs.size() + 5);
     assertThat(all.packets()).hasSize(4 * jobs.size());
   }
 
