@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * Lets due jobs step only while the steps that the sink has yet to confirm take little memory. Each
- * kind and shard has one for arrivals and one for the rest, so that none holds up another.
+ * kind and shard has one for arrivals, one for jobs that await the sink and one for the rest, so
+ * that none holds up another.
  */
 final class StepWindow {
   /** A step's effects are not known until it has been computed, so its count is bounded too. */
@@ -40,6 +41,10 @@ final class StepWindow {
     putBack.add(run);
   }
 
+  boolean hasWaiting() {
+    return !(putBack.isEmpty() && waiting.isEmpty());
+  }
+
   /** Any thread may ask. */
   boolean isFullOfResults() {
     return resultBytes.get() >= limitBytes;
@@ -54,9 +59,7 @@ final class StepWindow {
 
   /** Passes on the runs that may step now. Each is expected to leave a state as big as its last. */
   void admit(Consumer<Run> step) {
-    while (!(putBack.isEmpty() && waiting.isEmpty())
-        && bytes < limitBytes
-        && computing < MAX_COMPUTING) {
+    while (hasWaiting() && bytes < limitBytes && computing < MAX_COMPUTING) {
       Run run = (putBack.isEmpty() ? waiting : putBack).remove();
       if (run.phase == Run.Phase.COMPUTING) {
         charge(run, STEP_BYTES + run.state.size(), true);

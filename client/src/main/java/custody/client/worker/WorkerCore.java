@@ -74,7 +74,14 @@ public final class WorkerCore {
   /** Requests for the shard of the sink that has this index. */
   public record ToShard(int shard, Requests requests) {}
 
-  private record WindowKey(String kind, int shard, boolean arrivals) {}
+  private enum Line {
+    ARRIVALS,
+    PERIODIC,
+    /** Those whose last write heard NOT_YET, which may go on for as long as a zone is down. */
+    AWAITING
+  }
+
+  private record WindowKey(String kind, int shard, Line line) {}
 
   private final String worker;
   private final Room room;
@@ -314,6 +321,7 @@ public final class WorkerCore {
     Written written = results.get(deciding);
     if (written.getResult() != Written.Result.NOT_YET) {
       run.leaveWindow();
+      run.notYetWaitMs = 0;
     }
     boolean skipped = stepped.writes().getFirst().getStep() > run.step + 1;
     switch (written.getResult()) {
@@ -366,6 +374,9 @@ public final class WorkerCore {
   private void awaitEpoch(Run run, Computed.Stepped stepped, long nowMs) {
     if (run.notYetWaitMs == 0) {
       pay(run, stepped);
+    } else if (requireNonNull(run.window).hasWaiting()) {
+      run.leaveWindow(); // The step is computed again, in its turn.
+      sleep(run, run.notYetWaitMs, nowMs);
     } else {
       run.unsent = stepped;
       sleep(run, run.notYetWaitMs, nowMs);
@@ -493,9 +504,8 @@ public final class WorkerCore {
     if (run.step >= run.lastStep) {
       lateness.onDue(run, nowMs);
     }
-    windows
-        .computeIfAbsent(new WindowKey(run.kind, run.shard, run.arriving), _ -> newWindow())
-        .add(run);
+    Line line = run.notYetWaitMs > 0 ? Line.AWAITING : run.arriving ? Line.ARRIVALS : Line.PERIODIC;
+    windows.computeIfAbsent(new WindowKey(run.kind, run.shard, line), _ -> newWindow()).add(run);
   }
 
   private StepWindow newWindow() {

@@ -18,6 +18,8 @@ import java.util.function.LongSupplier;
 
 /** The sink's rule for writes, as sink.proto states it. */
 final class ModelSink {
+  private static final long EXPECTED = -1;
+
   private record Paid(Write write, long timeMs, long nextDueMs) {}
 
   private final Map<String, Long> openEpochs = new HashMap<>();
@@ -35,6 +37,11 @@ final class ModelSink {
 
   synchronized void open(String job, long epoch) {
     openEpochs.put(job, epoch);
+  }
+
+  /** Its writes hear "not yet" until it is opened. */
+  synchronized void expect(String job) {
+    openEpochs.put(job, EXPECTED);
   }
 
   synchronized void close(String job) {
@@ -74,8 +81,9 @@ final class ModelSink {
 
   private Written.Builder apply(Write write) {
     List<Paid> ledger = ledger(write.getJob());
-    if (openEpochs.getOrDefault(write.getJob(), 0L) != write.getEpoch()) {
-      return result(Result.STALE);
+    long open = openEpochs.getOrDefault(write.getJob(), 0L);
+    if (open != write.getEpoch()) {
+      return result(open == EXPECTED ? Result.NOT_YET : Result.STALE);
     }
     if (write.getStep() > ledger.size() + 1L) {
       return result(Result.OUT_OF_ORDER);

@@ -19,6 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a worker may hold and send while the sink is slow or its jobs are big. */
 class WorkerLimitsTest {
@@ -135,6 +137,36 @@ class WorkerLimitsTest {
     assertThat(sentAtMs).containsExactly(0L, 0L, 50L, 150L, 350L);
     assertThat(bench.tasks).isEmpty();
     assertThat(computed).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1000})
+  void jobsWhoseEpochsStayUnopenedHoldUpNoOthers(long waitMs) {
+    bench.job =
+        new ScriptedJob(
+            Counter.KIND,
+            (state, _) ->
+                new Step.Continue(
+                    Counter.pay(1),
+                    ByteString.copyFrom(state.asReadOnlyByteBuffer()),
+                    Duration.ofSeconds(1)));
+    bench.create("own");
+    List<String> arrivals = IntStream.range(0, 40).mapToObj(i -> "arrival-" + i).toList();
+    for (String job : arrivals) {
+      bench.sink.expect(job);
+      Order.Builder order = Orders.start(job, 1, 0, 0).toBuilder();
+      order.getStartBuilder().setState(BIG).setWaitMs(waitMs);
+      bench.order(order.build());
+    }
+    bench.runFor(3000);
+    bench.create("new");
+    bench.runFor(3000);
+    assertThat(bench.sink.lastStep("own")).isGreaterThanOrEqualTo(6);
+    assertThat(bench.sink.lastStep("new")).isGreaterThanOrEqualTo(3);
+
+    bench.sink.open(arrivals.getLast(), 1);
+    bench.runFor(2000);
+    assertThat(bench.sink.lastStep(arrivals.getLast())).isPositive();
   }
 
   @Test
