@@ -160,8 +160,9 @@ final class Handovers {
   }
 
   private static boolean isUneven(WorkerLink from, WorkerLink to) {
+    boolean canRelieve = from.load.freeBytes(100) < 0 && to.load.freeBytes(100) > 0;
     return mayEvenOut(from, to)
-        && from.load.shareWith(-UNEVEN_BYTES) > UNEVEN * to.load.shareWith(0);
+        && (canRelieve || from.load.shareWith(-UNEVEN_BYTES) > UNEVEN * to.load.shareWith(0));
   }
 
   /** A worker that states no room may be one whose states the zone cannot store. */

@@ -36,6 +36,29 @@ final class StalledJobsTest extends Script {
   }
 
   @Test
+  void soDoesAnOpenOneToAWorkerThatIsNearlyAsFull() {
+    long bigBytes = Footprint.of(1 << 20);
+    worker(z1).leave();
+    z1.addWorker(20 * bigBytes + bigBytes / 2);
+    seconds(2);
+    List<String> jobs = IntStream.range(0, 21).mapToObj(i -> "grown-" + i).toList();
+    jobs.forEach(job -> z1.operator.create(job, "eu", 600_000, PayingJob.GROWING).await());
+    seconds(2);
+    assertThat(jobs).anyMatch(job -> world.books.steps(job) == 0);
+    z1.addWorker(20 * bigBytes);
+    worker(z1)
+        .setMistake(report -> {
+          WorkerReport.Builder changed = report.toBuilder();
+          if (report.hasInventory()) {
+            long usedBytes = report.getInventory().getUsedBytes();
+            changed.getInventoryBuilder().setUsedBytes(usedBytes + 17 * bigBytes);
+          }
+          return changed.build();
+        });
+    within(30_000, () -> jobs.stream().allMatch(job -> world.books.steps(job) > 0));
+  }
+
+  @Test
   void aJobThatTakesSecondsToKillItsWorkerIsFoundAtTheFourthDeath() {
     List<String> others = createJobs(z1, "eu", 20, 2000);
     int deaths = 0;
