@@ -7,7 +7,7 @@
 **Cause.** So that lasting cuts do not send the lead round, a replica remembers for five minutes whom it missed, unless it hears them. But callers that have a leader say nothing to a follower, so no heal was ever noticed.
 
 **Fix.** A caller opens a standby at the replica that it has left, and that call arrives when the cut ends. It now clears the memory. It does not count as being heard, which would say that the caller lacks a leader.
-Some workers, such as the Node example, open no standbys. So a leader that loses a party which it had heard in its own term also gives way to an heir that remembers missing as many. If the heir then finds that its own cut has not healed, it gives the lead back. Each replica makes one such guess in five minutes.
+Some workers, such as the Node example, open no standbys. So a leader that loses a party which it had heard in its own term also gives way to an heir that remembers missing as many. If the heir then finds that its own cut has not healed, it gives the lead back. Each replica makes one such trade in five minutes.
 
 **Turned down.** Forgetting after some seconds, and for longer each time. It needs no evidence, but under lasting cuts the lead would go round again.
 
@@ -18,18 +18,19 @@ Some workers, such as the Node example, open no standbys. So a leader that loses
 
 **Cost.** If the heir's old cut has not healed, two elections are wasted, and its zone pays nothing for the 10 s between them. Only one such unnoticed heal is guessed at by each leader in five minutes. The heal of a cut from workers with no standbys still goes unnoticed for five minutes, in which that replica is no heir to a leader that is only slow.
 
-## The forgotten cut
+**Still open.** The same tester let the lasting cut grow older than five minutes. The cut-off replica had then forgotten it, so it took the lead at the next short cut and never gave it back, and z01 paid nothing for the 45 s that were watched.
+The fixer of links (a model) found that the same goes for a replica that was cut off only as a follower. `IllLeaderTest.norOnceThatReplicaHasForgottenItsCut` is marked as a known bug.
 
-**Found by** the same tester, who let the lasting cut grow older than five minutes. The cut-off replica had then forgotten it, so it took the lead at the next short cut and never gave it back, and z01 paid nothing for the 45 s that were watched.
-The fixer of links (a model) found by reading that the same goes for a replica that was cut off as a follower or has restarted, however young its cut.
+## The fix that we undid
 
-**Cause.** The way back was open only to a replica that remembered its own cut.
+In ed148303 a follower reported whether its last cut was *new* (begun in its term), *old* or *lasting*. A leader with an old cut gave way to an heir with a new one, as likelier to end, and nobody then traded with it for five minutes. That passed the test above, and one for a follower's cut.
 
-**Fix.** The way back now depends on the heir's cut, of which its reports say one of three things. It is *new* if it began in that replica's term, and *old* if before. A leader with an old cut gives way to an heir with a new one, which is likelier to end.
-Its own then counts as *lasting*, and nobody trades with it for five minutes, unless it hears those it missed. Each way back makes one more cut lasting, so the lead comes to rest.
+Its tester (a model) broke it twice on real processes, each time with one replica of the sink down:
 
-**Tests.** `IllLeaderTest.norOnceThatReplicaHasForgottenItsCut` and `norIfItWasCutOffAsAFollowerAndNeverKnew` failed before. `cutsThatBeginUnderOneLeaderAndLastDoNotSendTheLeadRound` shows the rest.
+| Find | Story | Cause |
+| --- | --- | --- |
+| healed-lasting-cut-blocks-handover | Both replicas lose a zone's Node workers for 30 s, and both cuts heal. The leader then loses workers again, and leads on though its follower is sound | Ten seconds were taken as proof that a cut lasts, and its heal went unnoticed |
+| lead-goes-back-to-the-replica-that-cannot-pay | A follower misses a zone's replicas, which can relay. It rightly takes over from a leader that has lost workers, and then gives the lead back | Cuts are compared by their count, so a harmless one weighs as much as one that stops payments |
 
-**Turned down.** Never forgetting: a replica whose cut had healed unnoticed would never again relieve a slow leader. Remembering for longer, for trades alone: that misses the replica that never led.
-
-**Cost.** One more field between replicas, which older ones ignore. Where every replica has a lasting cut, one more election. While every replica that is up is cut from someone, none can know which cut will end first. If it is the follower's, and its workers open no standbys, the other zone still waits for up to five minutes. Before, that wait fell on the case in which the newer cut ended first, and it now falls on the other. `IllLeaderTest.theLeadGoesToAReplicaWhoseOlderCutHealsFirst`, marked as a known bug, shows it.
+The code before the fix passes both, and they take less to happen than the bug did, so we undid it. Each form of this rule has guessed at a heal that nobody can observe, and has moved the wait to another order of events.
+What would end that is evidence: workers that must keep a standby at every replica. That changes the workers' protocol.

@@ -57,7 +57,6 @@ final class Fitness {
   private double heirSlowdown = 1;
   private double lostOnLeaving;
   private double stalledByOffice;
-  private Condition.Cut cut = Condition.Cut.OLD;
   private boolean hasTraded;
   private boolean wantsTurn;
   private int equipment;
@@ -109,12 +108,7 @@ final class Fitness {
   }
 
   /** It hands over to a replica with that slowdown, while deaf to these sites. */
-  void onLeaving(double slowdown, Set<String> unheard, boolean isNewCut, boolean isTrade) {
-    if (isNewCut) {
-      cut = Condition.Cut.NEW;
-    } else if (!unheard.isEmpty()) {
-      cut = isTrade ? Condition.Cut.LASTING : Condition.Cut.OLD;
-    }
+  void onLeaving(double slowdown, Set<String> unheard, boolean isTrade) {
     hasTraded |= isTrade;
     heirSlowdown = slowdown;
     lostOnLeaving = lost(slowdown) >= SLOW ? lost(slowdown) : 0;
@@ -185,6 +179,10 @@ final class Fitness {
     return stalled >= SLOW || !missed.isEmpty();
   }
 
+  boolean hasMissed(String site) {
+    return missed.contains(site);
+  }
+
   /** Whether it has lately given way to a replica that had missed as many. */
   boolean hasTraded() {
     return hasTraded;
@@ -212,7 +210,6 @@ final class Fitness {
             .setWaitPercent((int) (100 * (slowdown() - 1)))
             .addAllHeard(unreported)
             .setMissed(missed.size())
-            .setCut(cut)
             .setEquipment(equipment)
             .setUntried(now >= untriedAt)
             .setWantsTurn(wantsTurn && now >= WARM_TICKS)

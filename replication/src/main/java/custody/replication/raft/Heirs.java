@@ -39,16 +39,10 @@ final class Heirs {
 
   /**
    * @param unheard the sites that the heir hears and the leader does not
-   * @param isNewCut whether the leader has heard any of them in this term
    * @param isTrade whether the heir remembers missing as many
    */
   record Choice(
-      Member heir,
-      double slowdown,
-      Set<String> unheard,
-      boolean isNewCut,
-      boolean isTrade,
-      String reason) {}
+      Member heir, double slowdown, Set<String> unheard, boolean isTrade, String reason) {}
 
   /** A spell in which a follower has kept hearing a site, and the leader has not. */
   private record Spell(long first, long last, long waitTicks) {
@@ -136,13 +130,11 @@ final class Heirs {
     int gain = unheard.size() - heir.condition.getMissed();
     int equipment = heir.condition.getEquipment() - own.equipment();
     boolean isWell = gain >= 0 && Fitness.MARGIN * heir.stalled() < Fitness.SLOW;
-    // What the heir missed may have healed unnoticed, so a leader with a new cut tries it, once.
-    // An old cut gives way to a new one, which is likelier to end, and then counts as lasting.
-    boolean isNewCut = unheard.stream().anyMatch(it -> own.silentTicks(it) < now);
+    // What the heir missed may have healed since. If that guess brought this replica back and was
+    // wrong, it is undone. Each replica guesses once, so lasting cuts cannot send the lead round.
     boolean mayTrade =
-        isNewCut
-            ? !own.hasTraded() && heir.condition.getCut() != Condition.Cut.LASTING
-            : !unheard.isEmpty() && heir.condition.getCut() == Condition.Cut.NEW;
+        !own.hasTraded()
+            && unheard.stream().anyMatch(it -> own.silentTicks(it) < now || own.hasMissed(it));
     String reason;
     if (gain >= (mayTrade ? 0 : 1)
         && heir.stalled() < Fitness.SLOW
@@ -157,8 +149,8 @@ final class Heirs {
     } else {
       return Optional.empty();
     }
-    boolean isTrade = gain == 0 && !unheard.isEmpty();
-    return Optional.of(new Choice(member, heir.slowdown(), unheard, isNewCut, isTrade, reason));
+    return Optional.of(
+        new Choice(member, heir.slowdown(), unheard, gain == 0 && !unheard.isEmpty(), reason));
   }
 
   private boolean hasEnded(String site, Spell spell) {

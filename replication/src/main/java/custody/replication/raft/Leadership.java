@@ -301,8 +301,7 @@ final class Leadership {
 
   private void handOver(Heirs.Choice choice) {
     node.host.onHandingOver(choice.heir(), choice.reason());
-    node.fitness.onLeaving(
-        choice.slowdown(), choice.unheard(), choice.isNewCut(), choice.isTrade());
+    node.fitness.onLeaving(choice.slowdown(), choice.unheard(), choice.isTrade());
     chosen = choice.heir();
     leave();
   }
