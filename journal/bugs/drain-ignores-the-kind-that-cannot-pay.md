@@ -6,10 +6,13 @@
 
 **Cause.** Our [earlier fix](workers-leads.md) had a zone name the shards that *none* of its workers reaches. A healthy worker of another kind hid the cut. So did a healthy one of the same kind that was full, since the other's room was still offered. We found that second case by reading.
 
-**Fix.** A pong also names, by kind, the further shards that no worker of that kind reaches, and the sender compares that with its own workers of the kind. A zone offers no room on a worker that reaches fewer shards than another with one of its kinds.
+**Fix.** A pong also names, by kind, the further shards that no worker of that kind reaches, and the sender compares that with its own workers of the kind. A zone offers no room on a worker that reaches fewer shards than another with all of its kinds, and says meanwhile that its room is in doubt.
 
 **Tests.** `WorkerPoolTest.aDrainWaitsForTheWorkerOfItsKindToReachTheSink` and `aDrainSendsOnlyWhatFitsOnTheWorkersThatReachTheSink` failed before the fix. `norForOneOfAnotherKind` guards against waiting too much.
 
-**Cost.** While one worker is cut off from a shard, its room counts for no job, even of another shard. If the other workers are full, a move hears "no room".
+**Cost.** While one worker is cut off from a shard, its room counts for no job, even of another shard. If the other workers are full, a move waits. A cut-off worker with a kind of its own still offers room to all its kinds, so a drain can overflow onto it once the sound workers are full.
 
 **Turned down.** One mask for the zone, of the shards that *any* kind misses. One small kind's worker would then hold up every drain.
+
+**The tester of the fix** (a model) broke its first form (cut-off-worker-of-two-kinds-has-no-room). It withheld a worker's room if a better one shared *any* kind, and did not call that doubt. So jobs of its other kind heard "no room" beside 750 MB, even in the moment in which workers differ over a paused shard.
+`WorkerPoolTest.noMoveIsRefusedForRoomThatOnlyACutHides` failed on that form.

@@ -97,7 +97,7 @@ final class Reception {
             .setSentMs(listener.ping().getSentMs())
             .setShardsReachable(sink.reachable())
             .addAllRooms(vacancies.offer())
-            .setRoomInDoubt(vacancies.areInDoubt())
+            .setRoomInDoubt(vacancies.areInDoubt() || vacancies.areWithheld())
             .setCannotSign(term.certifier().isStuck())
             .putAllKindsUnpayable(term.pool().unpayableKinds())
             .setShardsUnpayable(term.pool().unpayableShards() | sink.awaiting());

@@ -126,6 +126,11 @@ public final class Vacancies {
     return Math.max(0, bytes);
   }
 
+  /** Whether some room is not offered only because of a cut, which may be over in a moment. */
+  public boolean areWithheld() {
+    return pool.all().stream().anyMatch(worker -> pool.isLive(worker) && isOutdone(worker));
+  }
+
   /** Others are told that a kind pays where its best worker does, so a worse one's room is none. */
   private boolean isOutdone(WorkerLink worker) {
     return worker.isReady()
@@ -134,6 +139,6 @@ public final class Vacancies {
             .anyMatch(other ->
                 other.handicap() < worker.handicap()
                     && pool.isLive(other)
-                    && !Collections.disjoint(other.kinds, worker.kinds));
+                    && other.kinds.containsAll(worker.kinds));
   }
 }

@@ -230,6 +230,25 @@ final class WorkerPoolTest extends Script {
     assertThat(z2.view().countHeld()).isBetween(8, 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noMoveIsRefusedForRoomThatOnlyACutHides(boolean otherHasTheKind) {
+    replaceWorker(z2, it -> it.addKinds("other"));
+    SimulatedWorker cutOff = worker(z2);
+    addWorker(z2, it -> {
+      it.addKinds("other").setRoomBytes(1);
+      if (!otherHasTheKind) {
+        it.clearKinds().addKinds("other");
+      }
+    });
+    cutOff.cutFromSink();
+    seconds(8);
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(3);
+    cutOff.resume();
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DONE);
+  }
+
   @Test
   void aMoveWaitsUnsealedForAZoneWhoseWorkerIsAway() {
     worker(z2).leave();
