@@ -235,12 +235,14 @@ final class WorkerPoolTest extends Script {
   void noMoveIsRefusedForRoomThatOnlyACutHides(boolean otherHasTheKind) {
     replaceWorker(z2, it -> it.addKinds("other"));
     SimulatedWorker cutOff = worker(z2);
-    addWorker(z2, it -> {
-      it.addKinds("other").setRoomBytes(1);
-      if (!otherHasTheKind) {
-        it.clearKinds().addKinds("other");
-      }
-    });
+    addWorker(
+        z2,
+        it -> {
+          it.addKinds("other").setRoomBytes(1);
+          if (!otherHasTheKind) {
+            it.clearKinds().addKinds("other");
+          }
+        });
     cutOff.cutFromSink();
     seconds(8);
     Call move = z1.operator.move(JOB, "z2");
