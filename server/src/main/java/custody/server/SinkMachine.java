@@ -36,9 +36,10 @@ public final class SinkMachine implements Machine {
   private final SharedArchive archive;
   private final @Nullable Connector database;
   private final boolean forgetsDatabase;
-  private final int equipment;
+  private final boolean hasArchive;
   private @Nullable SinkState state;
   private volatile boolean halted;
+  private volatile @Nullable FeedingLeader feeding;
 
   public SinkMachine(
       Shard shard,
@@ -51,8 +52,7 @@ public final class SinkMachine implements Machine {
     this.database = databaseUrl == null || forgetsDatabase ? null : new Connector(databaseUrl);
     this.clocks = new ClockExchange(siblings, database != null);
     this.archive = new SharedArchive(archive, shard.site(), siblings);
-    // Without the first, nothing may pay after a cold start. Without the second, only replays wait.
-    this.equipment = (database == null ? 0 : 2) + (archive == null ? 0 : 1);
+    this.hasArchive = archive != null;
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -109,12 +109,24 @@ public final class SinkMachine implements Machine {
     if (forgetsDatabase) {
       leader.forgetDatabase();
     }
-    return database == null ? leader : new FeedingLeader(leader, database, loop);
+    if (database == null) {
+      return leader;
+    }
+    var feeds = new FeedingLeader(leader, database, host, loop);
+    feeding = feeds;
+    return feeds;
   }
 
+  /**
+   * Without the database, nothing may pay after a cold start. Without the archive, only replays
+   * wait. A feed that fails still counts for more than none, whose replica might give the database
+   * up.
+   */
   @Override
   public int equipment() {
-    return equipment;
+    FeedingLeader leader = feeding;
+    int feed = leader != null && leader.keepsFailing() && !halted ? 2 : 4;
+    return (database == null ? 0 : feed) + (hasArchive ? 1 : 0);
   }
 
   @Override
@@ -130,6 +142,7 @@ public final class SinkMachine implements Machine {
 
   @Override
   public void onDeposed() {
+    feeding = null;
     clocks.onDeposed();
   }
 

@@ -143,7 +143,7 @@ final class Heirs {
     } else if (gain >= 0 && lost >= Fitness.SLOW && Fitness.MARGIN * heir.stalled() <= lost) {
       reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost));
     } else if (isWell && equipment > 0 && heir.condition.getUntried() && isSettled) {
-      reason = "it has a setting that this replica lacks";
+      reason = "it has a setting that this replica lacks, or cannot use";
     } else if (isWell && equipment == 0 && heir.condition.getWantsTurn() && isSettled) {
       reason = "that spreads the leaders over the machines";
     } else {

@@ -4,6 +4,7 @@ import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Committed;
+import custody.core.Host;
 import custody.core.Leader;
 import custody.core.sink.SinkLeader;
 import java.util.concurrent.Executor;
@@ -11,12 +12,25 @@ import java.util.function.Consumer;
 
 /** A sink's leader that also feeds a database, and says how far it has got. */
 public final class FeedingLeader implements Leader {
-  private final SinkLeader leader;
-  private final Feeder feeder;
+  /** Longer than a statement may take, or than most databases need to fail over. */
+  private static final long PATIENCE_MS = 20_000;
 
-  public FeedingLeader(SinkLeader leader, Connector connector, Executor loop) {
+  private final SinkLeader leader;
+  private final Host host;
+  private final Feeder feeder;
+  private long workedMs;
+  private volatile boolean keepsFailing;
+
+  public FeedingLeader(SinkLeader leader, Connector connector, Host host, Executor loop) {
+    this.host = host;
+    workedMs = host.monotonicMs();
     this.leader = leader;
     feeder = new Feeder(connector, leader, loop);
+  }
+
+  /** Whether the feed has failed for so long that another replica should try. For any thread. */
+  public boolean keepsFailing() {
+    return keepsFailing;
   }
 
   @Override
@@ -39,6 +53,10 @@ public final class FeedingLeader implements Leader {
   @Override
   public void tick() {
     leader.tick();
+    if (feeder.info().getProblem().isEmpty()) {
+      workedMs = host.monotonicMs();
+    }
+    keepsFailing = host.monotonicMs() - workedMs >= PATIENCE_MS;
   }
 
   @Override

@@ -69,6 +69,43 @@ final class PostgresFaultTest {
     payAndCatchUp(1);
   }
 
+  /** A leader hands over to a follower that has more equipment. */
+  @Test
+  void aLeaderThatKeepsFailingToFeedGivesWayButOnlyToAReplicaThatWouldFeed(@TempDir Path archive) {
+    payAndCatchUp(1);
+    TestSink.Term term = calls.term();
+    int well = term.machine.equipment();
+    sql("ALTER TABLE custody.payments ADD CONSTRAINT closed CHECK (step < 2)");
+    pay(1);
+    awaitProblem(calls, "closed");
+    term.pass(15_000);
+    assertThat(term.machine.equipment()).isEqualTo(well);
+    term.pass(15_000);
+    int failing = term.machine.equipment();
+    assertThat(failing).isLessThan(well);
+
+    sql("ALTER TABLE custody.payments DROP CONSTRAINT closed");
+    await().atMost(PATIENCE).until(() -> problem().isEmpty());
+    term.pass(0);
+    assertThat(term.machine.equipment()).isEqualTo(well);
+
+    sink.archive = archive;
+    elect("none");
+    assertThat(calls.term().machine.equipment()).isLessThan(failing);
+  }
+
+  @Test
+  void aReplicaThatCouldNotReachTheDatabaseMayBeTriedAgainOnceItFollows() {
+    int well = calls.term().machine.equipment();
+    elect(DATABASES.create("") + "&user=nobody");
+    awaitProblem(calls, "nobody");
+    calls.term().pass(30_000);
+    assertThat(calls.term().machine.equipment()).isLessThan(well);
+
+    calls.term().machine.onDeposed();
+    assertThat(calls.term().machine.equipment()).isEqualTo(well);
+  }
+
   @Test
   void aTransactionThatFailsHalfwayLeavesNothing() {
     payAndCatchUp(1);

@@ -86,11 +86,14 @@ final class TestSink implements AutoCloseable {
     /** What would have stopped the replica. */
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
+    final MigratingSink machine;
+
     private final Leader leader;
+    private long nowMs;
     private volatile boolean cutOff;
 
     private Term(@Nullable String url, long number) {
-      var machine =
+      machine =
           new MigratingSink(
               new SinkMachine(
                   Shard.WHOLE,
@@ -110,6 +113,18 @@ final class TestSink implements AutoCloseable {
       run(() -> leader.onRequest(caller, built, reply::complete));
       var _ = failure.thenAccept(reply::completeExceptionally);
       return reply.orTimeout(120, SECONDS);
+    }
+
+    /** Returns once the leader has had a tick at either end of that time. */
+    void pass(long ms) {
+      CompletableFuture.runAsync(
+              () -> {
+                leader.tick();
+                nowMs += ms;
+                leader.tick();
+              },
+              loop)
+          .join();
     }
 
     /** From now on its entries never commit, though it still thinks that it leads. */
@@ -138,7 +153,7 @@ final class TestSink implements AutoCloseable {
 
     @Override
     public long monotonicMs() {
-      return 0;
+      return nowMs;
     }
 
     @Override

@@ -1,0 +1,17 @@
+# leader-cut-from-database-stops-payments
+
+**Found by** the tester of clients and connectors (a model).
+
+**How it showed.** A firewall kept one replica of the sink from PostgreSQL. All three restarted, that one won the election, and nothing was paid in the 90 s that the tester waited. 0.3.0 paid on, since it did not wait for the database after a cold start, but its feed stalled in the same way.
+
+**Cause.** A leader handed over if it lacked the setting `ledger`, but not if it had the setting and could not use it.
+
+**Fix.** A leader whose feed has failed for 20 s counts as less well equipped, so the [handover for a setting](handover-for-a-setting-never-ends.md) applies, with its limit of one try for each replica in five minutes. It still counts for more than a replica with no database, which might give the database up. The heir compares the database before it pays, as any leader does. A halted shard keeps its leader.
+
+**Tests.** `PostgresFaultTest.aLeaderThatKeepsFailingToFeed…` and `aReplicaThatCouldNotReachTheDatabase…` failed before the fix.
+
+**Cost.** A database that fails for every replica now causes up to one handover for each replica in five minutes. If it comes back just when the one replica that cannot reach it leads, the next try may be five minutes away.
+
+**Turned down.** A follower that remembers its failure would never be tried again after an outage that all had shared.
+
+**Not covered.** The one-time copy of a database of 0.2.0 does not hand over. Its error names the cause, and stopping that leader cures it.
