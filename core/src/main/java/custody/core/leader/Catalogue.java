@@ -100,8 +100,13 @@ record Catalogue(
   }
 
   @Override
-  public long room(String zone) {
-    return moves.destinations().room(zone);
+  public long room(String zone, String kind) {
+    return moves.destinations().room(zone, kind);
+  }
+
+  @Override
+  public String roomName(String zone, String kind) {
+    return moves.destinations().roomName(zone, kind);
   }
 
   @Override

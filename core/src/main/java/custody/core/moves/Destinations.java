@@ -119,9 +119,14 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
         : null;
   }
 
-  /** How much more its workers can take, in bytes of {@link Footprint}. */
-  public long room(String zone) {
-    return neighbours.get(zone).room().freeBytes(null);
+  /** How much more its workers of the kind can take, in bytes of {@link Footprint}. */
+  public long room(String zone, String kind) {
+    return neighbours.get(zone).room().freeBytes(kind);
+  }
+
+  /** See {@link PeerRoom#roomName}. */
+  public String roomName(String zone, String kind) {
+    return neighbours.get(zone).room().roomName(kind);
   }
 
   /**

@@ -31,9 +31,14 @@ public final class Loading {
     return route;
   }
 
-  /** How much more the destination's workers can take. */
-  public long room() {
-    return all.destinations().room(route.zone());
+  /** How much more the destination's workers of the kind can take. */
+  public long room(String kind) {
+    return all.destinations().room(route.zone(), kind);
+  }
+
+  /** The same for kinds that share their room there. */
+  public String roomName(String kind) {
+    return all.destinations().roomName(route.zone(), kind);
   }
 
   /** Whether the job may be sealed there, and could pay. Jobs that are alike are judged once. */

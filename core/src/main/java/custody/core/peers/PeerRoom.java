@@ -91,14 +91,23 @@ public final class PeerRoom {
     return rooms != null && !rooms.isEmpty() && !runs(kind);
   }
 
-  /** For jobs of this kind or, with null, of any. */
-  public long freeBytes(@Nullable String kind) {
+  /** A name that is the same for kinds which have the same workers, and so share their room. */
+  public String roomName(String kind) {
+    for (Room room : rooms == null ? List.<Room>of() : rooms) {
+      if (takes(room, kind)) {
+        return room.getKinds(0);
+      }
+    }
+    return "";
+  }
+
+  public long freeBytes(String kind) {
     if (rooms == null) {
       return 0;
     }
     long bytes = 0;
     for (Room room : rooms) {
-      if (kind == null || takes(room, kind)) {
+      if (takes(room, kind)) {
         bytes = Math.min(MOST_BYTES, bytes + Math.clamp(room.getFreeBytes(), 0, MOST_BYTES));
       }
     }

@@ -32,8 +32,11 @@ public interface LeaderView {
    */
   @Nullable String objection(Head job, String to, Policy own, long aheadBytes);
 
-  /** How much more that zone's workers can take. */
-  long room(String zone);
+  /** How much more that zone's workers of the kind can take. */
+  long room(String zone, String kind);
+
+  /** The same for kinds that share their room there. */
+  String roomName(String zone, String kind);
 
   /** The room that a held job takes now. */
   long footprint(String job);

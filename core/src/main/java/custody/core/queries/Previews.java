@@ -29,6 +29,17 @@ public final class Previews {
   private static final int REASONS_SHOWN = 3;
   private static final int MAX_DESTINATIONS = 1000;
 
+  /** The bytes that a dry run has given one zone. */
+  private static final class Planned {
+    final Map<String, Long> byRoom = new HashMap<>();
+    long total;
+
+    void add(String room, long bytes) {
+      byRoom.merge(room, bytes, Long::sum);
+      total += bytes;
+    }
+  }
+
   private final ZoneState state;
   private final LeaderView leader;
 
@@ -76,7 +87,7 @@ public final class Previews {
     Predicate<Head> selector = routing.selector(plan);
     Function<Head, @Nullable LeftJob> failures = routing.failures(plan);
     var preview = DrainPreview.newBuilder();
-    var plannedBytes = new HashMap<String, Long>();
+    var plannedBytes = new HashMap<String, Planned>();
     return scan(
         job -> {
           LeftJob failed = failures.apply(job);
@@ -101,15 +112,16 @@ public final class Previews {
       Head job,
       List<String> destinations,
       Policy policy,
-      Map<String, Long> plannedBytes,
+      Map<String, Planned> plannedBytes,
       DrainPreview.Builder preview) {
     var objections = new ArrayList<String>();
     String emptiest = null;
     double least = Double.MAX_VALUE;
     for (String zone : destinations) {
-      long planned = plannedBytes.getOrDefault(zone, 0L);
-      double filled = filled(planned, Math.max(0, leader.room(zone) - planned));
-      String objection = filled < least ? leader.objection(job, zone, policy, planned) : null;
+      Planned planned = plannedBytes.computeIfAbsent(zone, _ -> new Planned());
+      long bytes = planned.byRoom.getOrDefault(leader.roomName(zone, job.getKind()), 0L);
+      double filled = filled(bytes, Math.max(0, leader.room(zone, job.getKind()) - bytes));
+      String objection = filled < least ? leader.objection(job, zone, policy, planned.total) : null;
       if (objection != null) {
         objections.add(objection);
       } else if (filled < least) {
@@ -119,7 +131,9 @@ public final class Previews {
     }
     if (emptiest != null) {
       preview.putDestinations(emptiest, preview.getDestinationsOrDefault(emptiest, 0) + 1);
-      plannedBytes.merge(emptiest, leader.footprint(job.getJob()), Long::sum);
+      plannedBytes
+          .computeIfAbsent(emptiest, _ -> new Planned())
+          .add(leader.roomName(emptiest, job.getKind()), leader.footprint(job.getJob()));
       if (preview.getMovableJobsCount() < Limits.PAGE_ITEMS) {
         preview.addMovableJobs(job.getJob());
       }

@@ -257,8 +257,13 @@ class QueriesTest {
     }
 
     @Override
-    public long room(String zone) {
+    public long room(String zone, String kind) {
       return 1 << 30;
+    }
+
+    @Override
+    public String roomName(String zone, String kind) {
+      return "";
     }
 
     @Override

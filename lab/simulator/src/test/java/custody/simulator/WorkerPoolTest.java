@@ -3,10 +3,12 @@ package custody.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DrainPlan;
+import custody.api.DrainPreview;
 import custody.api.Footprint;
 import custody.api.Inventory;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
+import custody.api.PreviewDrainRequest;
 import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.RetryJobRequest;
@@ -281,6 +283,20 @@ final class WorkerPoolTest extends Script {
     createJobs(z1, "eu", 399, 600_000);
     assertThat(awaitEnd(z1, drain(z1)).getLeftJobsList()).isEmpty();
     assertThat(z2.view().countHeld()).isBetween(90, 110);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1L << 40})
+  void roomForAnotherKindAttractsNoJobs(long otherRoomBytes) {
+    addWorker(z2, it -> it.clearKinds().addKinds("other").setRoomBytes(otherRoomBytes));
+    createJobs(z1, "eu", 199, 600_000);
+    seconds(5);
+    var dryRun = PreviewDrainRequest.newBuilder().setPlan(DrainPlan.newBuilder().setId("all"));
+    DrainPreview preview =
+        z1.operator.call(Request.newBuilder().setPreviewDrain(dryRun)).await().getPreviewDrain();
+    assertThat(awaitEnd(z1, drain(z1)).getLeftJobsList()).isEmpty();
+    assertThat(z2.view().countHeld()).isBetween(85, 115);
+    assertThat((int) preview.getDestinationsOrThrow("z2")).isBetween(85, 115);
   }
 
   @Test
