@@ -90,9 +90,14 @@ export class Operator {
     await this.client.call(pick(this.cluster.shards), 'archivePayments', { beforeMs });
   }
 
-  async changeSites(): Promise<void> {
-    const { clocks, sites } = this.cluster;
-    await this.rotateKeys(clocks.ahead ?? pick(ZONES));
+  async rotateOneZone(): Promise<void> {
+    await this.rotateKeys(this.cluster.clocks.ahead ?? pick(ZONES));
+  }
+
+  /** Signing keys rotate only once an upgrade has finished. */
+  async changeSites(halfUpgraded: boolean): Promise<void> {
+    const { sites } = this.cluster;
+    if (!halfUpgraded) await this.rotateOneZone();
     await this.grow(pick(sites));
     await this.revokeHolder(pick(sites));
     await this.audit();

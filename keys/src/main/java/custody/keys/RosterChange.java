@@ -29,7 +29,8 @@ public record RosterChange(SiteChange change) {
     long lastSigned = Rotation.roster(change.directory()).version();
     change.tellItself();
     Roster before = change.sites().roster(zone.getName());
-    List<String> retired = retiredKeys(zone, before);
+    List<Roster> history = change.sites().rosters(zone.getName());
+    List<String> retired = retiredKeys(zone, history, before);
     var keys = new ArrayList<String>();
     var unasked = new ArrayList<String>();
     // Asks the replicas themselves: a roster of keys that they lack would stop the zone signing.
@@ -48,6 +49,11 @@ public record RosterChange(SiteChange change) {
         unasked.add("replica " + replica.number() + " " + why);
       }
     }
+    if (history.isEmpty() && replacesAKey(before, keys)) {
+      throw new ChangeException(
+          "the leader of %s runs an older release, and cannot say which keys are retired. Finish upgrading %s, then run this again",
+          zone.getName(), zone.getName());
+    }
     checkDistinct(keys);
     zone.getRevokedKeysList().forEach(key -> checkRevocable(zone, key, keys));
     revoked.forEach(key -> checkRevocable(zone, key, keys));
@@ -63,11 +69,18 @@ public record RosterChange(SiteChange change) {
   }
 
   /** Their files stay on the replicas' disks. Revoked ones are left out, to be refused outright. */
-  private List<String> retiredKeys(Site zone, Roster inForce) {
-    return change.sites().rosters(zone.getName()).stream()
+  private static List<String> retiredKeys(Site zone, List<Roster> history, Roster inForce) {
+    return history.stream()
         .flatMap(roster -> roster.keys().stream())
         .filter(key -> !inForce.keys().contains(key) && !zone.getRevokedKeysList().contains(key))
         .toList();
+  }
+
+  /** A newcomer replaces none, and has no retired key, since numbers are never reused. */
+  private static boolean replacesAKey(Roster inForce, List<String> keys) {
+    List<String> owners = inForce.keys().stream().map(RosterChange::ownerOf).toList();
+    return keys.stream()
+        .anyMatch(key -> !inForce.keys().contains(key) && owners.contains(ownerOf(key)));
   }
 
   private void install(Site zone, Roster roster, List<String> revoked) {

@@ -259,6 +259,33 @@ class KilledChangesTest {
   }
 
   @Test
+  void norOneOfWhichAnOldLeaderCannotTell() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    var change = new RosterChange(new SiteChange(sites.zone, sites));
+    Roster rotated = change.apply(List.of()).roster();
+    Files.delete(sites.zone.resolve("replica-1/signing/0002.key"));
+    sites.hasOldLeader = true;
+
+    assertThatThrownBy(() -> change.apply(List.of())).hasMessageContaining("Finish upgrading z01");
+    assertThat(sites.roster.note()).isEqualTo(rotated.note());
+    assertThat(Rotation.roster(sites.zone).note()).isEqualTo(rotated.note());
+  }
+
+  @Test
+  void aReplicaIsReplacedUnderAnOldLeader() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    String lost = sites.roster.keys().getFirst();
+    sites.hasOldLeader = true;
+    sites.dead = Set.of(1);
+    SiteKeys.addReplicas(sites.zone, List.of("d:1"));
+
+    sites.run(change -> change.remove(Set.of(1)));
+
+    assertThat(sites.roster.keys()).hasSize(3).doesNotContain(lost);
+  }
+
+  @Test
   void nothingIsRevokedWhileAWorkerNeedsItOrNoLeaderCanSay() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     Path old = home.resolve("old");
@@ -298,6 +325,7 @@ class KilledChangesTest {
     ReplicaInfo said = ReplicaInfo.newBuilder().setRole(ReplicaInfo.Role.LEADER).build();
     Runnable afterWrite = () -> {};
     Set<Integer> dead = Set.of();
+    boolean hasOldLeader;
     boolean killed;
     private int pointsLeft;
 
@@ -354,7 +382,9 @@ class KilledChangesTest {
 
     @Override
     public List<Roster> rosters(String zone) {
-      return Stream.concat(replaced.stream(), Stream.of(roster)).toList();
+      return hasOldLeader
+          ? List.of()
+          : Stream.concat(replaced.stream(), Stream.of(roster)).toList();
     }
 
     @Override
