@@ -43,8 +43,28 @@ Those fixes did not cure the drill. [Three more causes](busy-zones-copy-their-ad
 | The same, with traces, on about 15 cores, since others used the rest | With the three more | All but z26 settled after about 30 s. The record was not checked |
 | `bad-day`, 32 | 3b5cef2d | No violation. The longest stall was 13.6 s, and all had settled 6 s after the traffic |
 | `bad-day`, 20, beside other work on the rest | 3b5cef2d | Two zones [lost a majority of their disks](drill-loses-a-majority-of-disks.md), so it was stopped. The others settled about 80 s after the traffic |
+| `timeout-race`, 12 of a busy machine | c9eb4640 | 50,000 transfers settled in 11.4 s |
+| `everything-killed`, 2 that other work shared | c9eb4640 | **Failed,** at 36.8 s |
+| The same, on a quieter machine | c9eb4640 | 29.0 s: 15 for the JVMs to start, 8 for elections, and the rest for the sink's wait and the workers |
+| `bad-day`, 32, three times in a row | f2ae178a | **The first failed:** one transfer stalled for 30.1 s. The others had no violation, and longest stalls of 9.7 and 12.1 s |
+| `bad-day`, 20, twice, beside other work on the rest | f2ae178a | **Both failed,** with 3,217 and 1,941 violations, and longest stalls of 56 and 46 s. They settled 73 and 48 s after the traffic |
+
+In none of those five `bad-day` runs was a payment doubled, lost or early. The machine itself was slower in the first: the same set-up took 84 s, against 46 in the next two, and no more than half a core was idle for 85 s of the faults and their backlog.
+Later fixes add two entries a second to each zone's log, for marks, and `bad-day` has not been run with them.
 
 In the run on 15 cores z26 never came back, and rightly. The scenario wipes two of its followers 25 s apart, and later kills its leader. On so few cores the first had not finished its copy when the second was wiped, so most of its disks were empty at once, and it waited for an operator to vouch.
 
 Before the faults begin, the jobs' payments and the peak rate already take 18 of 20 cores. During them, the start-up and compiling of restarted replicas take about 5. So a backlog builds on 20 cores whatever the links do.
+
+We traced the first of the two runs on 20 cores, by each thread's CPU time every 10 s. From the first fault until its last 10 s, under one core was idle.
+
+| Threads | Cores, in the 70 s after the traffic |
+| --- | --- |
+| The loops of zones and of the sink | 3.9 to 5.0 |
+| Links, of zones, the sink and workers | 3.7 to 5.4 |
+| The JVMs' compilers, mostly of restarted replicas | 2.8 to 3.8 |
+| Those replicas' practice runs | 0.5 to 1.9 |
+| The drill and its proxies | About 1.5 |
+
+So a fifth to a quarter went to warming up, which moves no job, and most of the rest to threads that do. The trace cannot tell how much of what the links carried was copies.
 The simulator has no cores to run short of, so what remains has no test but the drill.
