@@ -11,3 +11,5 @@
 **Test.** `worker.test.js` reads them in an inventory, and failed before the fix.
 
 **Cost.** None. Nothing else was tried.
+
+**The tester of the fix** (a model) ran its script, and found no fault.

@@ -15,3 +15,5 @@
 **Turned down.** A row for each refused create would let refusals fill the sink. Refusing all of a lower term's reservations would stop every create in a restored zone.
 
 **What stays,** by reading. A stream can be written to a moment before its leader hears that it is new. A reservation that a deposed leader sends just then holds the id, as a create that got no answer does.
+
+**The tester of the fix** (a model) paused and deposed a leader nine times. All 180 ids could be created elsewhere.

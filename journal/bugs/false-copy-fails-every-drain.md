@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Not changed.** The copies stay, as proof. `job retire` finds a job's real holder, so it must not be used to clear one, and the runbook now says so.
+
+**The tester of the fix** (a model) drained a zone with 45 false copies, and previewed that, with no fault.

@@ -18,3 +18,5 @@
 **Turned down.** An entry that takes names back would be a new format. Hiding them while the drain runs would leave its last count wrong.
 
 **What stays,** by reading. Names with other reasons, which were true when they were logged, stay until the drain moves those jobs. If an eviction's three commands fall into two entries, as under a backlog, it reads as finished for one commit, and an election just then can undo its pause.
+
+**The tester of the fix** (a model) killed 14 leaders during cancels and changes of rules, and saw no stale name. A leader of 0.3.0 that inherits half a cancel runs the drain on, until an upgraded replica leads and finishes the cancel.

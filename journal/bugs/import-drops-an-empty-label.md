@@ -13,3 +13,5 @@
 **Cost.** Importing such a file again reports that the jobs which it made before the fix differ.
 
 **Not changed.** Spaces around a label's value are still dropped, as `--label` drops them. Keeping them would make `" eu"` escape a rule on `"eu"`.
+
+**The tester of the fix** (a model) found no fault. An empty `"label:x"` beside `labels` is still no label, like an empty cell.

@@ -13,3 +13,5 @@
 **Cost.** A file whose rows end with a separator that its header lacks is refused.
 
 **Turned down.** Accepting such a file if *all* its rows are too wide. That is just how it looks when every state holds a bar.
+
+**The tester of the fix** (a model) tried `variants` and 23 files from psql, Python and Markdown. None lost a row. By reading, ditto marks still swallow rows if psql is told to print commas with no quotes and no footer, and such a state as `"abc"` loses its quotes. Both are valid CSV for something else, so no reader can tell.

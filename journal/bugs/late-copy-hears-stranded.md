@@ -21,3 +21,5 @@
 
 - If the sink never takes a zone's last Seal, because of a forced write-off or a restore, a late copy for that very epoch hears `STRANDED` or `DISPUTED`. A copy that went to the next zone while the sink was silent may have heard a refusal.
 - A restored zone's Seal that heard `DISPUTED` hears `STRANDED` if the true branch comes there and is then stranded. The row does not say why a Seal was refused.
+
+**The tester of the fix** (a model) made 120 moves and 3 drains around forced write-offs, and 160 late copies. Each move had one outcome. It found [an older bug](drain-loses-count-of-stranded-jobs.md) in the other order of events.

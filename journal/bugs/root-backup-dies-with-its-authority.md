@@ -11,3 +11,5 @@
 **Tests.** `ChangesTest.aRootFromBeforeARotationNamesTheCure`, and a check of the reminder in `SeparateOperatorsIT`.
 
 **What remains.** That way out needs one surviving certificate of the site's operators. With none, and no newer backup, the site's jobs go on paying but nobody can manage it. Mending that takes a way to change a site without calling it, which is a new feature, and we did not try.
+
+**The tester of the fix** (a model) showed that a newer backup works, and so does the way out. The first script still fails, since it restores the old backup and takes no advice.

@@ -13,3 +13,5 @@
 **Cost.** None beyond that of any stalled drain, whose waiting jobs are looked at again four times a second.
 
 **Not so.** The lead also feared that the big states themselves would wait for ever. By reading, `isStalled` has no part in that. A QUIC link that passes only small datagrams [falls silent](smaller-mtu-stalls-for-ever.md) and turns to gRPC, where the bulk lane is a stream that watches its own silence. And after `reclaim_after_ms` a big state is reclaimed by the express lane.
+
+**The tester of the fix** (a model) drained states of 3 MiB over a narrow link beside small moves, twice, and both finished. It did not show that the old code stalled there.
