@@ -48,7 +48,7 @@ public final class PaymentsCommand implements Runnable {
     } finally {
       isKnown = list(client, each);
     }
-    asked.forEach(shard -> WholeLedger.require(client, shard));
+    asked.forEach(shard -> WholeLedger.requireNow(client, shard));
     if (job != null && !isKnown) {
       throw Failure.badInput("the sink has no job \"%s\". Check the id", job);
     }

@@ -15,11 +15,22 @@ final class WholeLedger {
 
   /** Waits out a cold start, and throws unless the shard has heard that it lost nothing. */
   static void require(CustodyClient client, String shard) {
-    SinkInfo info =
+    judge(
+        shard,
         Polling.until(
-            () -> await(client.sink().shard(shard).info()),
-            it -> !Losses.mayYetBeCleared(it),
-            client.timeout());
+            () -> info(client, shard), it -> !Losses.mayYetBeCleared(it), client.timeout()));
+  }
+
+  /** For after a read, of which the end of a wait says nothing: other data may have come back. */
+  static void requireNow(CustodyClient client, String shard) {
+    judge(shard, info(client, shard));
+  }
+
+  private static SinkInfo info(CustodyClient client, String shard) {
+    return await(client.sink().shard(shard).info());
+  }
+
+  private static void judge(String shard, SinkInfo info) {
     Losses.whyNoWitness(shard, info)
         .ifPresent(why -> {
           throw new Failure(Exit.NO_ANSWER, why);

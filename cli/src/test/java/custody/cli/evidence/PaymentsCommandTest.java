@@ -1,6 +1,7 @@
 package custody.cli.evidence;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import custody.api.Head;
 import custody.api.ListPaymentsReply;
@@ -11,6 +12,8 @@ import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.cli.Exit;
+import custody.cli.Failure;
 import custody.keys.SiteKeys;
 import custody.transport.Credentials;
 import custody.transport.Directory;
@@ -22,6 +25,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -30,6 +34,18 @@ final class PaymentsCommandTest {
   @Test
   void aJobThatOnlyTheBackupLacksIsNotUnknownOnceTheTrueDataIsBack(@TempDir Path home)
       throws IOException {
+    assertThat(failureOfPayments(home, new RestoredSink(1))).isNull();
+  }
+
+  @Test
+  void aListingThatEndedOnABackupIsNotWholeOnceTheTrueDataIsBack(@TempDir Path home)
+      throws IOException {
+    assertThat(failureOfPayments(home, new RestoredSink(2)))
+        .isInstanceOfSatisfying(
+            Failure.class, it -> assertThat(it.exitCode()).isEqualTo(Exit.NO_ANSWER));
+  }
+
+  private static Throwable failureOfPayments(Path home, RestoredSink restored) throws IOException {
     String address;
     // No outgoing connection starts from this address, so none can take the port meanwhile.
     try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
@@ -46,21 +62,27 @@ final class PaymentsCommandTest {
             address,
             Credentials.load(home.resolve("sink/replica-1")),
             new Directory(federation),
-            List.of(new RestoredSink().bindService()))) {
-      assertThatCode(command::run).doesNotThrowAnyException();
+            List.of(restored.bindService()))) {
+      return catchThrowable(command::run);
     }
   }
 
   /** Its true data is put back once it has said that it awaits a zone. */
   private static final class RestoredSink extends SessionGrpc.SessionImplBase {
-    private volatile boolean isWhole;
+    private final int awaitsAtQuestion;
+    private final AtomicInteger questions = new AtomicInteger();
+
+    RestoredSink(int awaitsAtQuestion) {
+      this.awaitsAtQuestion = awaitsAtQuestion;
+    }
 
     private Reply answer(Request request) {
       var reply = Reply.newBuilder().setId(request.getId());
       if (request.hasGetSink()) {
-        reply.getGetSinkBuilder().setAwaiting(isWhole ? "" : "has restarted");
-        isWhole = true;
+        boolean awaits = questions.incrementAndGet() == awaitsAtQuestion;
+        reply.getGetSinkBuilder().setAwaiting(awaits ? "has restarted" : "");
       } else if (request.hasGetHeads()) {
+        boolean isWhole = questions.get() >= awaitsAtQuestion;
         var job = SinkJob.newBuilder().setJob("newer");
         reply.getGetHeadsBuilder().addJobs(isWhole ? job.setHead(Head.getDefaultInstance()) : job);
       } else {
