@@ -72,3 +72,5 @@ A fourth reader (a model), who wrote none of them, read these. One was weaker, a
 | `RunbookIT`, and a listing in `ShardsIT` | Timeouts of 3 to 10 s shortened the wait for a dead site, but a live one had to meet them too | They have the usual 30 s, like every other command in the tests |
 
 The unit tests that use real time, and that were new in `transport`, `keys`, `replication`, `client` and `server`, were also run once with their processes stopped for 1.5 s in about every four. All 157 passed, and later so did `CarriersTest`, `HearingTest` and `StepRunnerTest` as a whole. The end-to-end tests were only read for this.
+
+`RunsTest.aLoneMoveCostsThreeEntriesAndFourMessages` now allows for the entry that each probe's mark takes. Its reader (a model) found it slightly less strict: 6 to 8 entries are spare, where 3 or 4 were. One more entry for each move would still fail it.

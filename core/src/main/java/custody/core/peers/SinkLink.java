@@ -293,7 +293,8 @@ public final class SinkLink {
     }
     pulse.onEcho(probe.sentMs());
     if (reply.hasAdvance()) {
-      marks.onShown(probe.hearsay());
+      // A shard that awaits this zone gives no mark that could take their place.
+      marks.onShown(reply.hasMark() ? probe.hearsay() : List.of());
       hearInquiry(reply);
     }
     if (reply.getAdvance().getView().getVersion() > view.getVersion()) {

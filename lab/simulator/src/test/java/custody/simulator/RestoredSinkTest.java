@@ -144,6 +144,39 @@ final class RestoredSinkTest extends Script {
     assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
   }
 
+  @Test
+  void andKeepsItThoughASinkThatGivesNoMarkYetHasSeenIt() {
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    Network.Tap allButWrites =
+        network.hold(it ->
+            it.body() instanceof Request request
+                && it.to().equals(SINK)
+                && !request.hasWrite()
+                && !request.hasGetSink());
+    seconds(2);
+    SimulatedSite.Backup old = sink.backUp();
+    awaitPayment(JOB);
+    seconds(2);
+    z1.workers().getFirst().kill();
+    SimulatedSite.Backup whole = sink.backUp();
+    sink.restore(whole);
+    allButWrites.remove();
+    awaitPacket(
+        network.record(it ->
+            it.goes(SINK, "z1")
+                && it.body() instanceof Reply reply
+                && reply.hasAdvance()
+                && !reply.hasMark()));
+    world.time.runFor(100);
+
+    sink.restore(old);
+    z1.addWorker();
+
+    assertPaysNothingFor(30);
+    assertThat(info().getHalted()).contains("z1");
+    sink.restore(whole);
+  }
+
   private long newestMark() {
     return requireNonNull(sink.store().get(Key.of('e'), HistoryRow.parser())).getPosition();
   }
