@@ -14,4 +14,4 @@
 
 **Turned down.** Refusing every change of roster. A machine that dies during an upgrade could then not be replaced, and a newcomer has no retired key.
 
-**The tester of the fix.** There was no time for one.
+**The tester of the fix.** There was no time for one. The fixer (a model) reran the case on real processes, making the first rotation with the command of 0.3.0, and the second was refused.

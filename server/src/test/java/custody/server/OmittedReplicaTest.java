@@ -3,11 +3,14 @@ package custody.server;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.HostAndPort;
 import custody.drill.Ports;
 import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
+import custody.knownbug.KnownBug;
 import custody.transport.FederationFile;
 import custody.transport.Route;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +20,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,22 +43,52 @@ class OmittedReplicaTest {
   @ParameterizedTest
   @ValueSource(strings = {"z01", "sink"})
   void itStartsWhileItsSiteCountsIt(String site) {
-    for (String name : SITES) {
-      SiteKeys.create(
-          home.resolve(name), name, Stream.generate(ports::freeAddress).limit(3).toList());
-    }
-    writeFile();
-    List.of(1, 2, 3).forEach(number -> start(site, number));
-    awaitReady();
-    stop();
-    SiteKeys.addReplicas(home.resolve(site), List.of(ports.freeAddress()));
-    SiteKeys.removeReplicas(home.resolve(site), Set.of(1));
-    writeFile();
-    List.of(2, 3).forEach(number -> start(site, number));
+    createSites();
+    runAndStop(site);
+    omitFirstAndStartOthers(site);
 
     assertThatCode(() -> start(site, 1)).doesNotThrowAnyException();
 
     awaitReady();
+  }
+
+  @Test
+  @KnownBug("omitted-readdressed-replica-cannot-start")
+  void itListensAtItsPresentAddress() {
+    createSites();
+    runAndStop("sink");
+    List<String> moved = Stream.generate(ports::freeAddress).limit(3).toList();
+    SiteKeys.readdress(home.resolve("sink"), moved);
+    runAndStop("sink");
+    omitFirstAndStartOthers("sink");
+    HostAndPort present = HostAndPort.fromString(moved.getFirst());
+
+    assertThatCode(() -> start("sink", 1)).doesNotThrowAnyException();
+
+    assertThatCode(() -> new Socket(present.getHost(), present.getPort()).close())
+        .doesNotThrowAnyException();
+    awaitReady();
+  }
+
+  private void createSites() {
+    for (String name : SITES) {
+      SiteKeys.create(
+          home.resolve(name), name, Stream.generate(ports::freeAddress).limit(3).toList());
+    }
+  }
+
+  private void runAndStop(String site) {
+    writeFile();
+    List.of(1, 2, 3).forEach(number -> start(site, number));
+    awaitReady();
+    stop();
+  }
+
+  private void omitFirstAndStartOthers(String site) {
+    SiteKeys.addReplicas(home.resolve(site), List.of(ports.freeAddress()));
+    SiteKeys.removeReplicas(home.resolve(site), Set.of(1));
+    writeFile();
+    List.of(2, 3).forEach(number -> start(site, number));
   }
 
   private Path file() {
