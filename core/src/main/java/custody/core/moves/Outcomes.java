@@ -9,6 +9,7 @@ import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.term.Term;
+import custody.core.zone.Drains;
 import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import java.util.List;
@@ -79,10 +80,7 @@ public record Outcomes(Term term) {
   }
 
   public static MoveReply stranded() {
-    return MoveReply.newBuilder()
-        .setOutcome(Outcome.STRANDED)
-        .setDetail("a written-off zone has a part in the job, so it never pays again")
-        .build();
+    return MoveReply.newBuilder().setOutcome(Outcome.STRANDED).setDetail(Drains.STRANDED).build();
   }
 
   public static MoveReply disputed() {

@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Drain plans and their progress. */
 public final class Drains {
+  /** Why a stranded job does not move. */
+  public static final String STRANDED =
+      "a written-off zone has a part in the job, so it never pays again";
+
   private static final int MAX_UNFINISHED = 32;
   private static final int ENDED_IN_MEMORY = 20;
 
@@ -259,6 +263,21 @@ public final class Drains {
       if (isFenced(job, move.getEpoch(), move.getLeaf())) {
         count(move.getDrain(), job, move.getLeaf());
         job.uncounted = Few.without(job.uncounted, i, i + 1);
+      }
+    }
+  }
+
+  /**
+   * Counts the moves whose Seals the sink has taken, and names the job for the others. No leader
+   * would find it later, if its state has gone.
+   */
+  void onStranded(Job job, List<UncountedMove> admitted, long timeMs) {
+    countEnded(job);
+    var left = LeftJob.newBuilder().setJob(job.id).setReason(STRANDED).build();
+    for (UncountedMove move : admitted) {
+      if (move.getEpoch() > job.endedEpoch) {
+        leaveBehind(
+            LeaveBehind.newBuilder().setDrain(move.getDrain()).addJobs(left).build(), timeMs);
       }
     }
   }

@@ -12,6 +12,7 @@ import custody.core.rows.Episode;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
+import custody.core.rows.UncountedMove;
 import custody.core.zone.Scribe.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
@@ -151,6 +152,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   void strand(Advanced answer) {
     Job job = zone.jobs().find(answer.getJob());
     long epoch = job.epoch;
+    List<UncountedMove> admitted = job.uncounted;
     if (zone.usesFormat4()) {
       Confirmations.onStranded(job, answer, zone.archive());
     }
@@ -170,6 +172,10 @@ record Sender(ZoneState zone, Scribe scribe) {
       job.setStay(Stay.getDefaultInstance());
     }
     job.unconfirmed = List.of();
+    if (zone.usesFormat4()) {
+      job.endedEpoch = Math.max(job.endedEpoch, Math.min(epoch, answer.getEndedEpoch()));
+      zone.drains().onStranded(job, admitted, scribe.timeMs());
+    }
     job.uncounted = List.of();
     job.worker = "";
     job.endedEpoch = Math.max(job.endedEpoch, epoch);

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.DrainPlan;
+import custody.api.GetDrainReply;
 import custody.api.GetHeadsRequest;
 import custody.api.JobInfo;
 import custody.api.LeftJob;
@@ -208,6 +209,54 @@ class WriteOffTest extends Script {
     assertThat(awaitEnd(z1, "night").getLeftJobsList())
         .extracting(LeftJob::getJob)
         .containsExactly(JOB);
+  }
+
+  /** The sink takes z1's Seal, and says in the same answer that the job is stranded. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainCountsAMoveWhoseReceiverIsWrittenOffBeforeTheSinkHasItsSeal(boolean newLeader) {
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2")).await();
+    until(() -> holds(z2));
+    seconds(2);
+    assertThat(info(z1).getUnsettled()).isZero();
+    isolate("z2");
+    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    if (newLeader) {
+      z1.replaceLeader();
+    }
+
+    advances.remove();
+
+    GetDrainReply end = awaitEnd(z1, "night");
+    assertThat(strandedBy()).isEqualTo("z2");
+    assertThat(end.getDrain().getMoved()).isEqualTo(1);
+    assertThat(end.getLeftJobsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butOnlyNamesAJobWhoseSealTheSinkNeverTakes(boolean newLeader) {
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z3")).await();
+    until(() -> holds(z3));
+    seconds(2);
+    isolate("z2");
+    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+
+    advances.remove();
+    until(() -> status(z1) == JobInfo.Status.STRANDED);
+    if (newLeader) {
+      z1.replaceLeader();
+    }
+
+    GetDrainReply end = awaitEnd(z1, "night");
+    assertThat(end.getDrain().getMoved()).isZero();
+    assertThat(end.getLeftJobsList()).extracting(LeftJob::getJob).containsExactly(JOB);
   }
 
   @Test
