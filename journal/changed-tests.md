@@ -74,3 +74,5 @@ A fourth reader (a model), who wrote none of them, read these. One was weaker, a
 The unit tests that use real time, and that were new in `transport`, `keys`, `replication`, `client` and `server`, were also run once with their processes stopped for 1.5 s in about every four. All 157 passed, and later so did `CarriersTest`, `HearingTest` and `StepRunnerTest` as a whole. The end-to-end tests were only read for this.
 
 `RunsTest.aLoneMoveCostsThreeEntriesAndFourMessages` now allows for the entry that each probe's mark takes. Its reader (a model) found it slightly less strict: 6 to 8 entries are spare, where 3 or 4 were. One more entry for each move would still fail it.
+
+With `--from`, the outside check now rotates signing keys after the upgrade and not in the middle of it, since the command [refuses that](bugs/retired-key-returns-under-old-leader.md) under an old leader. A second reader (a model) found the rest of its workload unchanged. It has not been run with `--from` since.
