@@ -16,3 +16,5 @@
 
 **The tester of the fix** (a model) broke its first form (cut-off-worker-of-two-kinds-has-no-room). It withheld a worker's room if a better one shared *any* kind, and did not call that doubt. So jobs of its other kind heard "no room" beside 750 MB, even in the moment in which workers differ over a paused shard.
 `WorkerPoolTest.noMoveIsRefusedForRoomThatOnlyACutHides` failed on that form.
+
+A second tester (a model) showed [what remains](drain-fills-cut-off-worker-of-two-kinds.md). It also saw that `status` is silent for at least 40 s while a drain waits for such room.

@@ -13,3 +13,5 @@
 **Cost.** A Reassign for each job that changes hands.
 
 **Not changed.** Evening out still waits longer after each worker's death, up to 640 s, so that a job which kills its workers is not handed round.
+
+**The tester of the fix** (a model) ran its script, in which no job stopped.

@@ -15,3 +15,5 @@
 **Turned down.** Weighing the room for one kind against the bytes sent of all kinds: jobs for a zone's other workers would then keep this kind away.
 
 **Limits.** A stretch of neighbouring jobs goes by the kind of its first, so a rare kind that is mixed among others is spread less evenly. A worker that states no room still draws the jobs of its own kinds.
+
+**The tester of the fix** (a model) drained two kinds at once. The one that both receivers ran split 492 to 508, where it had split 692 to 308.

@@ -13,3 +13,5 @@
 **Cost.** While more jobs wait than the window holds, their steps are computed again at each turn. The third window can take a sixteenth of the room more, and 32 MiB at most for each kind and shard.
 
 **Turned down.** Giving up the place at every `NOT_YET`, which would compute most first steps of a drain twice. Sending those jobs back to the end of the same line: each turn of theirs would then delay the others by the 250 ms for which the sink holds an early write.
+
+**The tester of the fix** (a model) ran both stories, and no job of the zone's own stopped. Once the sender was back, all 300 arrivals paid within 9 s.

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 final class MarkKeeper {
   /**
    * The newest mark that the zone has from others of one kind. They may have made it up, so it
-   * never stands for the zone's own, and is dropped once the shard has seen it and given a mark in return.
+   * never stands for the zone's own, and is dropped once the shard has seen it and given a mark in
+   * return.
    */
   private final class Hearsay {
     /** Its place among the zone's logged marks, after those of the 64 shards. */

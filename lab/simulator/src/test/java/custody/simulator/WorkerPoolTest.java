@@ -14,6 +14,7 @@ import custody.api.Request;
 import custody.api.RetryJobRequest;
 import custody.api.StartDrainRequest;
 import custody.api.WorkerReport;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -221,6 +222,17 @@ final class WorkerPoolTest extends Script {
 
   @Test
   void aDrainSendsOnlyWhatFitsOnTheWorkersThatReachTheSink() {
+    assertADrainSparesACutOffWorker();
+  }
+
+  @Test
+  @KnownBug("drain-fills-cut-off-worker-of-two-kinds")
+  void evenIfTheCutOffOneHasAKindOfItsOwn() {
+    replaceWorker(z2, it -> it.addKinds("other"));
+    assertADrainSparesACutOffWorker();
+  }
+
+  private void assertADrainSparesACutOffWorker() {
     SimulatedWorker cutOff = worker(z2);
     addWorker(z2, inventory -> inventory.setRoomBytes(TEN_JOBS));
     cutOff.cutFromSink();
