@@ -26,6 +26,10 @@ class DownIT {
 
   @Test
   void stopsAndErasesAHomeThatWasRenamedAndIsNamedThroughALink() throws IOException {
+    try (LocalCluster processes = cluster.processes()) {
+      // A replica that runs ends by itself once it finds its directory gone.
+      processes.nodes().forEach(processes::pause);
+    }
     Path moved = Files.move(cluster.home(), cluster.file("moved"));
     Path link = Files.createSymbolicLink(cluster.file("link"), moved);
     // Another cluster has taken its place.
