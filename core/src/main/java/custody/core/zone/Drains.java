@@ -251,9 +251,25 @@ public final class Drains {
     } else if (isFenced(job, epoch, transfer.leaf())) {
       count(transfer.drain(), job, transfer.leaf());
     } else {
-      var move = UncountedMove.newBuilder().setDrain(transfer.drain()).setEpoch(epoch);
-      job.uncounted = Few.with(job.uncounted, move.setLeaf(transfer.leaf()).build());
+      job.uncounted = Few.with(job.uncounted, moveOf(transfer));
     }
+  }
+
+  /** The job's uncounted moves. One that it has come back from was admitted, settled or not. */
+  static List<UncountedMove> admitted(Job job) {
+    Stream<UncountedMove> unsettled =
+        job.transfers.stream()
+            .filter(transfer -> transfer.epoch() < job.epoch && !transfer.drain().isEmpty())
+            .map(Drains::moveOf);
+    return Stream.concat(job.uncounted.stream(), unsettled).toList();
+  }
+
+  private static UncountedMove moveOf(Transfer transfer) {
+    return UncountedMove.newBuilder()
+        .setDrain(transfer.drain())
+        .setEpoch(transfer.epoch())
+        .setLeaf(transfer.leaf())
+        .build();
   }
 
   /** R6: counts the job's admitted moves whose epochs the sink has ended. */
@@ -269,7 +285,7 @@ public final class Drains {
 
   /**
    * Counts the moves whose Seals the sink has taken, and names the job for the others. No leader
-   * would find it later, if its state has gone.
+   * would find it later, if its state has gone or it has arrived again.
    */
   void onStranded(Job job, List<UncountedMove> admitted, long timeMs) {
     countEnded(job);

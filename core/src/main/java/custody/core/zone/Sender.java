@@ -152,7 +152,7 @@ record Sender(ZoneState zone, Scribe scribe) {
   void strand(Advanced answer) {
     Job job = zone.jobs().find(answer.getJob());
     long epoch = job.epoch;
-    List<UncountedMove> admitted = job.uncounted;
+    List<UncountedMove> admitted = Drains.admitted(job);
     if (zone.usesFormat4()) {
       Confirmations.onStranded(job, answer, zone.archive());
     }

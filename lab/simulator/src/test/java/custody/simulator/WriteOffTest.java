@@ -259,6 +259,40 @@ class WriteOffTest extends Script {
     assertThat(end.getLeftJobsList()).extracting(LeftJob::getJob).containsExactly(JOB);
   }
 
+  /** The job is back before z1 has the Admit, and so is no longer one that the drain takes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evenIfItHasComeBackAndItsTransferIsUnsettled(boolean newLeader) {
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    network.hold(packet -> packet.isVerdict() && packet.goes("z3", "z1"));
+    var plan = DrainPlan.newBuilder().setId("night").putLabels("region", "eu").addTo("z3");
+    z1.operator.drain(plan).await();
+    until(() -> holds(z3));
+    z3.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    if (newLeader) {
+      z1.replaceLeader();
+    }
+    seconds(2);
+    assertThat(info(z1).getUnsettled()).isEqualTo(1);
+    isolate("z2");
+    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+
+    advances.remove();
+    until(() -> status(z1) == JobInfo.Status.STRANDED);
+    if (newLeader) {
+      z1.replaceLeader();
+    }
+
+    GetDrainReply end = awaitEnd(z1, "night");
+    assertThat(end.getDrain().getMoved()).isZero();
+    assertThat(end.getLeftJobsList()).extracting(LeftJob::getJob).containsExactly(JOB);
+  }
+
   @Test
   void nothingIsSealedToAWrittenOffZoneThatComesBack() {
     int jobs = createJobs(z1, "us", 19, 1000).size() + 1;
