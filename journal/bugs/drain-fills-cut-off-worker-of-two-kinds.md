@@ -1,13 +1,21 @@
 # drain-fills-cut-off-worker-of-two-kinds
 
-**Found by** the second tester (a model) of [drain-ignores-the-kind-that-cannot-pay](drain-ignores-the-kind-that-cannot-pay.md), as what that fix leaves. **It is open.**
+**Found by** the second tester (a model) of [drain-ignores-the-kind-that-cannot-pay](drain-ignores-the-kind-that-cannot-pay.md), as what that fix left.
 
-**How it shows.** A big worker was cut off from the sink, and had a kind that its zone's small, sound worker lacked. A drain exited 0, and 165 of 1,200 jobs landed on it and paid nothing, though another zone had room. No step is lost.
+**How it showed.** A big worker was cut off from the sink, and had a kind that its zone's small, sound worker lacked. A drain exited 0, and 165 of 1,200 jobs landed on it and paid nothing, though another zone had room. No step was lost.
 
-**Cause.** A zone offers a worker's room for all its kinds or for none.
+**Cause.** A zone offered a worker's room for all its kinds or for none.
 
 **What failed.** Offering none had jobs of its own kind refused for lack of room, whenever a shard paused.
 
-**What is left to try.** Offering its room for just the kinds that no better worker has.
+**Fix.** `Vacancies` offers a worker's room for just the kinds that no better worker has, as one more `Room` in the pong. The room is in doubt meanwhile, so a job that does not fit waits unsealed.
 
-**Test.** `WorkerPoolTest.evenIfTheCutOffOneHasAKindOfItsOwn`, marked as a known bug.
+**Tests.** `WorkerPoolTest.evenIfTheCutOffOneHasAKindOfItsOwn` and `orTooManyKindsToBeOfferedApart` failed before the fix. `aCutOffWorkersRoomStillCountsForAKindThatNoOtherHas` guards against withholding too much.
+On real processes, the tester's case left 150 jobs unpaid before the fix and none after it. Both cases of cut-off-worker-of-two-kinds-has-no-room still pass.
+
+**Cost.** A job of a shared kind waits if the sound workers are full, even if the cut-off one reaches its shard. A zone with over 256 kinds has one `Room` for all, so there such a worker's room counts for no kind.
+
+**What is left,** by reading. A receiver still gives a sealed job to a cut-off worker if no other has room, as when several zones fill the same offer at once.
+
+**A lead that is no wrong answer.** While a drain waits for withheld room, `status` says "well" and "draining", and the drain's progress gives no reason. Every job is paying, and after `drain_patience_ms` the drain ends and names each one: "z2 has not said that it has room". The tests above check that.
+A pong does not say why room is in doubt, so a true reason would take a new field. We left it.

@@ -10,11 +10,11 @@
 
 **Tests.** `WorkerPoolTest.aDrainWaitsForTheWorkerOfItsKindToReachTheSink` and `aDrainSendsOnlyWhatFitsOnTheWorkersThatReachTheSink` failed before the fix. `norForOneOfAnotherKind` guards against waiting too much.
 
-**Cost.** While one worker is cut off from a shard, its room counts for no job, even of another shard. If the other workers are full, a move waits. A cut-off worker with a kind of its own still offers room to all its kinds, so a drain can overflow onto it once the sound workers are full.
+**Cost.** While one worker is cut off from a shard, its room counts for no job, even of another shard. If the other workers are full, a move waits.
 
 **Turned down.** One mask for the zone, of the shards that *any* kind misses. One small kind's worker would then hold up every drain.
 
 **The tester of the fix** (a model) broke its first form (cut-off-worker-of-two-kinds-has-no-room). It withheld a worker's room if a better one shared *any* kind, and did not call that doubt. So jobs of its other kind heard "no room" beside 750 MB, even in the moment in which workers differ over a paused shard.
 `WorkerPoolTest.noMoveIsRefusedForRoomThatOnlyACutHides` failed on that form.
 
-A second tester (a model) showed [what remains](drain-fills-cut-off-worker-of-two-kinds.md). It also saw that `status` is silent for at least 40 s while a drain waits for such room.
+A second tester (a model) showed that a cut-off worker with a kind of its own still offered room to all its kinds, [which is mended](drain-fills-cut-off-worker-of-two-kinds.md). It also saw that `status` is silent for at least 40 s while a drain waits for such room.

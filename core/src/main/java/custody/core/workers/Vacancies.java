@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The room that other zones may have: what workers have said is free, less what the zone's own jobs
@@ -64,15 +65,27 @@ public final class Vacancies {
     List<String> all =
         byKinds.keySet().stream().flatMap(List::stream).distinct().limit(MAX_LISTED_KINDS).toList();
     var freeBytes = new LinkedHashMap<List<String>, Long>();
-    byKinds.forEach((kinds, workers) ->
-        freeBytes.merge(
-            isGrouped ? kinds : all,
-            pool.state.routing().isFull() ? 0 : spareBytes(workers, kinds, OFFERED_PERCENT),
-            Long::sum));
+    byKinds.forEach((kinds, workers) -> {
+      freeBytes.merge(isGrouped ? kinds : all, offeredBytes(workers, kinds, kinds), Long::sum);
+      if (isGrouped) {
+        workers.stream()
+            .map(worker -> notOutdone(worker, kinds))
+            .filter(some -> !some.isEmpty() && !some.equals(kinds))
+            .distinct()
+            .forEach(some -> freeBytes.merge(some, offeredBytes(workers, kinds, some), Long::sum));
+      }
+    });
     var rooms = new ArrayList<Room>();
     freeBytes.forEach((kinds, bytes) ->
         rooms.add(Room.newBuilder().addAllKinds(kinds).setFreeBytes(bytes).build()));
     return rooms;
+  }
+
+  /** The room of those of the workers, which have these kinds, that offer it for just some. */
+  private long offeredBytes(List<WorkerLink> workers, List<String> kinds, List<String> some) {
+    return pool.state.routing().isFull()
+        ? 0
+        : spareBytes(workers, kinds, OFFERED_PERCENT, it -> notOutdone(it, kinds).equals(some));
   }
 
   /** The worker for a job that arrives, or "" if none can have it. The job takes its room. */
@@ -103,11 +116,12 @@ public final class Vacancies {
         workers.add(worker);
       }
     }
-    return spareBytes(workers, best.kinds, 100) >= bytes;
+    return spareBytes(workers, best.kinds, 100, worker -> !isOutdone(worker, kind)) >= bytes;
   }
 
   /** If all of these workers are in doubt, no other's room is at stake, and their word stands. */
-  private long spareBytes(List<WorkerLink> workers, List<String> kinds, int percent) {
+  private long spareBytes(
+      List<WorkerLink> workers, List<String> kinds, int percent, Predicate<WorkerLink> eligible) {
     if (pool.isUnsettled()) {
       return 0;
     }
@@ -115,7 +129,7 @@ public final class Vacancies {
     List<WorkerLink> offering = sure.isEmpty() ? workers : sure;
     long bytes = -pool.unplaced.bytesOf(kinds);
     for (WorkerLink worker : offering) {
-      boolean counts = worker.isHeard() && worker.metMs <= allAliveMs && !isOutdone(worker);
+      boolean counts = worker.isHeard() && worker.metMs <= allAliveMs && eligible.test(worker);
       bytes += counts ? Math.max(0, worker.load.freeBytes(percent)) : 0;
     }
     for (WorkerLink worker : doubted) {
@@ -128,17 +142,21 @@ public final class Vacancies {
 
   /** Whether some room is not offered only because of a cut, which may be over in a moment. */
   public boolean areWithheld() {
-    return pool.all().stream().anyMatch(worker -> pool.isLive(worker) && isOutdone(worker));
+    return pool.all().stream()
+        .filter(pool::isLive)
+        .anyMatch(worker -> worker.kinds.stream().anyMatch(kind -> isOutdone(worker, kind)));
+  }
+
+  private List<String> notOutdone(WorkerLink worker, List<String> kinds) {
+    return kinds.stream().filter(kind -> !isOutdone(worker, kind)).toList();
   }
 
   /** Others are told that a kind pays where its best worker does, so a worse one's room is none. */
-  private boolean isOutdone(WorkerLink worker) {
+  private boolean isOutdone(WorkerLink worker, String kind) {
     return worker.isReady()
         && worker.handicap() > 0
-        && pool.all().stream()
-            .anyMatch(other ->
-                other.handicap() < worker.handicap()
-                    && pool.isLive(other)
-                    && other.kinds.containsAll(worker.kinds));
+        && pool.state.workers().having(kind).stream()
+            .map(pool::get)
+            .anyMatch(other -> other != null && other.handicap() < worker.handicap());
   }
 }

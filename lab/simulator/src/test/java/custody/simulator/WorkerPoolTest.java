@@ -14,7 +14,6 @@ import custody.api.Request;
 import custody.api.RetryJobRequest;
 import custody.api.StartDrainRequest;
 import custody.api.WorkerReport;
-import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -226,10 +225,28 @@ final class WorkerPoolTest extends Script {
   }
 
   @Test
-  @KnownBug("drain-fills-cut-off-worker-of-two-kinds")
   void evenIfTheCutOffOneHasAKindOfItsOwn() {
     replaceWorker(z2, it -> it.addKinds("other"));
     assertADrainSparesACutOffWorker();
+  }
+
+  @Test
+  void orTooManyKindsToBeOfferedApart() {
+    List<String> kinds = IntStream.range(0, 300).mapToObj(i -> "other-" + i).toList();
+    replaceWorker(z2, it -> it.addAllKinds(kinds));
+    assertADrainSparesACutOffWorker();
+  }
+
+  @Test
+  void aCutOffWorkersRoomStillCountsForAKindThatNoOtherHas() {
+    replaceWorker(z2, it -> it.addKinds("other"));
+    SimulatedWorker cutOff = worker(z2);
+    addWorker(z2, it -> it.clearKinds().addKinds("other").setRoomBytes(1));
+    cutOff.cutFromSink();
+    seconds(8);
+    z1.operator.move(JOB, "z2");
+    within(3000, () -> holds(z2));
+    cutOff.resume();
   }
 
   private void assertADrainSparesACutOffWorker() {
@@ -242,6 +259,10 @@ final class WorkerPoolTest extends Script {
     seconds(10);
     assertThat(cutOff.jobCount()).isZero();
     assertThat(z2.view().countHeld()).isBetween(8, 10);
+    seconds(120);
+    assertThat(awaitEnd(z1, "all").getLeftJobsList())
+        .hasSize(30 - (int) z2.view().countHeld())
+        .allMatch(job -> job.getReason().equals("z2 has not said that it has room"));
   }
 
   @ParameterizedTest
