@@ -80,7 +80,7 @@ final class MarkKeeper {
     awaitsProbe = true;
   }
 
-  /** The shard has answered a probe, and its mark stands for these from now on. */
+  /** The shard has answered a probe with a mark, which stands for these from now on. */
   void onShown(List<Mark> shown) {
     awaitsProbe = false;
     logOwnNow();

@@ -293,8 +293,10 @@ public final class SinkLink {
     }
     pulse.onEcho(probe.sentMs());
     if (reply.hasAdvance()) {
-      // A shard that awaits this zone gives no mark that could take their place.
-      marks.onShown(reply.hasMark() ? probe.hearsay() : List.of());
+      // A shard that awaits this zone gives no mark, so for the marks that is no answer.
+      if (reply.hasMark()) {
+        marks.onShown(probe.hearsay());
+      }
       hearInquiry(reply);
     }
     if (reply.getAdvance().getView().getVersion() > view.getVersion()) {

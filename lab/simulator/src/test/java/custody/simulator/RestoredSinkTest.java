@@ -177,6 +177,31 @@ final class RestoredSinkTest extends Script {
     sink.restore(whole);
   }
 
+  @Test
+  void andStoresOneThatItGetsWhileTheSinkStillAwaitsIt() {
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    SimulatedWorker payer = z1.workers().getFirst();
+    z1.addWorker();
+    seconds(3);
+    z1.depose().loop().kill();
+    // The zone will wait for this one, and the sink for the zone.
+    z1.workers().getLast().kill();
+    SimulatedSite.Backup old = sink.backUp();
+    awaitPayment(JOB);
+    seconds(1);
+    payer.pause();
+    sink.restore(sink.backUp());
+    z1.elect();
+    awaitPacket(
+        network.record(it ->
+            it.goes(SINK, "z1") && it.body() instanceof Reply reply && reply.hasAdvance()));
+    payer.resume();
+    seconds(2);
+    assertThat(info().getAwaiting()).contains("z1");
+
+    assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
+  }
+
   private long newestMark() {
     return requireNonNull(sink.store().get(Key.of('e'), HistoryRow.parser())).getPosition();
   }
