@@ -75,4 +75,4 @@ The unit tests that use real time, and that were new in `transport`, `keys`, `re
 
 `RunsTest.aLoneMoveCostsThreeEntriesAndFourMessages` now allows for the entry that each probe's mark takes. Its reader (a model) found it slightly less strict: 6 to 8 entries are spare, where 3 or 4 were. One more entry for each move would still fail it.
 
-With `--from`, the outside check now rotates signing keys after the upgrade and not in the middle of it, since the command [refuses that](bugs/retired-key-returns-under-old-leader.md) under an old leader. A second reader (a model) found the rest of its workload unchanged. It has not been run with `--from` since.
+With `--from`, the outside check for a while rotated signing keys after the upgrade and not in the middle of it, since a fix refused that. The old workload was right, and had pointed at [a bug of that fix](bugs/refused-roster-stalls-the-upgrade.md). It is back.

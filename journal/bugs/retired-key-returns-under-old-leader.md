@@ -6,12 +6,10 @@
 
 **Cause.** Such a leader ignores the request for all rosters, and the command read the empty list as "nothing is retired".
 
-**Fix.** Every zone has a roster, so an empty list means that the leader cannot say. The command then refuses to replace any replica's key, before it signs a roster, and says to finish upgrading the zone.
+**Fix.** Every zone has a roster, so an empty list means that the leader cannot say. The command then takes a key only where it knows enough by itself: from a newcomer, under the first roster, or from a replica that also has the key in force, and so has a newer one. Any other replica keeps its listed key, and `rotate-signing` names it and exits with 1.
 
-**Tests.** `KilledChangesTest.norOneOfWhichAnOldLeaderCannotTell`, which failed before the fix, and `aReplicaIsReplacedUnderAnOldLeader`.
+**Tests.** `KilledChangesTest.norOneOfWhichAnOldLeaderCannotTell` failed before the fix.
 
-**Cost.** Keys cannot rotate under an old leader, even after a theft. If a replica has a new key waiting, a change of replicas also stops before its roster, and must be run again after the upgrade. With `--from`, the outside check now rotates keys after the upgrade and not amid its faults. That mode has not been run since.
+**Cost.** Under an old leader, a replica that has lost its key after a rotation cannot sign until it is replaced or the zone is upgraded. If 0.3.0 itself once went back to an older key, and the newer file has since returned, that one is taken again.
 
-**Turned down.** Refusing every change of roster. A machine that dies during an upgrade could then not be replaced, and a newcomer has no retired key.
-
-**The tester of the fix.** There was no time for one. The fixer (a model) reran the case on real processes, making the first rotation with the command of 0.3.0, and the second was refused.
+**What failed.** The first fix refused to replace any key under such a leader. Its tester showed that this [stalls the upgrade](refused-roster-stalls-the-upgrade.md).

@@ -12,7 +12,7 @@
 
 **What failed.** The first fix listed the dropped keys in a file in `root/`. The fixer of keys (a model) followed a lead, and showed with the second test that it missed those which 0.3.0 had retired. A restored `root/` forgot some too. The file is gone.
 
-**Cost.** Two fields in the API, and one more call in each change of roster. A leader that still runs 0.3.0 names no rosters, so [no key is replaced under it](retired-key-returns-under-old-leader.md).
+**Cost.** Two fields in the API, and one more call in each change of roster. A leader that still runs 0.3.0 names no rosters, so [fewer keys are taken under it](retired-key-returns-under-old-leader.md).
 
 **Turned down.** Deleting a retired key's file: a rotation that is interrupted may still need it. Having the zone refuse the roster: the root key would have signed it by then, and a change of replicas would stop halfway.
 

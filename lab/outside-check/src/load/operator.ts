@@ -90,14 +90,9 @@ export class Operator {
     await this.client.call(pick(this.cluster.shards), 'archivePayments', { beforeMs });
   }
 
-  async rotateOneZone(): Promise<void> {
-    await this.rotateKeys(this.cluster.clocks.ahead ?? pick(ZONES));
-  }
-
-  /** Signing keys rotate only once an upgrade has finished. */
-  async changeSites(halfUpgraded: boolean): Promise<void> {
-    const { sites } = this.cluster;
-    if (!halfUpgraded) await this.rotateOneZone();
+  async changeSites(): Promise<void> {
+    const { clocks, sites } = this.cluster;
+    await this.rotateKeys(clocks.ahead ?? pick(ZONES));
     await this.grow(pick(sites));
     await this.revokeHolder(pick(sites));
     await this.audit();

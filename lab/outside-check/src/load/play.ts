@@ -28,10 +28,7 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
     if (plan.upgradeTo) await playScene(stage, rollingUpgrade(plan, 0.5));
     await stage.unlessDisputed(playScenes(stage, plan));
     await storm(stage, plan);
-    if (plan.upgradeTo) {
-      await playScene(stage, rollingUpgrade(plan, 1));
-      await within(150, 'keys to rotate', stage.operator.rotateOneZone());
-    }
+    if (plan.upgradeTo) await playScene(stage, rollingUpgrade(plan, 1));
   } catch (error) {
     say(`the run ends early: ${(error as Error).message}`);
     stalls.push(`the run ended early: ${(error as Error).message}`);
@@ -125,7 +122,7 @@ async function storm(stage: Stage, plan: Plan): Promise<void> {
       await faults.fromElsewhere(() => calm);
     } else {
       upkeep = Promise.all([
-        operator.changeSites(plan.upgradeTo !== undefined).catch(stalled),
+        operator.changeSites().catch(stalled),
         inTurn(8000, [() => operator.archive()], true),
       ]);
       await Promise.all([

@@ -41,6 +41,14 @@ public record RosterChange(SiteChange change) {
           && retired.contains(info.getSigningKeysList().getLast())) {
         keys.add(presentKey(replica, before));
         unasked.add("replica " + replica.number() + " has only retired keys");
+      } else if (info != null
+          && info.getSigningKeysCount() > 0
+          && history.isEmpty()
+          && mayHaveOnlyRetired(info.getSigningKeysList(), before)) {
+        keys.add(presentKey(replica, before));
+        unasked.add(
+            "replica %d has lost its key, and the leader runs an older release that cannot say whether its others are retired"
+                .formatted(replica.number()));
       } else if (info != null && info.getSigningKeysCount() > 0) {
         keys.add(info.getSigningKeysList().getLast());
       } else {
@@ -48,11 +56,6 @@ public record RosterChange(SiteChange change) {
         String why = info == null ? replica.obstacle() : "cannot sign: " + info.getSigningProblem();
         unasked.add("replica " + replica.number() + " " + why);
       }
-    }
-    if (history.isEmpty() && replacesAKey(before, keys)) {
-      throw new ChangeException(
-          "the leader of %s runs an older release, and cannot say which keys are retired. Finish upgrading %s, then run this again",
-          zone.getName(), zone.getName());
     }
     checkDistinct(keys);
     zone.getRevokedKeysList().forEach(key -> checkRevocable(zone, key, keys));
@@ -76,11 +79,12 @@ public record RosterChange(SiteChange change) {
         .toList();
   }
 
-  /** A newcomer replaces none, and has no retired key, since numbers are never reused. */
-  private static boolean replacesAKey(Roster inForce, List<String> keys) {
-    List<String> owners = inForce.keys().stream().map(RosterChange::ownerOf).toList();
-    return keys.stream()
-        .anyMatch(key -> !inForce.keys().contains(key) && owners.contains(ownerOf(key)));
+  /** No key is retired under the first roster, and a newcomer has none, since its number is new. */
+  private static boolean mayHaveOnlyRetired(List<String> held, Roster inForce) {
+    String owner = ownerOf(held.getLast());
+    return inForce.version() > 1
+        && inForce.keys().stream()
+            .anyMatch(key -> ownerOf(key).equals(owner) && !held.contains(key));
   }
 
   private void install(Site zone, Roster roster, List<String> revoked) {

@@ -267,15 +267,39 @@ class KilledChangesTest {
     Files.delete(sites.zone.resolve("replica-1/signing/0002.key"));
     sites.hasOldLeader = true;
 
-    assertThatThrownBy(() -> change.apply(List.of())).hasMessageContaining("Finish upgrading z01");
+    assertThat(change.apply(List.of()).unasked())
+        .singleElement()
+        .asString()
+        .contains("replica 1", "older release");
     assertThat(sites.roster.note()).isEqualTo(rotated.note());
     assertThat(Rotation.roster(sites.zone).note()).isEqualTo(rotated.note());
   }
 
   @Test
-  void aReplicaIsReplacedUnderAnOldLeader() {
+  void butUnderAnOldLeaderKeysThatCannotBeRetiredAreTaken() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    sites.hasOldLeader = true;
+    var change = new RosterChange(new SiteChange(sites.zone, sites));
+    Path replica = sites.zone.resolve("replica-1");
+    String lost = sites.roster.keys().getFirst();
+
+    SigningKeys.add(replica);
+    Files.delete(replica.resolve("signing/0001.key"));
+    String afterTheFirstRoster = change.apply(List.of()).roster().keys().getFirst();
+    SigningKeys.add(replica);
+    String afterTheOneInForce = change.apply(List.of()).roster().keys().getFirst();
+
+    assertThat(List.of(lost, afterTheFirstRoster, afterTheOneInForce)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aReplicaIsReplacedUnderAnOldLeader() throws IOException {
     var sites = new FakeSites(home.resolve("z01"), 0);
     String lost = sites.roster.keys().getFirst();
+    SigningKeys.add(sites.zone.resolve("replica-2"));
+    sites.run(SiteChange::apply);
+    Files.delete(sites.zone.resolve("replica-2/signing/0002.key"));
+    SigningKeys.add(sites.zone.resolve("replica-3"));
     sites.hasOldLeader = true;
     sites.dead = Set.of(1);
     SiteKeys.addReplicas(sites.zone, List.of("d:1"));
