@@ -216,7 +216,8 @@ public final class SinkLeader implements Leader {
     if (proposals.isBacklogged()) {
       throw Refused.overloaded(WAITING);
     }
-    if (request.hasReserve() && !witnesses.mayGiveMark(caller.site(), request)) {
+    if ((request.hasReserve() && !witnesses.mayGiveMark(caller.site(), request))
+        || (request.getReserve().getJobsCount() > 0 && !witnesses.takesNewJobs())) {
       throw witnesses.refusal();
     }
     lateReserves.check(caller.site(), request.getReserve());

@@ -68,8 +68,7 @@ final class Witnesses {
     boolean upgrading =
         !notebook.isOpen()
             && readings.stream().anyMatch(it -> it.isOfOldBuild() || it.besideOldBuild());
-    boolean hasJobs = ledger.totals().getJobs() > 0;
-    boolean founding = !notebook.isOpen() && !hasJobs;
+    boolean founding = !notebook.isOpen() && ledger.totals().getJobs() == 0;
     if (known > replicas / 2 || upgrading || founding) {
       named = true;
     } else if (readings.size() == replicas || host.monotonicMs() - sinceMs >= STRAGGLER_MS) {
@@ -77,8 +76,7 @@ final class Witnesses {
       List<String> zones =
           Stream.concat(trust.sites().stream(), federation.getZonesList().stream())
               .map(Site::getName)
-              // A job that the shard lacks pays only once its zone has shown its mark.
-              .filter(name -> hasJobs && !Shards.isSink(name))
+              .filter(name -> !Shards.isSink(name))
               .distinct()
               .sorted()
               .toList();
@@ -163,6 +161,11 @@ final class Witnesses {
         && !awaited().getSendersList().contains(request.getAdvance().getZone());
   }
 
+  /** An id that the shard lacks may be that of a job which a silent zone has made, and paid. */
+  boolean takesNewJobs() {
+    return named && awaited().getSendersCount() == 0;
+  }
+
   /** Why the zone's workers cannot be paid yet, or null if they can. */
   @Nullable Refused obstacle(String zone) {
     return named && !holdsUpAll() && !awaited().getZonesList().contains(zone) ? null : refusal();
@@ -184,8 +187,8 @@ final class Witnesses {
     }
     return who.isEmpty()
         ? ""
-        : "has restarted, and pays %s until it has heard that it lost nothing from %s"
-            .formatted(holdsUpAll() ? "nothing" : "no job of these zones", String.join(", ", who));
+        : "has restarted, and %spays %s until it has heard that it lost nothing from %s"
+            .formatted(takesNewJobs() ? "" : "takes no new job and ", holdsUpAll() ? "nothing" : "no job of these zones", String.join(", ", who));
   }
 
   void flush() {

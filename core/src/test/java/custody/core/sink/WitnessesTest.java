@@ -93,7 +93,10 @@ final class WitnessesTest {
   void andOneOfAShardThatHadNoJobAtTheBackup() {
     sink.ledger.putTotals(SinkInfo.getDefaultInstance());
     sink.fedBy.add(2);
-    coldStart();
+    long inquiry = coldStart();
+    assertAwaits("its database, " + ZONE);
+
+    probe(ZONE, inquiry, Mark.getDefaultInstance());
     assertAwaits("its database");
   }
 

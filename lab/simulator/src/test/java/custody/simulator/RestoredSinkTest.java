@@ -426,6 +426,46 @@ final class RestoredSinkTest extends Script {
   }
 
   @Test
+  void noZoneCreatesAJobThatAnAwaitedOneMayHaveCreatedSinceTheBackup() {
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, "z1"));
+    seconds(2);
+    SimulatedSite.Backup old = sink.backUp();
+    String lost = createJobs(z1, "eu", 1, 1000).getFirst();
+    z1.workers().getFirst().kill();
+    requireNonNull(z1.leader()).loop().pause();
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old);
+    network.heal();
+    Call again = z2.operator.create(lost, "eu");
+    seconds(30);
+
+    assertThat(z2.view().holds(lost)).isFalse();
+    sink.restore(whole);
+    requireNonNull(z1.leader()).loop().resume();
+    assertThat(again.await().getCreateJob().getZone()).isEqualTo("z1");
+  }
+
+  @Test
+  void butJobsStillMoveMeanwhileAndARelayedAnswerEndsThatWait() {
+    Network.Tap ofZ3 = network.hold(it -> it.from().equals("z3"));
+    network.cut("z3", SINK);
+    sink.restore(sink.backUp());
+    Call create = z1.operator.create("new", "eu");
+    seconds(15);
+
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    assertThat(create.isAnswered()).isFalse();
+    assertThat(info().getAwaiting()).contains("takes no new job");
+
+    ofZ3.remove();
+    assertThat(create.await().getCreateJob().getCreated()).isTrue();
+    assertThat(info().getAwaiting()).contains("z3").doesNotContain("new job");
+  }
+
+  @Test
   void anElectionWaitsForNoZone() {
     List.of(z1, z2, z3).forEach(zone -> requireNonNull(zone.leader()).loop().pause());
     sink.replaceLeader();
