@@ -6,7 +6,7 @@
 
 **Cause.** `FederationWatch` noted the file's time before it read the file, and `chmod` leaves that time alone.
 
-**Fix.** It notes the time only after a good read, so it tries again every second, and logs each complaint once.
+**Fix.** It tries again until it has had a good read, and logs each complaint once. It [no longer goes by the time](federation-file-keeps-its-time.md).
 
 **Test.** `FederationWatchTest`, which failed before the fix.
 

@@ -4,4 +4,4 @@
 
 It is [federation-file-read-only-once](federation-file-read-only-once.md), found apart, and shown by Prometheus keeping its old targets.
 
-**Test.** `FederationWatchTest.aFileThatCouldNotBeReadIsReadAgainThoughItsTimeIsTheSame`.
+**Test.** `FederationWatchTest.aFileIsReadAgainThoughItsTimeIsTheSame`.

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,7 +16,7 @@ public final class FederationWatch {
   private final Path file;
   private final Directory directory;
   private final Predicate<String> isWatched;
-  private long readModifiedMs;
+  private @Nullable String lastText;
   private String lastComplaint = "";
 
   public FederationWatch(Path file, Directory directory, Predicate<String> isWatched) {
@@ -42,15 +43,15 @@ public final class FederationWatch {
    * Learns the watched sites' newer versions, if the file has changed since it was last read whole.
    */
   public void refresh() {
-    long modifiedMs = file.toFile().lastModified();
-    if (modifiedMs == readModifiedMs) {
-      return;
-    }
     try {
-      Shards.sitesIn(FederationFile.read(file)).stream()
-          .filter(site -> isWatched.test(site.getName()))
-          .forEach(directory::learn);
-      readModifiedMs = modifiedMs;
+      // A file's time proves nothing, since whatever copies it may set that.
+      String text = KeyFiles.read(file);
+      if (!text.equals(lastText)) {
+        Shards.sitesIn(FederationFile.read(file)).stream()
+            .filter(site -> isWatched.test(site.getName()))
+            .forEach(directory::learn);
+        lastText = text;
+      }
       lastComplaint = "";
     } catch (IllegalArgumentException | UncheckedIOException e) {
       String complaint = String.valueOf(e.getMessage());
