@@ -13,4 +13,4 @@ If nobody answers in 10 s it exits with 1, so a service manager tries again. The
 
 **Cost.** A removed replica that can reach nobody is started again and again, until its unit is stopped.
 
-**Not done.** Raft knows the address at which a replica joined. One that has been readdressed since, and is then omitted, is still sought at the old address, by itself and by the others. All of them need the older file. This is [a known issue](omitted-readdressed-replica-cannot-start.md).
+One that had been readdressed needed [a further fix](omitted-readdressed-replica-cannot-start.md).

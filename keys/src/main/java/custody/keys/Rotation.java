@@ -52,7 +52,7 @@ public final class Rotation {
   static Site withoutOldAuthorities(Path directory) {
     var keys = new SiteDirectory(directory);
     Site site = keys.signedSite();
-    Site next = site.toBuilder().setTlsAuthority(keys.issuingAuthority().pem()).build();
+    Site next = Descriptions.withAuthority(site, keys.issuingAuthority().pem());
     Trust trust = Trust.of(next);
     if (keys.authorityFiles().size() == 1 && !Files.exists(keys.nextAuthorityFile())) {
       throw new IllegalArgumentException(

@@ -4,6 +4,7 @@ import custody.api.Caller;
 import custody.api.Member;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.lineage.Descriptions;
 import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
 import custody.transport.Addresses;
@@ -181,16 +182,19 @@ public final class SiteKeys {
   public static Site removeReplicas(Path directory, Set<Integer> numbers) {
     var keys = new SiteDirectory(directory);
     Site site = keys.signedSite();
-    var others =
-        site.getReplicasList().stream().filter(it -> !numbers.contains(it.getNumber())).toList();
-    if (others.size() == site.getReplicasCount()) {
+    Site next = site;
+    for (Member member : site.getReplicasList()) {
+      if (numbers.contains(member.getNumber())) {
+        next = Descriptions.without(next, member);
+      }
+    }
+    if (next.equals(site)) {
       return site;
     }
-    var next = site.toBuilder().clearReplicas().addAllReplicas(others);
     // Left out where the list tells it, since programs built on 0.2.0 refuse a file that has it.
     int highest = keys.lastNumber();
-    boolean isListed = others.stream().anyMatch(it -> it.getNumber() == highest);
-    return keys.publish(next.setHighestNumber(isListed ? 0 : highest));
+    boolean isListed = next.getReplicasList().stream().anyMatch(it -> it.getNumber() == highest);
+    return keys.publish(next.toBuilder().setHighestNumber(isListed ? 0 : highest));
   }
 
   private static void createSigningKeys(

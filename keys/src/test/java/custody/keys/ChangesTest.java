@@ -100,6 +100,23 @@ class ChangesTest {
   }
 
   @Test
+  void whereRemovedReplicasHadMovedOutlivesAnAuthority() {
+    List<Member> moved =
+        SiteKeys.readdress(zone, List.of("x:1", "[::1]:1", "c:1")).getReplicasList();
+    SiteKeys.addReplicas(zone, List.of("d:1"));
+    SiteKeys.removeReplicas(zone, Set.of(1, 2, 3));
+    rotate();
+
+    Site site = Rotation.dropOldAuthorities(zone);
+
+    assertThat(Descriptions.located(site))
+        .containsExactlyInAnyOrder(site.getReplicas(0), moved.get(0), moved.get(1));
+    assertThat(Descriptions.isSigned(site)).isTrue();
+    assertThat(accepts(site, zone.resolve("operator"))).isTrue();
+    assertThat(Rotation.dropOldAuthorities(zone)).isEqualTo(site);
+  }
+
+  @Test
   void aFoundingThatNeverPublishedCanBeRepeated() throws IOException {
     Files.delete(zone.resolve(SiteKeys.SITE));
     assertRefused(() -> SiteKeys.create(zone, "z01", ADDRESSES), "never overwritten");

@@ -1,19 +1,27 @@
 package custody.lineage;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.protobuf.ByteString;
 import custody.api.Member;
 import custody.api.Site;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A site's description, as its root key signs it.
  *
  * <p>The signature is a line ahead of the PEM in {@code tls_authority}, where RFC 7468 allows any
- * text. A field of its own would break the programs that read the federation file strictly.
+ * text. A field of its own would break the programs that read the federation file strictly. For the
+ * same reason, a line there says where each removed replica that had moved was last.
  */
 public final class Descriptions {
   private static final String LABEL = "Signature of this site's description: ";
   private static final ByteString CONTEXT = ByteString.copyFromUtf8("custody-site/v1\n");
+  private static final Pattern MOVED =
+      Pattern.compile("Removed replica (\\d{1,9}) had moved from (\\S+) to (\\S+)\n");
 
   private Descriptions() {}
 
@@ -22,6 +30,45 @@ public final class Descriptions {
     return number > 0
         && number <= highestNumber(site)
         && site.getReplicasList().stream().noneMatch(it -> it.getNumber() == number);
+  }
+
+  /** Unsigned. Raft may go on counting that replica, and knows only the address it joined at. */
+  public static Site without(Site site, Member replica) {
+    var next = site.toBuilder().removeReplicas(site.getReplicasList().indexOf(replica));
+    if (!replica.getFirstAddress().isEmpty()) {
+      next.setTlsAuthority(
+          "Removed replica %s had moved from %s to %s\n%s"
+              .formatted(
+                  replica.getNumber(),
+                  replica.getFirstAddress(),
+                  replica.getAddress(),
+                  authorities(site)));
+    }
+    return next.build();
+  }
+
+  /** The replicas that it lists, and then the removed ones that had moved. */
+  public static Stream<Member> located(Site site) {
+    return Stream.concat(
+        site.getReplicasList().stream(),
+        movedLines(site)
+            .map(line ->
+                Member.newBuilder()
+                    .setNumber(Integer.parseInt(line.group(1)))
+                    .setFirstAddress(line.group(2))
+                    .setAddress(line.group(3))
+                    .build()));
+  }
+
+  /** Unsigned, and with no authority but this one. */
+  public static Site withAuthority(Site site, String pem) {
+    return site.toBuilder()
+        .setTlsAuthority(movedLines(site).map(MatchResult::group).collect(joining()) + pem)
+        .build();
+  }
+
+  private static Stream<MatchResult> movedLines(Site site) {
+    return MOVED.matcher(site.getTlsAuthority()).results();
   }
 
   /** Replaces any earlier signature. */
@@ -49,7 +96,7 @@ public final class Descriptions {
     return site.getTlsAuthority().startsWith(LABEL) && site.getTlsAuthority().contains("\n");
   }
 
-  /** Its authorities in PEM, without the signature. */
+  /** All of {@code tls_authority} but the signature. */
   public static String authorities(Site site) {
     String text = site.getTlsAuthority();
     return claimsSignature(site) ? text.substring(text.indexOf('\n') + 1) : text;

@@ -27,13 +27,15 @@ record CertifiedPeers(String site, Dialer dialer) implements Peers {
   @Override
   public void connect(int number, String address, ChannelHandler handler) {
     dialer.connectSibling(
-        SiteDirectory.replicaName(number), Membership.present(described(), address), handler);
+        SiteDirectory.replicaName(number),
+        Membership.present(described(), number, address),
+        handler);
   }
 
   @Override
   public ManagedChannel dial(int number, String address) {
     return dialer.dialSibling(
-        SiteDirectory.replicaName(number), Membership.present(described(), address));
+        SiteDirectory.replicaName(number), Membership.present(described(), number, address));
   }
 
   @Override

@@ -55,7 +55,12 @@ final class Leftovers {
                               self.isOfSink()
                                   ? "Delete"
                                   : "Its job states are now erased; delete")));
-      return Optional.of(Member.newBuilder().setNumber(number).setAddress(address).build());
+      return Optional.of(
+          Member.newBuilder()
+              .setNumber(number)
+              .setFirstAddress(address)
+              .setAddress(Membership.present(site, number, address))
+              .build());
     } catch (IOException e) {
       throw new UncheckedIOException(
           "%s, and it keeps its data: %s. Start it again or, once `custody status` is well, delete its directory"

@@ -12,6 +12,7 @@ import custody.core.Access;
 import custody.core.Answer;
 import custody.core.Leader;
 import custody.core.Refused;
+import custody.lineage.Descriptions;
 import custody.replication.Replica;
 import custody.transport.Addresses;
 import custody.transport.FederationFile;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +52,16 @@ final class Membership {
 
   /** Where the replica that Raft knows by this address listens now. */
   static String present(Site site, String address) {
-    return site.getReplicasList().stream()
+    return present(Descriptions.located(site), address);
+  }
+
+  /** The same, even if a newcomer has joined at the address that an omitted replica once left. */
+  static String present(Site site, int number, String address) {
+    return present(Descriptions.located(site).filter(it -> it.getNumber() == number), address);
+  }
+
+  private static String present(Stream<Member> replicas, String address) {
+    return replicas
         .filter(member -> Addresses.first(member).equals(address))
         .map(Member::getAddress)
         .findFirst()

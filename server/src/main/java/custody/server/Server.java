@@ -16,6 +16,7 @@ import custody.lineage.Descriptions;
 import custody.replication.ReplicaConfig;
 import custody.server.http.HttpFront;
 import custody.server.migration.MigratingSink;
+import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
@@ -108,7 +109,7 @@ public final class Server implements AutoCloseable {
     String site = self.site();
     requireSigned(site, directory, config.federationFile());
     var members = new HashMap<>(Membership.addresses(requireNonNull(directory.site(site))));
-    members.putIfAbsent(member.getNumber(), member.getAddress());
+    members.putIfAbsent(member.getNumber(), Addresses.first(member));
 
     var loop = new Loop(failure::complete);
     undo.push(loop::close);

@@ -7,7 +7,6 @@ import com.google.common.net.HostAndPort;
 import custody.drill.Ports;
 import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
-import custody.knownbug.KnownBug;
 import custody.transport.FederationFile;
 import custody.transport.Route;
 import java.net.Socket;
@@ -45,22 +44,23 @@ class OmittedReplicaTest {
   void itStartsWhileItsSiteCountsIt(String site) {
     createSites();
     runAndStop(site);
-    omitFirstAndStartOthers(site);
+    omitFirstAndStartOthers(site, ports.freeAddress());
 
     assertThatCode(() -> start(site, 1)).doesNotThrowAnyException();
 
     awaitReady();
   }
 
+  /** Its successor is even to have the address by which Raft knows it. */
   @Test
-  @KnownBug("omitted-readdressed-replica-cannot-start")
   void itListensAtItsPresentAddress() {
     createSites();
     runAndStop("sink");
+    String first = new SiteDirectory(home.resolve("sink")).site().getReplicas(0).getAddress();
     List<String> moved = Stream.generate(ports::freeAddress).limit(3).toList();
     SiteKeys.readdress(home.resolve("sink"), moved);
     runAndStop("sink");
-    omitFirstAndStartOthers("sink");
+    omitFirstAndStartOthers("sink", first);
     HostAndPort present = HostAndPort.fromString(moved.getFirst());
 
     assertThatCode(() -> start("sink", 1)).doesNotThrowAnyException();
@@ -84,9 +84,9 @@ class OmittedReplicaTest {
     stop();
   }
 
-  private void omitFirstAndStartOthers(String site) {
-    SiteKeys.addReplicas(home.resolve(site), List.of(ports.freeAddress()));
+  private void omitFirstAndStartOthers(String site, String newcomer) {
     SiteKeys.removeReplicas(home.resolve(site), Set.of(1));
+    SiteKeys.addReplicas(home.resolve(site), List.of(newcomer));
     writeFile();
     List.of(2, 3).forEach(number -> start(site, number));
   }
