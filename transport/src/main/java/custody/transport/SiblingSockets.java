@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.AbstractSniHandler;
@@ -66,19 +67,21 @@ final class SiblingSockets {
   }
 
   private static void connect(Channel socket, String address, boolean proxied) {
+    // A listener that was added after the call could run when a refusal had closed the socket.
+    ChannelPromise connected = socket.newPromise();
+    connected.addListener(done -> {
+      // A socket that has already closed has no handlers left, and they have heard of it.
+      if (!done.isSuccess() && socket.isRegistered()) {
+        socket.pipeline().fireExceptionCaught(done.cause());
+      }
+    });
     try {
       var target = Addresses.parse(address);
-      socket
-          .connect(
-              proxied
-                  ? InetSocketAddress.createUnresolved(target.getHost(), target.getPort())
-                  : new InetSocketAddress(target.getHost(), target.getPort()))
-          .addListener(done -> {
-            // A socket that has already closed has no handlers left, and they have heard of it.
-            if (!done.isSuccess() && socket.isRegistered()) {
-              socket.pipeline().fireExceptionCaught(done.cause());
-            }
-          });
+      socket.connect(
+          proxied
+              ? InetSocketAddress.createUnresolved(target.getHost(), target.getPort())
+              : new InetSocketAddress(target.getHost(), target.getPort()),
+          connected);
     } catch (IllegalArgumentException e) {
       socket.pipeline().fireExceptionCaught(e);
     }

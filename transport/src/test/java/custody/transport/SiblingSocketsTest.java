@@ -2,20 +2,27 @@ package custody.transport;
 
 import static custody.transport.Fixture.next;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Site;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -78,6 +85,36 @@ class SiblingSocketsTest {
     assertThat(next(heard)).contains("refused");
   }
 
+  @Test
+  void andSoIsARefusalThatComesBeforeTheDiallingThreadRunsAgain() throws Exception {
+    var gone = new CountDownLatch(1);
+    var io = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    var loop =
+        new SingleThreadIoEventLoop(null, Thread.ofPlatform().factory(), io) {
+          @Override
+          public void execute(Runnable task) {
+            super.execute(task);
+            if (Thread.currentThread().isVirtual()) {
+              Uninterruptibles.awaitUninterruptibly(gone);
+            }
+          }
+        };
+    site.keep(() -> loop.shutdownGracefully(0, 0, SECONDS).sync());
+    SslContext tls = SslContextBuilder.forClient().build();
+    var greeter =
+        new Greeter() {
+          @Override
+          public void channelUnregistered(ChannelHandlerContext socket) {
+            heard.add("gone");
+            gone.countDown();
+          }
+        };
+
+    SiblingSockets.dial(loop, tls, site.addresses.getLast(), null, greeter);
+
+    assertThat(next(heard)).contains("refused");
+  }
+
   private void connect(String credentials, String name, int number) {
     site.dialer(credentials, Route.DIRECT)
         .connectSibling(name, site.addresses.get(number - 1), new Greeter());
@@ -90,7 +127,7 @@ class SiblingSocketsTest {
     }
   }
 
-  private final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
+  private class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelActive(ChannelHandlerContext socket) {
       var _ = socket.writeAndFlush(Unpooled.copiedBuffer("hello", UTF_8));
