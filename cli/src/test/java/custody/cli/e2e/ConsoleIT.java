@@ -97,8 +97,12 @@ class ConsoleIT {
       browser.awaitText(".drain", "night-7", "Storage maintenance", "2 could not move");
       browser.awaitText(".drain .left", "kept-1", "kept-2", "leave");
       browser.awaitText(".sites .badge.bad", "jobs failed");
-      String shown = browser.texts(".attention li").getFirst().replace("z03", "z03: ");
-      assertThat(CLUSTER.run("status").exits(1).out().replace("`", "")).contains(shown);
+      // A site that was slow to answer one reading is listed for a moment, and perhaps first.
+      eventually(() -> {
+        String shown = browser.texts(".attention li").getFirst().replace("z03", "z03: ");
+        assertThat(shown).startsWith("z03: ").contains("failed");
+        assertThat(CLUSTER.run("status").exits(1).out().replace("`", "")).contains(shown);
+      });
       browser.screenshot("left-jobs");
     } finally {
       CLUSTER.ok("policy", "set", "z03", "--leave", "");
