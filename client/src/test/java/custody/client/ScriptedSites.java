@@ -1,6 +1,7 @@
 package custody.client;
 
 import com.google.common.collect.Iterables;
+import com.google.common.net.HostAndPort;
 import custody.api.Caller;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -10,6 +11,7 @@ import custody.api.SessionGrpc;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.keys.SiteKeys;
+import custody.loopback.Loopback;
 import custody.transport.Credentials;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
@@ -17,8 +19,6 @@ import custody.transport.Listener;
 import custody.transport.Route;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,14 +61,12 @@ final class ScriptedSites implements AutoCloseable {
     this.home = home;
     var sites = new ArrayList<Site>();
     for (String name : Iterables.concat(List.of("z01", "z02"), shards.sites())) {
-      // No outgoing connection starts from this address, so none can take the port meanwhile.
-      try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
-        List<String> addresses =
-            Stream.concat(Stream.of("127.0.0.2"), downHosts.stream())
-                .map(host -> host + ":" + socket.getLocalPort())
-                .toList();
-        sites.add(SiteKeys.create(home.resolve(name), name, addresses));
-      }
+      var own = HostAndPort.fromString(Loopback.freeAddress());
+      List<String> addresses =
+          Stream.concat(Stream.of(own.getHost()), downHosts.stream())
+              .map(host -> host + ":" + own.getPort())
+              .toList();
+      sites.add(SiteKeys.create(home.resolve(name), name, addresses));
     }
     directory = new Directory(FederationFile.of(sites));
   }

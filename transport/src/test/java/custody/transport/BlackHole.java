@@ -2,8 +2,8 @@ package custody.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import custody.loopback.Loopback;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -19,7 +19,7 @@ final class BlackHole implements AutoCloseable {
   /** Runs as each connection is made, before it carries anything. */
   volatile Runnable onDialed = () -> {};
 
-  private final ServerSocket gate = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+  private final ServerSocket gate = new ServerSocket();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile int cuts;
   private volatile boolean cut;
@@ -31,6 +31,7 @@ final class BlackHole implements AutoCloseable {
   }
 
   BlackHole() throws IOException {
+    gate.bind(Addresses.resolve(Loopback.freeAddress()), 100);
     spawn(() -> {
       while (true) {
         Socket client = gate.accept();

@@ -9,6 +9,7 @@ import custody.api.Reply;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.api.Site;
+import custody.loopback.Loopback;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ManagedChannel;
@@ -23,8 +24,6 @@ import io.grpc.stub.StreamObserver;
 import io.netty.channel.ChannelHandler;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
@@ -63,13 +62,7 @@ final class Fixture implements AutoCloseable {
   Fixture(Path home) throws IOException, GeneralSecurityException {
     this.home = home;
     while (addresses.size() < 3) {
-      // No outgoing connection starts from this address, so none can take the port meanwhile.
-      try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
-        int port = socket.getLocalPort();
-        if (addresses.stream().allMatch(it -> Math.abs(Addresses.parse(it).getPort() - port) > 1)) {
-          addresses.add("127.0.0.2:" + port);
-        }
-      }
+      addresses.add(Loopback.freeAddress());
     }
     leader = addresses.getLast();
     sites = List.of(found("z01"), found("z02"), found("sink"));

@@ -17,6 +17,7 @@ import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
 import custody.core.Durations;
+import custody.drill.Ports;
 import custody.keys.Rotation;
 import custody.keys.SiteKeys;
 import custody.server.health.ReplicaReport;
@@ -27,8 +28,6 @@ import custody.transport.FederationFile;
 import custody.transport.Listener;
 import custody.transport.Origin;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -51,6 +50,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -65,6 +65,7 @@ class HttpFrontTest implements Backend {
 
   private record Call(Caller caller, Request request) {}
 
+  @AutoClose private final Ports ports = new Ports();
   @TempDir Path home;
   private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   private final List<HttpClient> clients = new ArrayList<>();
@@ -105,10 +106,7 @@ class HttpFrontTest implements Backend {
 
   @BeforeEach
   void start() throws Exception {
-    // No outgoing connection starts from this address, so none can take the port meanwhile.
-    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
-      address = "127.0.0.2:" + (socket.getLocalPort() - 1);
-    }
+    address = ports.freeAddress();
     site = SiteKeys.create(home.resolve("z01"), "z01", List.of(address));
     directory = new Directory(FederationFile.of(List.of(site)));
     front =

@@ -17,6 +17,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.drill.Ports;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
@@ -27,8 +28,6 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +37,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,16 +55,13 @@ class MessageLevelTest {
   private final CompletableFuture<Throwable> endAtReplica = new CompletableFuture<>();
   private final CompletableFuture<Throwable> endAtClient = new CompletableFuture<>();
   private final List<AutoCloseable> open = new ArrayList<>();
+  @AutoClose private final Ports ports = new Ports();
   private Network network;
   private ManagedChannel channel;
 
   @BeforeEach
   void start(@TempDir Path root) throws IOException {
-    String address;
-    // No outgoing connection starts from this address, so none can take the port meanwhile.
-    try (var free = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
-      address = "127.0.0.2:" + free.getLocalPort();
-    }
+    String address = ports.freeAddress();
     Sites sites = Sites.create(root, address);
     var directory = new Directory(sites.federation());
     open.add(
