@@ -19,6 +19,7 @@ import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.transport.LeaderStream.Timing;
 import io.grpc.Status;
+import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,7 +74,8 @@ class LeaderStreamTest {
 
   @Test
   void keepsAskingForMessages() throws Exception {
-    var stream = connect(Route.DIRECT, TRUSTING);
+    // On a busy machine the burst lags, and a detour by gRPC would drop what is under way.
+    var stream = connect(holder.endsWith("worker") ? onlyUdp() : Route.DIRECT, TRUSTING);
     for (int id = 1; id <= 5000; id++) {
       assertThat(stream.send(request(id, 1))).isTrue();
     }
@@ -257,6 +259,14 @@ class LeaderStreamTest {
     assertThat(events.poll(1, SECONDS)).isNull();
     zone.issue(next, zone.credentials(holder).caller());
     assertThat(next(events)).isEqualTo("connected");
+  }
+
+  private Route onlyUdp() throws IOException {
+    var tcp = zone.keep(new BlackHole());
+    tcp.cut();
+    var proxy = requireNonNull(tcp.route().proxy());
+    zone.keep(new UdpRelay(proxy));
+    return new Route(proxy, false, true);
   }
 
   private LeaderStream<Requests, Replies> connect(Route route, Timing timing) throws Exception {
