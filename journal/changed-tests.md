@@ -76,3 +76,15 @@ The unit tests that use real time, and that were new in `transport`, `keys`, `re
 `RunsTest.aLoneMoveCostsThreeEntriesAndFourMessages` now allows for the entry that each probe's mark takes. Its reader (a model) found it slightly less strict: 6 to 8 entries are spare, where 3 or 4 were. One more entry for each move would still fail it.
 
 With `--from`, the outside check for a while rotated signing keys after the upgrade and not in the middle of it, since a fix refused that. The old workload was right, and had pointed at [a bug of that fix](bugs/refused-roster-stalls-the-upgrade.md). It is back.
+
+With `--from`, the outside check now rotates signing keys after the upgrade and not in the middle of it, since the command [refuses that](bugs/retired-key-returns-under-old-leader.md) under an old leader. A second reader (a model) found the rest of its workload unchanged. It has not been run with `--from` since.
+
+## Tests that failed now and then
+
+The fixer of flaky tests (a model) changed these. One more was right to fail: see [its bug](bugs/refused-dial-not-reported.md).
+
+| Test | Flaw | Today |
+| --- | --- | --- |
+| `ConsoleIT.aDrainNamesWhatItLeft…` | It compared the first problem shown with `status`, once. A site that takes 2 s over one reading is listed first for a moment | It waits until the first problem is the failed job of z03, which `status` must give in the same words |
+| `LeaderStreamTest.keepsAskingForMessages` | On a busy machine its burst lagged for 5 s over QUIC, and the stream took its detour, which drops what is under way. It failed 19 runs of 20 that shared six cores | The worker's route passes only UDP. All 5,000 replies must still come on one stream, and did in 16 runs of 16 |
+| `Fixture`, `BlackHole`, `ScriptedSites`, `HttpFrontTest`, `MessageLevelTest` | They took a port from the kernel, which picks among some 7,000, and mostly let it go. Two scripted sites got the same one about once in 3,000 tests, and any UDP socket could take a port's twin | Their ports lie below the kernel's range, and no two processes share an address. No assertion changed |
