@@ -78,18 +78,32 @@ final class Mover {
     if (failure.code() != Status.Code.PERMISSION_DENIED || request.getEpoch() != 0) {
       throw failure;
     }
-    JobInfo job = locator.locate(request.getJob());
+    String to = request.getTo();
+    JobInfo job =
+        Polling.until(
+            () -> locator.locate(request.getJob()), it -> !isOnItsWay(it, to), client.timeout());
+    if (isOnItsWay(job, to)) {
+      throw CustodyException.unanswered(
+          Status.Code.UNAVAILABLE,
+          "the job \"%s\" is still on its way to %s".formatted(request.getJob(), to));
+    }
     var reply = MoveReply.newBuilder().setZone(job.getZone()).setEpoch(job.getEpoch());
     return switch (job.getStatus()) {
       case RETIRED -> reply.setOutcome(MoveReply.Outcome.RETIRED).build();
       case WAITING, RUNNING, FAILED -> {
-        if (!job.getZone().equals(request.getTo())) {
+        if (!job.getZone().equals(to)) {
           throw failure;
         }
         yield reply.setOutcome(MoveReply.Outcome.ALREADY_THERE).build();
       }
       default -> throw failure;
     };
+  }
+
+  private static boolean isOnItsWay(JobInfo job, String to) {
+    return job.getStatus() == JobInfo.Status.SEALED
+        ? job.getDestination().equals(to)
+        : job.getArriving() && job.getZone().equals(to);
   }
 
   private MoveReply carryOut(MoveRequest request, boolean mayBeRepeat) {

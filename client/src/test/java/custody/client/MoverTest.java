@@ -251,6 +251,46 @@ class MoverTest {
     assertThat(await(client.move("j", "z01", "")).getOutcome()).isEqualTo(Outcome.RETIRED);
   }
 
+  /** It denies every move, and says of the job what it is given, the last for ever. */
+  private void serveZ02ToAStranger(JobInfo.Builder... sights) {
+    var looks = new AtomicLong();
+    var denied = Refusal.newBuilder().setCode(Refusal.Code.PERMISSION_DENIED);
+    serveSink();
+    sites.serve(
+        "z02",
+        request ->
+            request.hasGetJob()
+                ? Reply.newBuilder()
+                    .setGetJob(sights[(int) Math.min(looks.getAndIncrement(), sights.length - 1)])
+                : Reply.newBuilder().setRefusal(denied));
+  }
+
+  private static JobInfo.Builder inZ02(JobInfo.Status status, long epoch) {
+    return JobInfo.newBuilder().setJob("j").setZone("z02").setStatus(status).setEpoch(epoch);
+  }
+
+  @Test
+  void butNotWhileTheJobIsArriving() {
+    serveZ02ToAStranger(
+        inZ02(JobInfo.Status.WAITING, 3).setArriving(true), inZ02(JobInfo.Status.WAITING, 4));
+
+    MoveReply reply = await(client.move("j", "z02", ""));
+
+    assertThat(reply.getOutcome()).isEqualTo(Outcome.ALREADY_THERE);
+    assertThat(reply.getEpoch()).isEqualTo(4);
+  }
+
+  @Test
+  void aJobThatStaysOnItsWayLeavesThatOperatorWithNoAnswer() {
+    serveZ02ToAStranger(inZ02(JobInfo.Status.SEALED, 3).setDestination("z01"));
+    assertThat(failure(client.move("j", "z02", "")).code())
+        .isEqualTo(Status.Code.PERMISSION_DENIED);
+
+    CustodyClient hasty = sites.client(Duration.ofSeconds(2), "z01/operator", "z02/operator");
+
+    assertThat(failure(hasty.move("j", "z01", "")).isRefusal()).isFalse();
+  }
+
   @Test
   void aRequestForAnEpochThatHasNotBegunGetsNoOutcome() {
     serveAll();

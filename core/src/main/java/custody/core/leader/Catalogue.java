@@ -56,7 +56,10 @@ record Catalogue(
     Job logged = term.state().jobs().find(job);
     boolean ended = JobView.hasEnded(logged.row());
     return (switch (row.getStanding()) {
-          case HELD -> workers.describe(row, info, ownSite);
+          case HELD ->
+              workers
+                  .describe(row, info, ownSite)
+                  .setArriving(new Outcomes(term).isArriving(logged));
           case SEALED -> info.setStatus(Status.SEALED).setDestination(head.getPeer());
           case DEPARTED ->
               info.setStatus(ended ? Status.DEPARTED : Status.SEALED)

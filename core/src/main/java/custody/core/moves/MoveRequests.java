@@ -359,6 +359,8 @@ public final class MoveRequests {
       refuse(call, here(job, Outcome.IN_ANOTHER_MOVE, "another move of the job is under way"));
     } else if (obstacle != null && obstacle.byAdvert() && !hasFreshAdvert) {
       refreshAdvert(call);
+    } else if (move.to().equals(term.state().name()) && outcomes.isArriving(job)) {
+      awaitArrival(call);
     } else if (obstacle != null) {
       refuse(call, here(job, obstacle.outcome(), obstacle.detail()));
     } else if (term.nowMs() >= call.deadlineMs) {
@@ -441,6 +443,21 @@ public final class MoveRequests {
         .setEpoch(job.epoch())
         .setDetail(detail)
         .build();
+  }
+
+  /** R6: "already there" is as good as "done" to one who repeats a move under a new id. */
+  private void awaitArrival(Call call) {
+    String job = call.identity.job();
+    term.jobs()
+        .watch(
+            job,
+            () -> {
+              boolean over = !outcomes.isArriving(term.state().jobs().find(job));
+              if (over) {
+                decide(call, /* hasFreshAdvert= */ false);
+              }
+              return over;
+            });
   }
 
   private void awaitRetirement(Call call, Job job) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import custody.api.CustodyRecord;
 import custody.api.MoveReply;
 import custody.api.MoveReply.Outcome;
+import custody.api.RecordType;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
@@ -12,6 +13,7 @@ import custody.core.term.Term;
 import custody.core.zone.Drains;
 import custody.core.zone.Job;
 import custody.core.zone.Transfer;
+import custody.core.zone.Unconfirmed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,15 @@ public record Outcomes(Term term) {
 
   boolean isFenced(Job job, long epoch) {
     return term.jobs().endedEpoch(job) >= epoch;
+  }
+
+  /** Whether the sink has yet to confirm that the job came here, so its last zone may still pay. */
+  public boolean isArriving(Job job) {
+    return job.standing() == JobRow.Standing.HELD
+        && term.jobs().unconfirmed(job).stream()
+            .filter(Unconfirmed::isOwn)
+            .anyMatch(
+                own -> term.state().archive().record(own.index()).getType() == RecordType.ADMIT);
   }
 
   /** The record by which this zone ended an epoch that it held, if it has. */

@@ -160,8 +160,17 @@ final class Answers {
       refusedBy.put(move.getRequestId(), zone);
       if (outcome == MoveReply.Outcome.RETIRED) {
         checkRetired(job);
+      } else if (outcome == MoveReply.Outcome.ALREADY_THERE) {
+        checkArrived(job, reply.getEpoch());
       }
     }
+  }
+
+  /** No zone that the job had left by that epoch may still pay it. */
+  private void checkArrived(String job, long epoch) {
+    lineages.of(job).stream()
+        .filter(record -> record.getType() == RecordType.ADMIT && record.getEpoch() <= epoch)
+        .forEach(admit -> checkFenced(job, admit.getEpoch() - 1));
   }
 
   private void onCreate(String zone, CreateJobRequest create, CreateJobReply reply) {

@@ -4,6 +4,7 @@ import static custody.api.MoveReply.Outcome.ALREADY_THERE;
 import static custody.api.MoveReply.Outcome.DONE;
 import static custody.api.MoveReply.Outcome.EPOCH_NOT_HELD;
 import static custody.api.MoveReply.Outcome.GAVE_UP;
+import static custody.api.MoveReply.Outcome.IN_ANOTHER_MOVE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -170,6 +171,67 @@ class FinalAnswersTest extends Script {
     seconds(2);
 
     assertThat(replies).isEmpty();
+  }
+
+  private boolean isArrivingIn(SimulatedZone zone) {
+    return zone.operator.getJob(JOB).await().getGetJob().getArriving();
+  }
+
+  private void cutOffTheSink() {
+    world.zones().forEach(zone -> network.cut(zone.name, SINK));
+  }
+
+  private Call askZ2WhileTheJobArrives() {
+    cutOffTheSink();
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    Call again = z2.operator.move(JOB, "z2");
+    seconds(5);
+    assertThat(again.isAnswered()).isFalse();
+    return again;
+  }
+
+  @Test
+  void aJobIsNotAlreadyThereUntilTheZoneThatItLeftIsFenced() {
+    Call again = askZ2WhileTheJobArrives();
+    z2.replaceLeader();
+    seconds(5);
+    assertThat(again.isAnswered()).isFalse();
+    assertThat(isArrivingIn(z2)).isTrue();
+
+    network.heal();
+
+    assertThat(again.outcome()).isEqualTo(ALREADY_THERE);
+    assertThat(isArrivingIn(z2)).isFalse();
+  }
+
+  @Test
+  void norIsOneThatMovesOnMeanwhile() {
+    Call again = askZ2WhileTheJobArrives();
+    z2.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    network.heal();
+
+    assertThat(again.outcome()).isIn(IN_ANOTHER_MOVE, EPOCH_NOT_HELD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z1", "z2"})
+  void aJobThatWasMadeOrConfirmedInAZoneIsThereWithoutTheSink(String name) {
+    SimulatedZone zone = world.zone(name);
+    if (!holds(zone)) {
+      moveAndWait(z1, zone);
+      assertPaysIn(zone);
+    }
+    cutOffTheSink();
+    assertThat(zone.operator.move(JOB, name).outcome()).isEqualTo(ALREADY_THERE);
+
+    worker(zone).kill();
+    zone.addWorker();
+    until(() -> lineage().endsWith("REASSIGN"));
+
+    assertThat(zone.operator.move(JOB, name).outcome()).isEqualTo(ALREADY_THERE);
+    assertThat(isArrivingIn(zone)).isFalse();
   }
 
   private long firstEpochOf(MoveRequest.Builder move) {
