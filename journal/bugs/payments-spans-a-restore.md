@@ -11,3 +11,5 @@
 **Test.** `PaymentsCommandTest.aListingThatEndedOnABackupIsNotWholeOnceTheTrueDataIsBack`, which failed before the fix.
 
 **Cost.** A listing that ends just after a sound sink's cold start exits 3, and must be run again.
+
+**The tester of the fix** found that [a slow reader](payments-ends-on-a-backups-last-page.md) could still hide a restore from both checks.

@@ -1,7 +1,7 @@
 package custody.cli.evidence;
 
+import static com.google.common.collect.ObjectArrays.concat;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import custody.api.Head;
 import custody.api.ListPaymentsReply;
@@ -14,6 +14,7 @@ import custody.api.SinkJob;
 import custody.api.Site;
 import custody.cli.Exit;
 import custody.cli.Failure;
+import custody.drill.Ports;
 import custody.keys.SiteKeys;
 import custody.transport.Credentials;
 import custody.transport.Directory;
@@ -21,63 +22,70 @@ import custody.transport.FederationFile;
 import custody.transport.Listener;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 final class PaymentsCommandTest {
+  @TempDir Path home;
+
   @Test
-  void aJobThatOnlyTheBackupLacksIsNotUnknownOnceTheTrueDataIsBack(@TempDir Path home)
-      throws IOException {
-    assertThat(failureOfPayments(home, new RestoredSink(1))).isNull();
+  void aJobThatOnlyTheBackupLacksIsNotUnknownOnceTheTrueDataIsBack() throws IOException {
+    assertThat(exitOfPayments(restoredUntilQuestion(1), "newer")).isEqualTo(Exit.OK);
   }
 
   @Test
-  void aListingThatEndedOnABackupIsNotWholeOnceTheTrueDataIsBack(@TempDir Path home)
-      throws IOException {
-    assertThat(failureOfPayments(home, new RestoredSink(2)))
-        .isInstanceOfSatisfying(
-            Failure.class, it -> assertThat(it.exitCode()).isEqualTo(Exit.NO_ANSWER));
+  void aListingThatEndedOnABackupIsNotWholeOnceTheTrueDataIsBack() throws IOException {
+    assertThat(exitOfPayments(restoredUntilQuestion(2), "newer")).isEqualTo(Exit.NO_ANSWER);
   }
 
-  private static Throwable failureOfPayments(Path home, RestoredSink restored) throws IOException {
-    String address;
-    // No outgoing connection starts from this address, so none can take the port meanwhile.
-    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
-      address = "127.0.0.2:" + socket.getLocalPort();
-    }
-    Site sink = SiteKeys.create(home.resolve("sink"), "sink", List.of(address));
-    var federation = FederationFile.of(List.of(sink));
-    FederationFile.write(home.resolve("federation.json"), federation);
-    var command = new PaymentsCommand();
-    new CommandLine(command).parseArgs("newer", "--home=" + home);
+  /** No check sees the backup: only its page does. */
+  @ParameterizedTest
+  @CsvSource({"0, 3", "4, 3", "5, 0"})
+  void aListingMustReachTheLastPaymentMadeBeforeIt(int lastListed, int exit) throws IOException {
+    assertThat(exitOfPayments(ofFivePayments(lastListed))).isEqualTo(exit);
+  }
 
-    try (var _ =
-        Listener.start(
-            address,
-            Credentials.load(home.resolve("sink/replica-1")),
-            new Directory(federation),
-            List.of(restored.bindService()))) {
-      return catchThrowable(command::run);
-    }
+  @ParameterizedTest
+  @CsvSource({"2, 3", "3, 0"})
+  void aJobsListingMustReachOnlyItsOwn(int lastListed, int exit) throws IOException {
+    assertThat(exitOfPayments(ofFivePayments(lastListed), "a")).isEqualTo(exit);
+  }
+
+  /** The job's last is the third. More are paid once it has been asked for a page. */
+  private static Function<Request, Reply.Builder> ofFivePayments(int lastListed) {
+    var paid = new AtomicInteger(5);
+    return request -> {
+      var reply = Reply.newBuilder();
+      if (request.hasGetSink()) {
+        reply.getGetSinkBuilder().setPayments(paid.get());
+      } else if (request.hasGetHeads()) {
+        var job = SinkJob.newBuilder().setJob("a").setHead(Head.getDefaultInstance());
+        reply.getGetHeadsBuilder().addJobs(job.setLastSequence(3));
+      } else if (request.hasListPayments()) {
+        paid.incrementAndGet();
+        var page = reply.getListPaymentsBuilder();
+        for (int sequence = 1; sequence <= lastListed; sequence++) {
+          page.addPaymentsBuilder().setJob("a").setSequence(sequence);
+        }
+      }
+      return reply;
+    };
   }
 
   /** Its true data is put back once it has said that it awaits a zone. */
-  private static final class RestoredSink extends SessionGrpc.SessionImplBase {
-    private final int awaitsAtQuestion;
-    private final AtomicInteger questions = new AtomicInteger();
-
-    RestoredSink(int awaitsAtQuestion) {
-      this.awaitsAtQuestion = awaitsAtQuestion;
-    }
-
-    private Reply answer(Request request) {
-      var reply = Reply.newBuilder().setId(request.getId());
+  private static Function<Request, Reply.Builder> restoredUntilQuestion(int awaitsAtQuestion) {
+    var questions = new AtomicInteger();
+    return request -> {
+      var reply = Reply.newBuilder();
       if (request.hasGetSink()) {
         boolean awaits = questions.incrementAndGet() == awaitsAtQuestion;
         reply.getGetSinkBuilder().setAwaiting(awaits ? "has restarted" : "");
@@ -88,7 +96,47 @@ final class PaymentsCommandTest {
       } else {
         reply.setListPayments(ListPaymentsReply.getDefaultInstance());
       }
-      return reply.build();
+      return reply;
+    };
+  }
+
+  private int exitOfPayments(Function<Request, Reply.Builder> script, String... job)
+      throws IOException {
+    try (var ports = new Ports()) {
+      String address = ports.freeAddress();
+      Site sink = SiteKeys.create(home.resolve("sink"), "sink", List.of(address));
+      var federation = FederationFile.of(List.of(sink));
+      FederationFile.write(home.resolve("federation.json"), federation);
+      var command = new PaymentsCommand();
+      // Every call is answered, so the timeout could only judge the machine's speed.
+      new CommandLine(command)
+          .parseArgs(concat(job, new String[] {"--home=" + home, "--timeout=5m"}, String.class));
+      try (var _ =
+          Listener.start(
+              address,
+              Credentials.load(home.resolve("sink/replica-1")),
+              new Directory(federation),
+              List.of(new ScriptedSink(script).bindService()))) {
+        command.run();
+        return Exit.OK;
+      } catch (Failure failure) {
+        return failure.exitCode();
+      }
+    }
+  }
+
+  /** The client repeats its calls after a silent second, so each runs the script only once. */
+  private static final class ScriptedSink extends SessionGrpc.SessionImplBase {
+    private final Function<Request, Reply.Builder> script;
+    private final Map<Long, Reply> answered = new ConcurrentHashMap<>();
+
+    ScriptedSink(Function<Request, Reply.Builder> script) {
+      this.script = script;
+    }
+
+    private Reply answer(Request request) {
+      return answered.computeIfAbsent(
+          request.getId(), id -> script.apply(request).setId(id).build());
     }
 
     @Override

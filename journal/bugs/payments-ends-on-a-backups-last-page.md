@@ -1,0 +1,17 @@
+# payments-ends-on-a-backups-last-page
+
+**Found by** the tester (a model) of [the fix](payments-spans-a-restore.md) that lets no wait vouch for a listing.
+
+**How it showed.** `payments` had a slow reader, and fetched its last page from a restored sink. The true data was put back while the reader was still on that page. It exited 0 with 27,142 of 44,381 payments.
+
+**Cause.** It checked the sink before and after the listing, and neither check says what served the pages in between.
+
+**Fix.** The first check gives each shard's last sequence, and the list must reach it, or the command exits with 3. For one job it must reach the sequence in that job's row. A sound ledger only grows, so its list always does.
+That was run on two shards, empty, under load and archived, with a retired job, and against 0.3.0.
+
+**Test.** `PaymentsCommandTest.aListingMustReach…` and `aJobsListingMustReach…`, which failed before the fix. The tester's script now sees exit 3, and its control the whole list.
+
+**Cost.** None: it makes no more calls.
+
+**What only the check afterwards can see,** by reading. A backup that has itself paid as far as that sequence, and one that takes the sink's place between the first check and the call for a job's row. So that check stays, and still does not wait.
+The Java client's streams have no such rule. A program that follows the ledger goes on from the last sequence that it got.
