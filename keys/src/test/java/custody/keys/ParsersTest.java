@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.util.JsonFormat;
 import custody.api.CreateJobRequest;
 import custody.api.Federation;
+import custody.api.Requests;
 import custody.api.WriteRequest;
 import custody.keys.token.TokenUri;
 import custody.transport.Addresses;
@@ -173,6 +174,26 @@ class ParsersTest {
     assertBadJson("{\"writes\":[{\"step\":1e999999999}]}", "1e999999999");
     assertBadJson("{\"writes\":[{\"step\":\"" + "9".repeat(1 << 20) + "\"}]}", "");
     assertBadJson("[]", "JSON object");
+  }
+
+  /** Protobuf's parser would take each for base64. */
+  @ParameterizedTest
+  @CsvSource({"1250", "true", "[49]"})
+  void bytesAreOnlyEverAString(String value) {
+    for (String name : List.of("create_job", "createJob")) {
+      String json = "{\"requests\":[{\"%s\":{\"state\":%s}}]}".formatted(name, value);
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> ProtoJson.merge(json, Requests.newBuilder()))
+          .withMessageContainingAll("$.requests[0]." + name + ".state", "base64");
+    }
+  }
+
+  @Test
+  void aLabelIsNoFieldAndNullIsNoBytes() {
+    var read = CreateJobRequest.newBuilder();
+    ProtoJson.merge("{\"labels\":{\"state\":1250},\"state\":null}", read);
+    assertThat(read.build())
+        .isEqualTo(CreateJobRequest.newBuilder().putLabels("state", "1250").build());
   }
 
   @Test
