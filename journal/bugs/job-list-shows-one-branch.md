@@ -11,3 +11,5 @@
 **Test.** `RunbookIT.aJobIsDisputed`, which saw one row of three before the fix.
 
 **Cost.** An id can be on several rows, all but one of them disputed. A false branch that the sink has yet to judge can still stand for the job.
+
+**A lead that was not real.** `job list --zone` was thought to list another zone's jobs during a drain. It reads only that zone's pages, and looks no job up. The fixer of the commands (a model) ran it six times beside a drain of 1,500 jobs, and all 2,220 rows named that zone. A job that is leaving stays there as `SEALED` until its old epoch has ended.

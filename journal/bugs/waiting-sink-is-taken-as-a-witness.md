@@ -18,7 +18,7 @@ The Java client asks the zones before it believes such a shard's "no such job". 
 
 **The tester of the fix** (a model) found that it had missed `lineage show`, `where` and `export`, which named an old holder with exit 0. They were taken to be covered by the audit's marks, which they do not use. They now wait in the same way, at the same cost: `AuditorTest.norIsOneUntil…`, which failed before.
 
-**Left as they were.** `audit` shows the shard each zone's mark itself, and is incomplete without a zone. The list of a write-off goes by the rule for payments. A backup with no job and no database awaits nobody, so it is believed until a zone reaches it.
+**Left as they were.** `audit` shows the shard each zone's mark itself, and is incomplete without a zone, but that [missed the database](audit-passes-a-waiting-sink.md). The list of a write-off goes by the rule for payments. A backup with no job and no database awaits nobody, so it is believed until a zone reaches it.
 
 **Two later leads,** followed by the fixer of the sink (a model):
 

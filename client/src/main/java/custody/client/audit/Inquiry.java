@@ -127,25 +127,27 @@ final class Inquiry {
     return null;
   }
 
-  /**
-   * Waits out a cold start, once. Gives up on a shard that may have been restored, and says why.
-   */
+  /** Gives up on a shard that is in {@link #doubt}, and says why. */
   Optional<String> vet(String shard) {
-    var get = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
-    Optional<String> doubt =
-        doubts.computeIfAbsent(
-            shard,
-            _ ->
-                Losses.whyNoWitness(
-                    shard,
-                    Polling.until(
-                        () ->
-                            requireNonNullElse(ask(shard, get), Reply.getDefaultInstance())
-                                .getGetSink(),
-                        not(Losses::mayYetBeCleared),
-                        patience)));
+    Optional<String> doubt = doubt(shard);
     doubt.ifPresent(why -> unreachable.putIfAbsent(shard, why));
     return doubt;
+  }
+
+  /** Waits out a cold start, once, and says why the shard may have been restored. */
+  Optional<String> doubt(String shard) {
+    var get = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
+    return doubts.computeIfAbsent(
+        shard,
+        _ ->
+            Losses.whyNoWitness(
+                shard,
+                Polling.until(
+                    () ->
+                        requireNonNullElse(ask(shard, get), Reply.getDefaultInstance())
+                            .getGetSink(),
+                    not(Losses::mayYetBeCleared),
+                    patience)));
   }
 
   /** What the sink has for each job, leaving out those whose shard is unreachable. */

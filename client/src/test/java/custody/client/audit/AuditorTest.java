@@ -211,7 +211,7 @@ class AuditorTest {
   }
 
   /** It knows of no job, and awaits a zone for so many answers to GetSink. */
-  private static Lineage lineageAtAWaitingSink(int answers, Duration patience) {
+  private static Auditor atAWaitingSink(int answers, Duration patience) {
     var left = new AtomicInteger(answers);
     var heads = HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("a"));
     Auditor.Calls calls =
@@ -224,17 +224,29 @@ class AuditorTest {
           }
           return completedFuture(reply.build());
         };
-    return new Auditor(calls, FEDERATION, patience).lineage("a");
+    return new Auditor(calls, FEDERATION, patience);
   }
 
   @Test
   void norIsOneUntilItHasHeardThatItLostNothing() {
-    Lineage lineage = lineageAtAWaitingSink(Integer.MAX_VALUE, Duration.ofMillis(200));
+    Lineage lineage = atAWaitingSink(Integer.MAX_VALUE, Duration.ofMillis(200)).lineage("a");
     assertThat(lineage.status()).isEqualTo(Lineage.Status.INCOMPLETE);
     assertThat(lineage.problem()).contains("has restarted");
 
-    assertThat(lineageAtAWaitingSink(2, Duration.ofMinutes(1)).status())
+    assertThat(atAWaitingSink(2, Duration.ofMinutes(1)).lineage("a").status())
         .isEqualTo(Lineage.Status.UNKNOWN_JOB);
+  }
+
+  /** Every zone has answered, but the database may have a later mark than theirs. */
+  @Test
+  void norDoesAnAuditPassUntilThen() {
+    AuditReport report =
+        atAWaitingSink(Integer.MAX_VALUE, Duration.ofMillis(200)).audit(null, (_, _) -> {});
+    assertThat(report.verdict()).isEqualTo(AuditReport.Verdict.INCOMPLETE);
+    assertThat(report.unreachable().get("sink")).contains("has restarted");
+
+    assertThat(atAWaitingSink(5, Duration.ofMinutes(1)).audit(null, (_, _) -> {}).verdict())
+        .isEqualTo(AuditReport.Verdict.PASSED);
   }
 
   @Test
