@@ -15,3 +15,6 @@ That was run on two shards, empty, under load and archived, with a retired job, 
 
 **What only the check afterwards can see,** by reading. A backup that has itself paid as far as that sequence, and one that takes the sink's place between the first check and the call for a job's row. So that check stays, and still does not wait.
 The Java client's streams have no such rule. A program that follows the ledger goes on from the last sequence that it got.
+
+**The test's flake.** `PaymentsCommandTest` once failed 4 runs of 16 at once. That run's output was not to hand, and 64 more runs passed, so the cause is not proven. Three things in it depended on timing, and all are gone.
+Its sink counted calls, though the client repeats a call after a silent second: it now answers a repeat as it did the first. It freed its port before it listened there. And a starved JVM could outlast the command's 30 s.
