@@ -12,7 +12,7 @@ final class Notes {
   private static final Pattern RULE =
       Pattern.compile("[^\\p{L}\\p{N}\\p{So}]+|[\\h\\u2500-\\u257f]+");
   private static final String TOTAL = "((grand|sub)[ -]?)?(totals?|sum)";
-  private static final String MARKUP = "[*`].*|__.*__|.*\\\\.*";
+  private static final String MARKUP = "[*`].*|_.+_|~.+~|<\\w+>.*</\\w+>|\\[.*\\]\\(.*\\)|.*\\\\.*";
 
   /** Never an id, whatever the others are like. */
   private static final Pattern NOTE =
