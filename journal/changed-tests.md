@@ -77,8 +77,6 @@ The unit tests that use real time, and that were new in `transport`, `keys`, `re
 
 With `--from`, the outside check for a while rotated signing keys after the upgrade and not in the middle of it, since a fix refused that. The old workload was right, and had pointed at [a bug of that fix](bugs/refused-roster-stalls-the-upgrade.md). It is back.
 
-With `--from`, the outside check now rotates signing keys after the upgrade and not in the middle of it, since the command [refuses that](bugs/retired-key-returns-under-old-leader.md) under an old leader. A second reader (a model) found the rest of its workload unchanged. It has not been run with `--from` since.
-
 ## Tests that failed now and then
 
 The fixer of flaky tests (a model) changed these. One more was right to fail: see [its bug](bugs/refused-dial-not-reported.md).
