@@ -224,22 +224,28 @@ public final class MoveRequests {
         return last;
       }
       last = call.identity.job();
-      if (call.isWaiting()) {
+      if (call.isWaiting() || awaitsOnlySink(call.identity)) {
         visitor.accept(describe(call));
       }
     }
     return "";
   }
 
+  /** Its verdict has closed its transfer, but its answer needs the sink's word too (R6). */
+  private boolean awaitsOnlySink(Identity move) {
+    return hasSealed(move) && term.state().transfers().get(move.job(), move.epoch()) == null;
+  }
+
   private TransferInfo describe(Call call) {
+    boolean unsealed = !awaitsOnlySink(call.identity);
     return TransferInfo.newBuilder()
         .setJob(call.identity.job())
         .setEpoch(call.identity.epoch())
         .setTo(call.identity.to())
         .setAgeMs(term.nowMs() - call.askedMs)
         .setReason(call.identity.reason())
-        .setUnsealed(true)
-        .setWaitingFor(waitingFor(call))
+        .setUnsealed(unsealed)
+        .setWaitingFor(unsealed ? waitingFor(call) : "the sink")
         .build();
   }
 

@@ -21,7 +21,7 @@ public interface LeaderView {
 
   TransferInfo describe(Transfer transfer);
 
-  /** Visits a page of unsealed moves. Returns the job to go on after, or "" at the end. */
+  /** Visits a page of moves with no transfer. Returns the job to go on after, or "" at the end. */
   String pageWaitingMoves(String after, int limit, Consumer<TransferInfo> visitor);
 
   ZoneInfo.Builder zone();

@@ -56,6 +56,24 @@ class OperatingMovesTest extends Script {
   }
 
   @Test
+  void soIsOneThatHasItsAdmitAndWaitsForTheSink() {
+    Network.Tap toSink = network.hold(it -> it.to().equals(SINK));
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(10);
+
+    assertThat(holds(z2)).isTrue();
+    assertThat(transfers("", 0).getTransfersList())
+        .singleElement()
+        .matches(it -> !it.getUnsealed())
+        .extracting(TransferInfo::getWaitingFor)
+        .isEqualTo("the sink");
+    toSink.remove();
+    assertThat(move.outcome()).isEqualTo(DONE);
+    seconds(5);
+    assertThat(transfers("", 0).getTransfersList()).isEmpty();
+  }
+
+  @Test
   void transfersAreListedWhileOnlyPartOfARunIsSealed() {
     network.cut("z1", "z2");
     seconds(5);
