@@ -24,7 +24,9 @@ class DatabaseFailoverIT {
   private static final String READ =
       """
       SELECT sequence, line, job, step, amount FROM custody.payments
-      WHERE (sequence, line) > (?, ?) ORDER BY sequence, line LIMIT 1000
+      WHERE (sequence, line) > (?, ?)
+        AND EXISTS (SELECT FROM pg_index WHERE indrelid = 'custody.payments'::regclass AND indisprimary)
+      ORDER BY sequence, line LIMIT 1000
       """;
 
   private record Row(long sequence, int line, String job, long step, long amount) {}

@@ -21,8 +21,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -207,6 +209,51 @@ final class PostgresFaultTest {
     sql("INSERT INTO custody.payments TABLE dump");
     sql("ALTER TABLE custody.payments ADD PRIMARY KEY (sequence, line)");
     payAndCatchUp(0);
+  }
+
+  /** A dump of INSERT statements commits row by row, in the order of the old table's pages. */
+  @Test
+  void theManualsReaderSkipsNothingWhileARestoreAddsRowsOutOfOrder()
+      throws IOException, SQLException {
+    payAndCatchUp(3);
+    calls.term().depose();
+    String manual = Files.readString(Path.of("../docs/sink.md"));
+    int start = manual.indexOf("SELECT * FROM custody.payments");
+    String query = manual.substring(start, manual.indexOf(';', start)).replaceAll("\\$\\d", "?");
+    var seen = new ArrayList<Long>();
+
+    // The server keeps this reader's plan, which must follow the new table.
+    try (Connection connection = DriverManager.getConnection(url + "&prepareThreshold=1");
+        PreparedStatement reader = connection.prepareStatement(query)) {
+      readOn(reader, seen);
+      assertThat(seen).containsExactly(1L, 2L, 3L);
+      seen.clear();
+      sql(
+          """
+          CREATE TABLE dump AS TABLE custody.payments;
+          DROP TABLE custody.payments;
+          CREATE TABLE custody.payments (LIKE dump)
+          """);
+      for (int sequence : List.of(1, 3, 2)) {
+        sql("INSERT INTO custody.payments SELECT * FROM dump WHERE sequence = " + sequence);
+        readOn(reader, seen);
+      }
+      sql("ALTER TABLE custody.payments ADD PRIMARY KEY (sequence, line)");
+      readOn(reader, seen);
+    }
+
+    assertThat(seen).containsExactly(1L, 2L, 3L);
+  }
+
+  /** Each payment has one line. */
+  private static void readOn(PreparedStatement reader, List<Long> seen) throws SQLException {
+    reader.setLong(1, seen.isEmpty() ? 0 : seen.getLast());
+    reader.setInt(2, 1);
+    try (var rows = reader.executeQuery()) {
+      while (rows.next()) {
+        seen.add(rows.getLong("sequence"));
+      }
+    }
   }
 
   @ParameterizedTest
