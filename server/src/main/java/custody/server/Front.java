@@ -68,6 +68,7 @@ final class Front implements Backend {
         .setAppliedIndex(status.appliedIndex())
         .addAllSuspended(status.suspended())
         .addAllStragglers(status.stragglers())
+        .setUnnoted(seat.machine().isUnnoted())
         .setTimeMs(System.currentTimeMillis())
         .setProtocol(Protocol.VERSION)
         .setSignatures(notary.signatures())

@@ -45,6 +45,11 @@ public interface Machine {
     return 0;
   }
 
+  /** See {@link custody.api.ReplicaInfo#getUnnoted}. Called on any thread. */
+  default boolean isUnnoted() {
+    return false;
+  }
+
   default void onDeposed() {}
 
   /** Called after each entry, whoever leads. */

@@ -39,6 +39,7 @@ public final class SinkMachine implements Machine {
   private final boolean hasArchive;
   private @Nullable SinkState state;
   private volatile boolean halted;
+  private volatile boolean unnoted;
   private volatile @Nullable FeedingLeader feeding;
 
   public SinkMachine(
@@ -73,14 +74,19 @@ public final class SinkMachine implements Machine {
 
   public void load(Ledger ledger) {
     state = new SinkState(shard, ledger);
-    halted = !ledger.history().halted().isEmpty();
+    publish(ledger);
   }
 
   @Override
   public void onApplied() {
     Ledger ledger = requireNonNull(state).ledger();
     ledger.warmUp();
+    publish(ledger);
+  }
+
+  private void publish(Ledger ledger) {
     halted = !ledger.history().halted().isEmpty();
+    unnoted = !halted && ledger.lacksProcess(clocks.process());
   }
 
   @Override
@@ -138,6 +144,11 @@ public final class SinkMachine implements Machine {
   @Override
   public boolean condemns(Committed entry) {
     return entry.commands().stream().anyMatch(Command::hasJudgeMark);
+  }
+
+  @Override
+  public boolean isUnnoted() {
+    return unnoted;
   }
 
   @Override

@@ -9,8 +9,10 @@ import custody.core.MemoryStore;
 import custody.core.log.Command;
 import custody.core.log.HistoryRow;
 import custody.core.log.JudgeMark;
+import custody.core.log.ShardNote;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
+import custody.server.migration.MigratingSink;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,49 @@ final class SinkMachineTest {
 
     assertThat(machine.condemns(new Committed(Committed.entry(0, List.of(other, halt))))).isTrue();
     assertThat(machine.condemns(new Committed(Committed.entry(0, List.of(other))))).isFalse();
+  }
+
+  @Test
+  void aRestartedReplicaIsUnnotedUntilItAppliesANoteThatHasItsProcess() {
+    long own = new ClockExchange(new NoSiblings(), false).process();
+    var rows = new MemoryStore();
+    rows.put(Key.of('w'), noteOf(own + 1));
+    Machine machine = new MigratingSink(machine(null, null));
+
+    machine.load(rows);
+    assertThat(machine.isUnnoted()).isTrue();
+
+    follow(machine, noteOf(own + 2));
+    assertThat(machine.isUnnoted()).isTrue();
+
+    follow(machine, noteOf(own));
+    assertThat(machine.isUnnoted()).isFalse();
+  }
+
+  @Test
+  void noNoteIsAwaitedBesideAnOldBuildOrAfterAHalt() {
+    var rows = new MemoryStore();
+    SinkMachine machine = machine(null, null);
+
+    machine.load(rows);
+    assertThat(machine.isUnnoted()).isFalse();
+
+    rows.put(Key.of('w'), noteOf(2));
+    rows.put(Key.of('e'), HistoryRow.newBuilder().setHalted("restored").build());
+    machine.load(rows);
+    assertThat(machine.isUnnoted()).isFalse();
+  }
+
+  private static ShardNote noteOf(long process) {
+    return ShardNote.newBuilder()
+        .addProcesses(ShardNote.Process.newBuilder().setId(process))
+        .build();
+  }
+
+  private static void follow(Machine machine, ShardNote note) {
+    Command command = Command.newBuilder().setNoteShard(note).build();
+    machine.follow(new Committed(Committed.entry(0, List.of(command))));
+    machine.onApplied();
   }
 
   private static SinkMachine machine(@Nullable String ledger, @Nullable Path archive) {

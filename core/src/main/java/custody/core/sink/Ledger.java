@@ -74,6 +74,11 @@ public class Ledger {
     return note;
   }
 
+  /** Whether the shard keeps a note, and this process is not in it. */
+  public boolean lacksProcess(long id) {
+    return note != null && note.getProcessesList().stream().noneMatch(it -> it.getId() == id);
+  }
+
   void putNote(ShardNote newNote) {
     note = newNote;
     store.put(NOTE, newNote);

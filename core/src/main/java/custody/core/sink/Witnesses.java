@@ -188,7 +188,10 @@ final class Witnesses {
     return who.isEmpty()
         ? ""
         : "has restarted, and %spays %s until it has heard that it lost nothing from %s"
-            .formatted(takesNewJobs() ? "" : "takes no new job and ", holdsUpAll() ? "nothing" : "no job of these zones", String.join(", ", who));
+            .formatted(
+                takesNewJobs() ? "" : "takes no new job and ",
+                holdsUpAll() ? "nothing" : "no job of these zones",
+                String.join(", ", who));
   }
 
   void flush() {

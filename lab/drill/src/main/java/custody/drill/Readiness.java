@@ -39,6 +39,8 @@ public final class Readiness {
         }
       } else if (info.getRole() == ReplicaInfo.Role.WAITING) {
         return Optional.of(replica + " waits for " + info.getWaitingFor());
+      } else if (info.getUnnoted() && !info.getLeader().isEmpty()) {
+        return Optional.of(replica + " waits for its start to be logged");
       } else if (info.getRole() == ReplicaInfo.Role.LEADER) {
         leader = replica;
       }

@@ -69,7 +69,8 @@ final class ReplicaProblems {
           REPLICA_WAITING.saying(
               "replica %d runs, but %s. Check its links to the others",
               number, suspended ? "is suspended for its silence" : "hears no leader"));
-    } else if (leaders.stream().anyMatch(it -> it.getStragglersList().contains(number))) {
+    } else if (leaders.stream()
+        .anyMatch(it -> it.getStragglersList().contains(number) || info.getUnnoted())) {
       problems.add(
           REPLICA_WAITING.saying(
               "replica %d has yet to catch up with its leader. If that lasts, check its disk and its links",

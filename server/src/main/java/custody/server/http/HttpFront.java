@@ -50,10 +50,11 @@ public final class HttpFront implements HttpListener.Handler {
     }
   }
 
-  /** Whether it leads, or follows a leader. */
+  /** Whether it leads or follows a leader, so that another replica may be restarted. */
   public static boolean isReady(ReplicaInfo replica) {
-    return replica.getRole() == ReplicaInfo.Role.LEADER
-        || (replica.getRole() == ReplicaInfo.Role.FOLLOWER && !replica.getLeader().isEmpty());
+    boolean follows =
+        replica.getRole() == ReplicaInfo.Role.FOLLOWER && !replica.getLeader().isEmpty();
+    return (follows || replica.getRole() == ReplicaInfo.Role.LEADER) && !replica.getUnnoted();
   }
 
   @Override

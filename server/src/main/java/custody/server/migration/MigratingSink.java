@@ -70,6 +70,11 @@ public final class MigratingSink implements Machine {
   }
 
   @Override
+  public boolean isUnnoted() {
+    return sink.isUnnoted();
+  }
+
+  @Override
   public void onDeposed() {
     sink.onDeposed();
   }

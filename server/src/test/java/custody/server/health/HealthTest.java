@@ -16,6 +16,7 @@ import custody.api.ZoneInfo;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
 import custody.server.health.Problem.Kind;
+import custody.server.http.HttpFront;
 import custody.transport.Protocol;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,6 +73,17 @@ class HealthTest {
   @Test
   void aFollowerThatIsCatchingUpIsNoSpare() {
     replica(1).addStragglers(2);
+    assertKinds(Kind.REPLICA_WAITING, Kind.NO_SPARE);
+  }
+
+  @Test
+  void aFollowerWhoseStartIsNotLoggedIsNeitherReadyNorASpare() {
+    replica(2).setLeader("a:1");
+    assertThat(HttpFront.isReady(replica(2).build())).isTrue();
+
+    replica(2).setUnnoted(true);
+
+    assertThat(HttpFront.isReady(replica(2).build())).isFalse();
     assertKinds(Kind.REPLICA_WAITING, Kind.NO_SPARE);
   }
 
