@@ -11,3 +11,5 @@
 **Test.** `RestoredSinkTest.andStoresOneThatItGetsWhileTheSinkStillAwaitsIt`, in the simulator, broke `LEDGER_ONLY_GROWS` before the fix.
 
 **Cost.** An entry for each new mark of a worker while the sink awaits the zone.
+
+**The tester of the fix** (a model) ran the story again, which now halts, and found nothing more by reading.

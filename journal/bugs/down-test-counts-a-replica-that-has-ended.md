@@ -8,4 +8,4 @@
 
 **Fix.** The test pauses the seven processes before it renames their home. It still requires all seven to be found and stopped.
 
-**Test.** With a sleep of 45 s after the rename, the old test fails and the new one passes. No other test moves the data of a replica that runs.
+**Test.** With a sleep of 45 s after the rename, the old test fails and the new one passes. A second reader (a model) found it as strict. No other test moves the data of a replica that runs.

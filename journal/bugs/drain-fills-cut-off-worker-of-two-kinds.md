@@ -19,3 +19,5 @@ On real processes, the tester's case left 150 jobs unpaid before the fix and non
 
 **A lead that is no wrong answer.** While a drain waits for withheld room, `status` says "well" and "draining", and the drain's progress gives no reason. Every job is paying, and after `drain_patience_ms` the drain ends and names each one: "z2 has not said that it has room". The tests above check that.
 A pong does not say why room is in doubt, so a true reason would take a new field. We left it.
+
+**The tester of the fix** (a model) found that it works, and that it [slowed a leader of many workers](dead-shard-stalls-a-leader-of-many-workers.md).

@@ -11,3 +11,5 @@
 **Tests.** `KilledChangesTest.butUnderAnOldLeaderKeysThatCannotBeRetiredAreTaken` and `aReplicaIsReplacedUnderAnOldLeader` failed before the fix.
 
 **What failed.** The first fix had to change the outside check's workload in order to pass it. That should have stopped us.
+
+**The tester of the fix** (a model) ran rotations, a revocation, a lost key and a replacement under 0.3.0's replicas, amid 923 moves, and no retired key came back. For a replica that keeps its lost key, `status` and `--revoke` still advise `add-signing`, which does not help under an old leader. Replacing it does.

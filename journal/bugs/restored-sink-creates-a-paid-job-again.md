@@ -15,3 +15,5 @@
 **Turned down.** Creating after the 10 s of grace, as other zones pay. Their payments can only be doubled by evidence that no zone in reach has, but here the very zone that paid holds it, and an import that is run again is the natural answer to a restore.
 
 **What remains.** A backup from before the shard's first start, or an empty disk, looks like a new federation, and awaits nobody.
+
+**The tester of the fix** (a model) found only that cost. With 4,000 creates waiting, moves, payments and a drain went on, and a relayed answer or a write-off released them. A held create says only that it got no answer, and takes effect when the wait ends. By reading, a zone of 0.3.0 that reaches the sink only through a relay cannot answer, and so holds creates too.

@@ -298,6 +298,7 @@ class KilledChangesTest {
     String lost = sites.roster.keys().getFirst();
     SigningKeys.add(sites.zone.resolve("replica-2"));
     sites.run(SiteChange::apply);
+    String ofTheSecond = sites.roster.keys().get(1);
     Files.delete(sites.zone.resolve("replica-2/signing/0002.key"));
     SigningKeys.add(sites.zone.resolve("replica-3"));
     sites.hasOldLeader = true;
@@ -306,7 +307,7 @@ class KilledChangesTest {
 
     sites.run(change -> change.remove(Set.of(1)));
 
-    assertThat(sites.roster.keys()).hasSize(3).doesNotContain(lost);
+    assertThat(sites.roster.keys()).hasSize(3).doesNotContain(lost).contains(ofTheSecond);
   }
 
   @Test

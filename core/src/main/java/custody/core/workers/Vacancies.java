@@ -4,8 +4,11 @@ import custody.api.Room;
 import custody.api.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -26,6 +29,9 @@ public final class Vacancies {
 
   private final WorkerPool pool;
   private final List<Promise> promises = new ArrayList<>();
+
+  /** By kind. While a shard is down, each pong asks about every kind of every worker. */
+  private final Map<String, Integer> leastHandicaps = new HashMap<>();
 
   /** Live workers that are leaving or may be dead, so that others may have to take their jobs. */
   private final List<WorkerLink> doubted = new ArrayList<>();
@@ -155,8 +161,15 @@ public final class Vacancies {
   private boolean isOutdone(WorkerLink worker, String kind) {
     return worker.isReady()
         && worker.handicap() > 0
-        && pool.state.workers().having(kind).stream()
-            .map(pool::get)
-            .anyMatch(other -> other != null && other.handicap() < worker.handicap());
+        && leastHandicaps.computeIfAbsent(kind, this::leastHandicap) < worker.handicap();
+  }
+
+  private int leastHandicap(String kind) {
+    return pool.state.workers().having(kind).stream()
+        .map(pool::get)
+        .filter(Objects::nonNull)
+        .mapToInt(WorkerLink::handicap)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 }
