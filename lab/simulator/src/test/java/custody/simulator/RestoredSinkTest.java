@@ -193,8 +193,8 @@ final class RestoredSinkTest extends Script {
     sink.restore(sink.backUp());
     z1.elect();
     awaitPacket(
-        network.record(it ->
-            it.goes(SINK, "z1") && it.body() instanceof Reply reply && reply.hasAdvance()));
+        network.record(
+            it -> it.goes(SINK, "z1") && it.body() instanceof Reply reply && reply.hasAdvance()));
     payer.resume();
     seconds(2);
     assertThat(info().getAwaiting()).contains("z1");
