@@ -11,3 +11,5 @@
 **Test.** Four rows of `RowFileTest.refusesWhatItCannotBeSureOf`, which failed before the fix.
 
 **Cost.** A real id such as `_a_` needs JSON Lines, in an import and in a file of moves where it is alone on its row.
+
+**The tester of the fix** (a model) found that such a row [was dropped above the header](import-drops-a-marked-row-above-the-header.md). `~~w~~x`, `![a](b)` and `<!--c-->` are still taken as ids.

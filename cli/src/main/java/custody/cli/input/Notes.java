@@ -41,10 +41,11 @@ final class Notes {
   /** Whether a line above the header cannot be a row. */
   boolean isTitle(List<String> cells, boolean emptyRowFollows) {
     String id = idOf(cells);
+    boolean mayBeMarkedRow = id.matches(MARKUP) && !PROSE.matcher(id).matches() && !isLone(cells);
     return id.isEmpty()
         || (cells.size() == 1 && width > 1)
         || (isLone(cells) && emptyRowFollows)
-        || (hasPlainIds && isProse(id));
+        || (hasPlainIds && isProse(id) && !mayBeMarkedRow);
   }
 
   /** Whether a line below the header may be something other than a row. */

@@ -86,6 +86,8 @@ class RowFileTest {
         "'{\"job\":\"a\",}'            | goes wrong after \"job\"",
         "'{\"labels\":{\"cap\":NaN}}'  | goes wrong after \"labels.cap\"",
         "'a,z01\njob,zone\nx,z01' | line 1: it is above the header",
+        "'_r_,z01\njob,zone\nx,z01' | line 1: it is above the header",
+        "'**r**,z01\njob,zone\nx,z01' | line 1: it is above the header",
         "'a\njob\nx' | line 1: it is above the header",
         "'Loan 1\njob\nloan 2' | line 1: it is above the header",
         "'Loan 1\njob' | line 1: it is above the header",
