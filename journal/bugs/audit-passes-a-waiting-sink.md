@@ -13,3 +13,5 @@
 **Test.** `AuditorTest.norDoesAnAuditPassUntilThen`, which failed before the fix. On real processes it now exits with 3, and with 1 once the database is back.
 
 **Cost.** While a shard awaits anyone, an audit takes one more timeout. Its last line then says that it has not checked that shard's jobs, though it has looked for faults in them.
+
+**The tester of the fix** (a model) got exit 0 from all of 42 audits of a sound ledger under faults, and confirmed the cost. By reading, this check is made at the start, and misses a restore during the audit.

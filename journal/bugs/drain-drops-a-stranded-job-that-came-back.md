@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Not tried.** By reading, a drain is also silent about a job that has come back if the sink refuses its Seal as a fork. That takes a restored or lying zone, and the copy is a false one.
+
+**The tester of the fix** (a model) ran the story again, which names all 20 jobs, and found nothing more by reading.

@@ -17,4 +17,4 @@
 
 **Turned down.** Having the leader keep the name in the second case would lose it at a change of leader.
 
-No tester has tried the fix.
+**The tester of the fix** (a model) had each of 160 jobs counted or named once in five write-offs, and found [one case that it missed](drain-drops-a-stranded-job-that-came-back.md).

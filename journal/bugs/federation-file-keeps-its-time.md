@@ -11,3 +11,5 @@
 **Test.** `FederationWatchTest.aFileIsReadAgainThoughItsTimeIsTheSame`, which failed before for a file that had been readable.
 
 **Cost.** A worker reads the file four times a second, where it only asked for its time, and a client once.
+
+**The tester of the fix** (a model) found nothing. A worker followed a file whose time never changed, and outlived one that was empty, cut off, not UTF-8 or missing.

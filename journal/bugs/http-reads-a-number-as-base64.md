@@ -13,3 +13,5 @@
 **Cost.** Each name in a request is looked up once more. It was not measured.
 
 **Left as it is.** `"job": ["h2"]` and `"job": 77` make the jobs `h2` and `77`, which are the ones that were named. Refusing them could only break a caller that works. A list of two is refused.
+
+**The tester of the fix** (a model) compared 19 calls before and after. Only a number or a boolean given as bytes is newly refused.

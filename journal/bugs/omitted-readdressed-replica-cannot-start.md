@@ -16,3 +16,5 @@ Replicas, a worker and commands of 0.3.0 stored such descriptions, restarted wit
 
 **Cost.** About 70 bytes of the description, for good, for each removed replica that had moved. Only this release writes the line and dials by it, and 0.3.0's `keys revoke-old-tls` drops it.
 Without it, give the site's replicas and the operator a file that lists the replica, restart them, and finish `replica remove`.
+
+**The tester of the fix** (a model) found nothing in cold starts and three rolling restarts under 777 moves. The line outlived a rotation and a revocation of authorities, and the Node worker, the Go verifier, curl, openssl and 0.3.0's programs all read past it. By reading, a follower's hint can name a newcomer that has an omitted leader's first address.

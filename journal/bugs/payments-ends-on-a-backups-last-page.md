@@ -18,3 +18,5 @@ The Java client's streams have no such rule. A program that follows the ledger g
 
 **The test's flake.** `PaymentsCommandTest` once failed 4 runs of 16 at once. That run's output was not to hand, and 64 more runs passed, so the cause is not proven. Three things in it depended on timing, and all are gone.
 Its sink counted calls, though the client repeats a call after a silent second: it now answers a repeat as it did the first. It freed its port before it listened there. And a starved JVM could outlast the command's 30 s.
+
+**The tester of the fix** (a model) got exit 0 from all of 95 listings of a sound ledger, through nine faults of the sink's leader and archiving, and found the rewritten test as strict.
