@@ -85,4 +85,5 @@ The fixer of flaky tests (a model) changed these. One more was right to fail: se
 | --- | --- | --- |
 | `ConsoleIT.aDrainNamesWhatItLeft…` | It compared the first problem shown with `status`, once. A site that takes 2 s over one reading is listed first for a moment | It waits until the first problem is the failed job of z03, which `status` must give in the same words |
 | `LeaderStreamTest.keepsAskingForMessages` | On a busy machine its burst lagged for 5 s over QUIC, and the stream took its detour, which drops what is under way. It failed 19 runs of 20 that shared six cores | The worker's route passes only UDP. All 5,000 replies must still come on one stream, and did in 16 runs of 16 |
+| `TransfersIT` | On a busy machine its move once stayed unsealed, so `abort` only ended it. By reading, the cut came before z01 had heard that a job could pay in z02. It also took a listed move for a sealed one | A first job crosses before each cut, and each test waits for the Seal. Every assertion is kept |
 | `Fixture`, `BlackHole`, `ScriptedSites`, `HttpFrontTest`, `MessageLevelTest` | They took a port from the kernel, which picks among some 7,000, and mostly let it go. Two scripted sites got the same one about once in 3,000 tests, and any UDP socket could take a port's twin | Their ports lie below the kernel's range, and no two processes share an address. No assertion changed |

@@ -1,9 +1,11 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
+import custody.api.JobInfo;
 import custody.cli.local.LedgerCheck;
 import custody.client.CustodyClient;
 import custody.drill.ClusterPlan;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +32,7 @@ class TransfersIT {
   @AutoClose private static Network network;
   @AutoClose private static CustodyClient client;
   private static Custody custody;
+  private static int scouts;
 
   @BeforeAll
   static void start() {
@@ -44,7 +48,16 @@ class TransfersIT {
     client =
         CustodyClient.open(
             processes.layout().federationFile(),
-            processes.layout().credentials(Caller.SINK, Caller.Role.AUDITOR));
+            processes.layout().credentials(Caller.SINK, Caller.Role.AUDITOR),
+            processes.layout().credentials("z01", Caller.Role.AUDITOR));
+  }
+
+  /** A cut freezes what z01 has heard of z02, and it seals only if a job could pay there. */
+  @BeforeEach
+  void awaitOpenRoute() {
+    String scout = "scout-" + ++scouts;
+    custody.ok("job", "create", scout, "--zone", "z01");
+    custody.ok("move", scout, "--to", "z02", "--timeout", "5m");
   }
 
   @Test
@@ -55,7 +68,8 @@ class TransfersIT {
     custody.ok("policy", "set", "z02", "--enter", "!has(labels.region)");
 
     try (var move = custody.start("move", "unwelcome", "--to", "z02", "--timeout", "5m")) {
-      eventually(() -> custody.ok("transfers", "--to", "z02").says("unwelcome"));
+      awaitSealed("unwelcome");
+      custody.ok("transfers", "--to", "z02").says("unwelcome");
       cut.forEach(Fault::heal);
       move.await().exits(1).says("returned", "enter rule", "runs again in z01");
     }
@@ -81,7 +95,8 @@ class TransfersIT {
 
     try (var move =
         custody.start("move", "stuck", "--to", "z02", "--reason", "closer", "--timeout", "5m")) {
-      eventually(() -> custody.ok("transfers", "--from", "z01").says("stuck", "z02", "closer"));
+      awaitSealed("stuck");
+      custody.ok("transfers", "--from", "z01").says("stuck", "z02", "closer");
       custody.run("transfers", "--timeout", "10s").exits(3).says("stuck", "z02 is left out");
       custody.ok("abort", "stuck").says("asking for stuck back");
       custody.ok("job", "show", "stuck").says("sealed");
@@ -93,6 +108,13 @@ class TransfersIT {
     processes.awaitReady();
     eventually(() -> custody.ok("job", "show", "stuck").says("z01", "running"));
     custody.ok("transfers").says("No unsettled");
+  }
+
+  /** The list of transfers also has moves that still wait. */
+  private static void awaitSealed(String job) {
+    eventually(() ->
+        assertThat(await(client.zone("z01").job(job)).getStatus())
+            .isEqualTo(JobInfo.Status.SEALED));
   }
 
   private static List<Fault> cut() {
