@@ -87,3 +87,9 @@ The fixer of flaky tests (a model) changed these. One more was right to fail: se
 | `LeaderStreamTest.keepsAskingForMessages` | On a busy machine its burst lagged for 5 s over QUIC, and the stream took its detour, which drops what is under way. It failed 19 runs of 20 that shared six cores | The worker's route passes only UDP. All 5,000 replies must still come on one stream, and did in 16 runs of 16 |
 | `TransfersIT` | On a busy machine its move once stayed unsealed, so `abort` only ended it. By reading, the cut came before z01 had heard that a job could pay in z02. It also took a listed move for a sealed one | A first job crosses before each cut, and each test waits for the Seal. Every assertion is kept |
 | `Fixture`, `BlackHole`, `ScriptedSites`, `HttpFrontTest`, `MessageLevelTest` | They took a port from the kernel, which picks among some 7,000, and mostly let it go. Two scripted sites got the same one about once in 3,000 tests, and any UDP socket could take a port's twin | Their ports lie below the kernel's range, and no two processes share an address. No assertion changed |
+
+The lead (a model), who wrote none of the four changes above, read them and found them as strict.
+
+`WorkerProcessIT.aWorkerWhoseHeapStaysFullEnds…` failed once on a busy machine. Its hoarding job threw out of its own handler, so the worker failed that job and went on. It threw at its first use of `Math`, which had to be looked up in a full heap. It now needs no lookup. No assertion changed, the failure was not reproduced, and nobody else has read the change.
+
+`DrillIT.movesDoNotWaitForAnIllLeaderToRecover` is unchanged, and fails on starved cores. With four of its clusters on four cores, the slowest moves took 22 to 24 s against its 18. With three on all 32 cores of a busy machine they took under 2 s. A leader's wait before it hands over grows with its wait for a core.

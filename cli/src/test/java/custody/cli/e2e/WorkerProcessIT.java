@@ -56,13 +56,15 @@ class WorkerProcessIT {
 
     @Override
     public Step step(ByteString state, long number) {
+      // Looked up now, since in a full heap that could throw out of the handler.
+      var _ = OutOfMemoryError.class.getName();
       for (int size = 1 << 16; ; ) {
         try {
           var more = new Object[size];
           more[0] = hoard;
           hoard = more;
         } catch (OutOfMemoryError _) {
-          size = Math.max(1, size / 16);
+          size = size / 16 + 1;
         }
       }
     }
