@@ -9,3 +9,5 @@
 **Fix.** `Vacancies` finds each kind's least handicap once.
 
 **Test.** None in the project shows it, since the answers are the same and only the time differs. `WorkerPoolTest` holds the answers.
+
+**The tester of the fix** (a model) ran the story again. The slowest of 186 moves took 91 ms.

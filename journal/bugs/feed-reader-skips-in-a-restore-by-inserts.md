@@ -11,3 +11,5 @@
 **Cost.** One look at the catalog in each query, and readers get nothing until the key is back.
 
 **What is left,** by reading and not run: a dump made with both `--data-only` and `--inserts`, loaded into emptied tables that kept their keys. No query can tell that from the sink's own rows.
+
+**The tester of the fix** (a model) missed none of 52,200 effects in a parallel restore of such a dump.

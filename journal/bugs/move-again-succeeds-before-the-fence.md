@@ -13,3 +13,5 @@
 **Tests.** The simulator checks every `ALREADY_THERE` against the fence, which its fixed seeds failed before the fix. So did `FinalAnswersTest.aJobIsNotAlreadyThereUntilTheZoneThatItLeftIsFenced`, `MoverTest.butNotWhileTheJobIsArriving`, and the test after each. `FinalAnswersTest.aJobThatWasMadeOrConfirmedInAZoneIsThereWithoutTheSink` shows who does not wait.
 
 **Cost.** One more field in `JobInfo`. A receiver that cannot reach the sink, even through a peer, gives no answer for a job that has just come, though its sender may have heard `DONE`. A receiver whose leader runs 0.3.0 answers as before.
+
+**The tester of the fix** (a model) heard 189 answers of "already there" amid 156 moves, and none before the fence. A request that is held so is not in `transfers`, and `abort` does not end it.

@@ -11,3 +11,5 @@
 **Cost.** A restarted replica of the sink is ready about 200 ms later. `ReplicaInfo` has a new field. A leader that crashes before it has logged a restarted replica still causes a cold start, since two of the three then restarted together.
 
 **Not tried.** A leaving leader could wait for the note instead, but that would not help one that is killed.
+
+**The tester of the fix** (a model) found 16 rolling upgrades from 0.3.0 warm, with a zone down, and [one gap](ready-while-replaying-to-the-first-note.md). By reading, about every 30 restarts the note drops a live process, whose `/readyz` then fails for a moment.
