@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** A log entry, with the work on it that needs no state already done, so any thread can do that. */
 public final class Committed {
   /** The newest format of entry that this release can apply. */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
-  /** What entries say of themselves, so that 0.3.0 applies them until a site switches 4 on. */
-  static final int STATED_FORMAT = 3;
+  /** Entries of formats 1 and 2 are still applied, but never written. */
+  private static final int OLDEST_WRITTEN = 3;
 
   private final Entry entry;
   private @Nullable ByteString bytes;
@@ -92,13 +92,21 @@ public final class Committed {
     }
   }
 
-  /** An entry of these commands, in the current format. */
+  /** An entry of these commands, in the newest format. */
   public static Entry entry(long timeMs, List<Command> commands) {
-    return entry(STATED_FORMAT, timeMs, commands);
+    return entry(Format.NEWEST, timeMs, commands);
   }
 
-  static Entry entry(int format, long timeMs, List<Command> commands) {
-    return Entry.newBuilder().setFormat(format).setTimeMs(timeMs).addAllCommands(commands).build();
+  /**
+   * An entry for a site that has this format. If a command raises the format, the entry already
+   * states the new one, so that a replica of an earlier release applies no part of it.
+   */
+  public static Entry entry(Format format, long timeMs, List<Command> commands) {
+    int stated = Math.max(format.number(), OLDEST_WRITTEN);
+    for (Command command : commands) {
+      stated = Math.max(stated, command.getUseFormat());
+    }
+    return Entry.newBuilder().setFormat(stated).setTimeMs(timeMs).addAllCommands(commands).build();
   }
 
   /** The bundle's records, or null if its proof does not lead to its certificate's root. */

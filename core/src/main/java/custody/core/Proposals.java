@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Packs waiting commands into log entries, and tells each proposer its result.
@@ -31,21 +32,18 @@ public final class Proposals<R> {
   private record Proposal<R>(Command command, Consumer<R> applied) {}
 
   private final Host host;
+  private final Supplier<Format> format;
   private final Line ordered = new Line();
   private final Line bulk = new Line();
   private final Queue<Consumer<R>> proposed = new ArrayDeque<>();
   private final Queue<Boolean> inFlightHasBulk = new ArrayDeque<>();
-  private int format = Committed.STATED_FORMAT;
   private int bulkEntriesInFlight;
   private long dueMs = Long.MAX_VALUE;
 
-  public Proposals(Host host) {
+  /** Each entry states the format that the site has when it is proposed. */
+  public Proposals(Host host, Supplier<Format> format) {
     this.host = host;
-  }
-
-  /** From now on a replica of an earlier release stops at these entries, and applies none. */
-  public void stateNewestFormat() {
-    format = Committed.FORMAT;
+    this.format = format;
   }
 
   public void submit(Command.Builder command, Consumer<R> applied) {
@@ -102,7 +100,7 @@ public final class Proposals<R> {
         dueMs = Long.MAX_VALUE;
       }
       inFlightHasBulk.add(withBulk);
-      host.propose(Committed.entry(format, host.wallMs(), commands));
+      host.propose(Committed.entry(format.get(), host.wallMs(), commands));
     }
   }
 

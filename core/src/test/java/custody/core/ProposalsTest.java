@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class ProposalsTest {
   private final ScriptedHost host = new ScriptedHost();
-  private final Proposals<String> proposals = new Proposals<>(host);
+  private final Proposals<String> proposals = new Proposals<>(host, () -> Format.NEWEST);
   private final List<String> heard = new ArrayList<>();
 
   private static Command.Builder command(String text) {

@@ -137,9 +137,6 @@ final class ZoneMachine implements Machine {
       siblings.tellAll(Signing.newBuilder().setPresence(own).build());
     } else if (signing.hasPresence()) {
       requireNonNull(rollCall).hear(from, signing.getPresence());
-      if (wiring != null) {
-        wiring.leader().onCommonFormat(rollCall.commonFormat());
-      }
     } else if (!signing.hasCosignature()) {
       cosigners.onAsked(from, signing.getSize(), requireNonNull(state));
     } else if (wiring != null) {

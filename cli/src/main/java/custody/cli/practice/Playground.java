@@ -231,9 +231,7 @@ final class Playground {
     }
 
     @Override
-    public void callRoll(long size) {
-      inFlight.add(() -> leader.onCommonFormat(Committed.FORMAT));
-    }
+    public void callRoll(long size) {}
 
     @Override
     public boolean toPeer(String zone, Lane lane, PeerCall call) {

@@ -22,7 +22,6 @@ import custody.core.Refused;
 import custody.core.Setting;
 import custody.core.drains.DrainDesk;
 import custody.core.drains.Evictor;
-import custody.core.log.Command;
 import custody.core.moves.Advancer;
 import custody.core.moves.Destinations;
 import custody.core.moves.MoveRequests;
@@ -225,13 +224,6 @@ public final class ZoneLeader implements Leader {
   public void onCosignature(long size, Cosignature cosignature) {
     if (open) {
       term.certifier().onCosignature(size, cosignature);
-    }
-  }
-
-  /** Every replica of the zone can apply entries of this format. */
-  public void onCommonFormat(int format) {
-    if (format > term.state().format()) {
-      term.proposals().submit(Command.newBuilder().setUseFormat(format));
     }
   }
 

@@ -9,6 +9,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
 import custody.api.Shards;
+import custody.core.Format;
 import custody.core.Lru;
 import custody.core.term.Lane;
 import custody.core.term.Term;
@@ -144,6 +145,11 @@ public final class SinkLink {
     }
     long shardMs = calendarMs + term.nowMs() - calendarHeardMs;
     return Math.max(0, dueMs - Math.max(shardMs, term.host().wallMs()));
+  }
+
+  /** The format that the shard has told this leader directly, or 4 until it has. */
+  public Format format() {
+    return Format.orV4(view.getFormat());
   }
 
   public List<String> writtenOff() {

@@ -45,8 +45,9 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
         view.addZones(site.getName());
       }
     }
-    // A zone is never forgotten, and a write-off is never undone.
-    view.setVersion(1 + view.getZonesCount() + 2 * view.getWrittenOffCount());
+    view.setFormat(totals.getFormat());
+    // A zone is never forgotten, a write-off is never undone, and a format never falls.
+    view.setVersion(1 + view.getZonesCount() + 2 * view.getWrittenOffCount() + view.getFormat());
     var reply = AdvanceReply.newBuilder();
     return view.getVersion() == request.getViewVersion() ? reply : reply.setView(view);
   }

@@ -93,6 +93,11 @@ public class Ledger {
     return totals;
   }
 
+  /** Whether they have been stored, as they are after every entry. */
+  boolean hasTotals() {
+    return store.get(TOTALS, SinkInfo.parser()) != null;
+  }
+
   public void putTotals(SinkInfo newTotals) {
     totals = newTotals;
     storedTotals.onChanged();

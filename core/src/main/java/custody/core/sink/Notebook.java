@@ -35,7 +35,6 @@ final class Notebook {
 
   private void open() {
     open = true;
-    proposals.stateNewestFormat();
   }
 
   /** Whether every replica has been heard to run a build that keeps notes. */

@@ -72,7 +72,7 @@ public final class SinkLeader implements Leader {
       ArchiveFiles files,
       ByteString secret) {
     this.state = state;
-    this.proposals = new Proposals<>(host);
+    this.proposals = new Proposals<>(host, state::format);
     this.barriers = new Barriers(host);
     this.turns = new Turns(host, barriers, state.ledger().store());
     this.notebook = new Notebook(state.ledger().note(), proposals);

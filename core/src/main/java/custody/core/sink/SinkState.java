@@ -6,6 +6,7 @@ import custody.api.SetSiteReply;
 import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.core.Committed;
+import custody.core.Format;
 import custody.core.Refused;
 import custody.core.Trust;
 import custody.core.log.Command;
@@ -24,6 +25,9 @@ public final class SinkState {
   private final Advances advances;
   private final Steps steps;
 
+  /** It has applied no entry yet. */
+  private boolean isNew;
+
   public SinkState(Shard shard, Ledger ledger) {
     this.shard = shard;
     this.ledger = ledger;
@@ -32,6 +36,13 @@ public final class SinkState {
     this.reservations = new Reservations(ledger, totals);
     this.advances = new Advances(shard, ledger, trust, totals);
     this.steps = new Steps(ledger, trust, totals);
+    this.isNew = !ledger.hasTotals() && trust.sites().isEmpty();
+    Committed.checkFormat(totals.getFormat());
+  }
+
+  /** The shard's logged format. One that has logged nothing will start with the newest. */
+  public Format format() {
+    return isNew ? Format.NEWEST : Format.orV4(totals.getFormat());
   }
 
   Advances advances() {
@@ -56,6 +67,10 @@ public final class SinkState {
 
   /** Returns each command's reply. The commands must have passed {@link SinkRequests#check}. */
   public List<Reply.Builder> apply(Committed entry) {
+    isNew = false;
+    if (!format().has(entry.format())) {
+      totals.setFormat(entry.format());
+    }
     var replies = new ArrayList<Reply.Builder>(entry.commands().size());
     long changes = ledger.changes();
     boolean writesOff = false;
@@ -81,7 +96,7 @@ public final class SinkState {
       ledger.payments().free(command.getFreePayments());
     } else if (command.hasNoteShard()) {
       ledger.putNote(command.getNoteShard());
-    } else if (!ledger.history().apply(command)) {
+    } else if (!command.hasUseFormat() && !ledger.history().apply(command)) {
       return apply(command.getSinkCall(), entry);
     }
     return Reply.newBuilder();

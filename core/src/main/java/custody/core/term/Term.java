@@ -32,7 +32,7 @@ public record Term(
     WorkerPool pool) {
 
   public Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
-    this(number, state, host, settings, new Proposals<>(host), new Notes());
+    this(number, state, host, settings, new Proposals<>(host, state::format), new Notes());
   }
 
   private Term(

@@ -4,6 +4,7 @@ import custody.api.Advert;
 import custody.api.Alarm;
 import custody.api.Certificate;
 import custody.api.ConsistencyReply;
+import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.rows.PeerRow;
@@ -24,6 +25,11 @@ public final class Peers {
 
   public PeerRow get(String zone) {
     return rows.getOrDefault(zone, PeerRow.getDefaultInstance());
+  }
+
+  /** The format that the zone has advertised. Until it has, it may run 0.3.1. */
+  public Format format(String zone) {
+    return Format.orV4(get(zone).getAdvert().getFormat());
   }
 
   void learn(Advert advert) {

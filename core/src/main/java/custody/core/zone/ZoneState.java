@@ -8,6 +8,7 @@ import custody.api.Envelopes;
 import custody.api.Policy;
 import custody.api.Site;
 import custody.core.Committed;
+import custody.core.Format;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
@@ -54,12 +55,15 @@ public final class ZoneState {
   private final Format1 format1 = new Format1(this);
   private boolean changed;
 
+  /** It has applied no entry yet. */
+  private boolean isNew;
+
   public ZoneState(String name, Store store) {
     this.name = name;
     this.store = store;
-    ZoneRow stored =
-        Objects.requireNonNullElse(
-            store.get(Keys.ZONE, ZoneRow.parser()), ZoneRow.getDefaultInstance());
+    ZoneRow found = store.get(Keys.ZONE, ZoneRow.parser());
+    ZoneRow stored = Objects.requireNonNullElse(found, ZoneRow.getDefaultInstance());
+    isNew = found == null;
     var sites = new ArrayList<TrustRow>();
     store.forEach(Key.of(Keys.TRUST), TrustRow.parser(), (_, site) -> sites.add(site));
     Committed.checkFormat(stored.getFormat());
@@ -89,6 +93,10 @@ public final class ZoneState {
 
   /** Returns each command's result. */
   public List<Applied> apply(Committed entry, Changes changes) {
+    isNew = false;
+    if (entry.format() > Format.V4.number()) {
+      raiseFormat(entry.format());
+    }
     var scribe = new Scribe(this, entry.timeMs(), changes);
     var results = new ArrayList<Applied>(entry.commands().size());
     for (Command command : entry.commands()) {
@@ -103,6 +111,19 @@ public final class ZoneState {
     states.limitHeldBack();
     changed = true;
     return results;
+  }
+
+  private void raiseFormat(int format) {
+    Committed.checkFormat(format);
+    if (format > row.getFormat()) {
+      if (!usesFormat4() && format >= 4) {
+        Confirmations.noteEarlierRefusals(this);
+      }
+      row.setFormat(format);
+      if (format >= 5) {
+        var _ = readvertise();
+      }
+    }
   }
 
   /** Reads from the disk what applying the entry will need. Any one thread may call it first. */
@@ -196,13 +217,7 @@ public final class ZoneState {
       case NOTE_SIZES -> sizes().note(command.getNoteSizes());
       case DROP_WORKER -> workers.drop(command.getDropWorker());
       case ADOPT_POLICY -> governance.adopt(command.getAdoptPolicy());
-      case USE_FORMAT -> {
-        Committed.checkFormat(command.getUseFormat());
-        if (!usesFormat4() && command.getUseFormat() >= 4) {
-          Confirmations.noteEarlierRefusals(this);
-        }
-        row.setFormat(Math.max(format(), command.getUseFormat()));
-      }
+      case USE_FORMAT -> raiseFormat(command.getUseFormat());
       case START_DRAIN -> governance.startDrain(command.getStartDrain());
       case UPDATE_DRAIN -> drains.update(command.getUpdateDrain(), entry.timeMs());
       case LEAVE_BEHIND -> drains.leaveBehind(command.getLeaveBehind(), entry.timeMs());
@@ -289,6 +304,7 @@ public final class ZoneState {
         .setRoster(roster().note())
         .setPolicy(policy())
         .setClosed(isClosed())
+        .setFormat(format().has(5) ? format().number() : 0)
         .build();
   }
 
@@ -310,14 +326,14 @@ public final class ZoneState {
     return name;
   }
 
-  /** A leader may write no kind of entry newer than format 3 until this has reached its format. */
-  public int format() {
-    return row.getFormat();
+  /** The zone's logged format. One that has logged nothing will start with the newest. */
+  public Format format() {
+    return isNew ? Format.NEWEST : new Format(row.getFormat());
   }
 
   /** Whether it has rows for jobs' sizes, and for any number of quarantined jobs. */
   public boolean usesFormat4() {
-    return format() >= 4;
+    return format().has(4);
   }
 
   public Policy policy() {

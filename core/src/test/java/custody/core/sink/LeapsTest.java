@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.SinkInfo;
 import custody.core.MemoryStore;
-import custody.core.log.Entry;
 import java.util.Arrays;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -170,25 +169,6 @@ final class LeapsTest {
     sink.processes[2] = 3;
     setClocks(DAY_MS);
     assertThat(sink.ledger.note()).isNotNull();
-  }
-
-  @Test
-  void fromTheFirstNoteOnEntriesStateAFormatThatTheOldBuildRefuses() {
-    sink =
-        new PayingSink(
-            new MemoryStore(), sink.archived, 0, new long[3], Set.of(), Set.of(), false, 1, 2, 0);
-    begin("a");
-    assertThat(sink.log).extracting(Entry::getFormat).containsOnly(3);
-
-    sink.processes[2] = 3;
-    setClocks(DAY_MS);
-    sink.log.clear();
-    begin("b");
-    assertThat(sink.log).extracting(Entry::getFormat).containsOnly(4);
-
-    sink = sink.restarted();
-    begin("c");
-    assertThat(sink.log).extracting(Entry::getFormat).containsOnly(4);
   }
 
   private void begin(String job) {

@@ -63,7 +63,7 @@ class RollCallTest {
   @Test
   void aReplicaStopsAtANewerFormatInItsLogOrItsRows() {
     apply(state, Command.newBuilder().setUseFormat(Committed.FORMAT));
-    assertThat(state.format()).isEqualTo(Committed.FORMAT);
+    assertThat(state.format().number()).isEqualTo(Committed.FORMAT);
     assertThatThrownBy(() -> apply(state, Command.newBuilder().setUseFormat(Committed.FORMAT + 1)))
         .hasMessageContaining("run a newer release");
 

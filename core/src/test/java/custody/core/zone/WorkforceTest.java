@@ -3,6 +3,7 @@ package custody.core.zone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.core.Committed;
+import custody.core.Format;
 import custody.core.MemoryStore;
 import custody.core.log.Command;
 import custody.core.log.Quarantine;
@@ -19,7 +20,7 @@ final class WorkforceTest {
   void aLogOfFormat3StillQuarantinesOnlyAThousandJobs() {
     IntStream.rangeClosed(0, 1000).forEach(i -> quarantine("j" + i, "exits"));
     assertThat(afterARestart()).hasSize(1000).doesNotContainKey("j1000");
-    assertThat(Committed.entry(1, List.of()).getFormat()).isEqualTo(3);
+    assertThat(Committed.entry(state.format(), 1, List.of()).getFormat()).isEqualTo(3);
   }
 
   @Test
@@ -48,6 +49,8 @@ final class WorkforceTest {
   }
 
   private void apply(Command.Builder command) {
-    state.apply(new Committed(Committed.entry(1, List.of(command.build()))), Changes.IGNORED);
+    state.apply(
+        new Committed(Committed.entry(new Format(3), 1, List.of(command.build()))),
+        Changes.IGNORED);
   }
 }

@@ -8,6 +8,7 @@ import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Committed;
+import custody.core.Format;
 import custody.core.MemoryStore;
 import custody.core.log.Entry;
 import custody.promises.Promise;
@@ -180,6 +181,13 @@ abstract class SimulatedSite<T extends Term> {
   /** Kills the leader and elects another, which has only the rows, as after a snapshot. */
   void replaceLeader() {
     depose().loop().kill();
+    elect();
+  }
+
+  /** Raises the site to the newest format, under a new leader. */
+  void finalizeFormat() {
+    depose().loop().kill();
+    commit(Format.NEWEST.entry(World.START_OF_TIME_MS), restart(store.rows()));
     elect();
   }
 

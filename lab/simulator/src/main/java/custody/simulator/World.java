@@ -7,6 +7,8 @@ import com.google.common.collect.SetMultimap;
 import custody.api.Federation;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.core.Committed;
+import custody.core.Format;
 import custody.core.Setting;
 import custody.core.sink.Shard;
 import java.util.ArrayList;
@@ -39,6 +41,9 @@ final class World {
   /** By zone, the sites that its federation file lacks. */
   final SetMultimap<String, String> strangers = HashMultimap.create();
 
+  /** By site, the format that it starts with, if an earlier release founded it. */
+  final Map<String, Format> startingFormats = new TreeMap<>();
+
   private final Map<String, SimulatedZone> zones = new TreeMap<>();
 
   /** The zones are z1, z2 and so on. */
@@ -62,7 +67,11 @@ final class World {
   /** Elects each site's first leader, starts the workers, and lets them all meet. */
   void start(int workersPerZone) {
     for (SimulatedSite<?> site : sites()) {
-      var _ = site.restart(Map.of());
+      Consumer<Committed> follower = site.restart(Map.of());
+      Format format = startingFormats.get(site.name);
+      if (format != null) {
+        site.commit(format.entry(START_OF_TIME_MS), follower);
+      }
       site.elect();
     }
     for (SimulatedZone zone : zones()) {

@@ -5,7 +5,6 @@ import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.PeerCall;
 import custody.api.Request;
-import custody.core.Committed;
 import custody.core.leader.ZoneLeader;
 import custody.core.term.Lane;
 import custody.core.term.ZoneHost;
@@ -86,9 +85,7 @@ final class ZoneTerm extends Term implements ZoneHost {
   }
 
   @Override
-  public void callRoll(long size) {
-    loop().run(() -> leader.onCommonFormat(Committed.FORMAT));
-  }
+  public void callRoll(long size) {}
 
   @Override
   public boolean toSink(int shard, Request request) {

@@ -273,6 +273,7 @@ class ContainmentTest extends Script {
 
   /** The backup is from before z1 took format 4, so the refusal is logged as 0.3.0 logged it. */
   @Test
+  @StartsWithFormat(number = 3, sites = "z1")
   void norForADisputeFromBeforeTheUpgrade() {
     SimulatedSite.Backup backup = z1.backUp();
     moveAndWait(z1, z2);
@@ -283,7 +284,7 @@ class ContainmentTest extends Script {
     advances.deliver();
     assertThat(second.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
     assertThat(z1.view().usesFormat4()).isFalse();
-    until(() -> z1.view().usesFormat4());
+    z1.finalizeFormat();
 
     moveAndWait(z2, z1);
 

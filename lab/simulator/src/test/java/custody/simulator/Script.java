@@ -13,6 +13,7 @@ import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
+import custody.core.Format;
 import custody.core.Leader;
 import custody.core.zone.Drains;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
 
 /**
  * A test that plays one story on three zones with a worker each. The promises are checked
@@ -51,7 +53,14 @@ abstract class Script {
   }
 
   @BeforeEach
-  void startWithOneJobPayingInZ1() {
+  void startWithOneJobPayingInZ1(TestInfo test) {
+    StartsWithFormat older =
+        test.getTestMethod().orElseThrow().getAnnotation(StartsWithFormat.class);
+    if (older != null) {
+      for (String site : older.sites()) {
+        world.startingFormats.put(site, new Format(older.number()));
+      }
+    }
     world.start(1);
     z1.operator.create(JOB, "eu").await();
     awaitPayment(JOB);

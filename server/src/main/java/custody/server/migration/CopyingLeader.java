@@ -5,6 +5,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
 import custody.core.Committed;
+import custody.core.Format;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Proposals;
@@ -36,7 +37,7 @@ final class CopyingLeader implements Leader {
     this.copy = copy;
     this.state = state;
     this.newSuccessor = newSuccessor;
-    proposals = new Proposals<>(host);
+    proposals = new Proposals<>(host, () -> Format.V4);
     copier = connector == null ? null : new Copier(copy, proposals, connector, loop);
   }
 
