@@ -99,7 +99,6 @@
       <!-- target/lib holds plain jars, since the JDK's AOT cache covers no other kind. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
         <executions>
           <execution>
             <phase>prepare-package</phase>

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The worker protocol, spoken from another language by examples/node-worker. */
 @Tag("node")
+@Tag("downloads")
 @ExtendWith(Cluster.Shared.class)
 class NodeWorkerIT {
   private static final Path EXAMPLE = Custody.ROOT.resolve("examples/node-worker").normalize();
