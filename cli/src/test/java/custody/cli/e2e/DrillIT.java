@@ -15,10 +15,11 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the scenarios in lab/scenarios/ on real processes. */
+/**
+ * Runs the scenarios in lab/scenarios/ on real processes. Each is a method, and so a job of its own
+ * in ./test.
+ */
 class DrillIT {
   @TempDir Path directory;
 
@@ -68,27 +69,47 @@ class DrillIT {
     assertThat(moves.failed() + moves.unsettled()).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "frozen-leaders, 500",
-    "ill-leaders, 300",
-    "one-narrow-link, 150",
-    "silent-destination, 2000",
-    "cut-from-the-sink, 300",
-    "everything-killed, 500",
-    "lost-disks, 400"
-  })
-  void aDrainMovesEveryJobThroughFaults(String scenario, int jobs) {
-    assertThat(drill(scenario).drains().getFirst().moved()).isEqualTo(jobs);
+  @Test
+  void aDrainMovesEveryJobDespiteFrozenLeaders() {
+    assertThat(drained("frozen-leaders")).isEqualTo(500);
   }
 
+  @Test
+  void aDrainMovesEveryJobDespiteIllLeaders() {
+    assertThat(drained("ill-leaders")).isEqualTo(300);
+  }
+
+  @Test
+  void aDrainMovesEveryJobDespiteOneNarrowLink() {
+    assertThat(drained("one-narrow-link")).isEqualTo(150);
+  }
+
+  @Test
+  void aDrainMovesEveryJobDespiteASilentDestination() {
+    assertThat(drained("silent-destination")).isEqualTo(2000);
+  }
+
+  @Test
+  void aDrainMovesEveryJobDespiteACutFromTheSink() {
+    assertThat(drained("cut-from-the-sink")).isEqualTo(300);
+  }
+
+  @Test
+  void aDrainMovesEveryJobDespiteEverythingBeingKilled() {
+    assertThat(drained("everything-killed")).isEqualTo(500);
+  }
+
+  @Test
+  void aDrainMovesEveryJobDespiteLostDisks() {
+    assertThat(drained("lost-disks")).isEqualTo(400);
+  }
+
+  /** Each fault lasts until its move is answered, and the drill reports one that waits in vain. */
   @Test
   void movesDoNotWaitForAnIllLeaderToRecover() throws IOException {
     Report report = drill("lasting-illness");
 
     assertThat(report.moves().done()).isEqualTo(2);
-    // The bound is what is left of each fault when its move is asked for.
-    assertThat(report.handoffMs().max()).isLessThan(18_000);
     var handovers = new StringBuilder();
     for (int replica = 1; replica <= 3; replica++) {
       handovers.append(
@@ -97,6 +118,7 @@ class DrillIT {
     assertThat(handovers).contains("since this replica is stalled");
   }
 
+  /** Here too, the faults last until the moves that they must not hold up are answered. */
   @Test
   void aShardsFaultHoldsUpOnlyItsOwnJobs() {
     Report report = drill("one-shard-at-a-time");
@@ -104,9 +126,7 @@ class DrillIT {
     assertThat(report.moves().done()).isEqualTo(3);
     assertThat(report.drains().getFirst().moved()).isEqualTo(300);
     assertThat(report.audits().verified()).isEqualTo(2);
-    // Each bound is what is left of the fault when the move is asked for.
-    assertThat(report.byPrefix().get("relayed-").max()).isLessThan(11_000);
-    assertThat(report.byPrefix().get("spared-").max()).isLessThan(8000);
+    // Its shard is dead for at least that long after the move is due.
     assertThat(report.byPrefix().get("stalled-").max()).isGreaterThan(10_000);
   }
 
@@ -143,6 +163,10 @@ class DrillIT {
 
     assertThat(custody().run("drill", scenario, "--out", "out").exits(2).err()).contains("line 2");
     assertThat(directory.resolve("out")).doesNotExist();
+  }
+
+  private long drained(String scenario) {
+    return drill(scenario).drains().getFirst().moved();
   }
 
   private Report drill(String scenario) {

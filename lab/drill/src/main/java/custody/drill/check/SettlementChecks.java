@@ -162,7 +162,7 @@ record SettlementChecks(Timeline timeline, Findings findings) {
 
   /** A killed process's outage lasts until it listens, but its start counts against the promise. */
   private static long endUs(Outage outage, Op fault) {
-    return fault instanceof Op.Harm harm
+    return fault instanceof Op.Harm harm && harm.until().isEmpty()
         ? Math.min(outage.getEndUs(), outage.getBeginUs() + harm.forMs() * 1000)
         : outage.getEndUs();
   }

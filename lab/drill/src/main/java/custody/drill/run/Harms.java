@@ -44,7 +44,7 @@ final class Harms {
   }
 
   /** Blocks until the harm is over. */
-  Outage.Builder inflict(Harm harm, String site) {
+  Outage.Builder inflict(Harm harm, String site, Span span) {
     Victim victim =
         Await.value(
             PATIENCE,
@@ -56,8 +56,11 @@ final class Harms {
       cluster.crash(node).ifPresent(crashes::add);
       meter.sample(node);
       long beginUs = Clock.nowUs();
-      Fault fault = begin(harm, node, beginUs);
-      Clock.sleepUntil(beginUs + harm.forMs() * 1000);
+      Fault fault = begin(harm, node);
+      span.last(
+          beginUs,
+          () -> cluster.currentLeader(free(site)).isPresent(),
+          harm.kind() == Harm.Kind.SLOW ? endUs -> stutter(harm, node, endUs) : Clock::sleepUntil);
       fault.heal();
       return Outage.newBuilder()
           .setBeginUs(beginUs)
@@ -113,7 +116,7 @@ final class Harms {
     return replicas(site).stream().filter(node -> !harmed.contains(node)).toList();
   }
 
-  private Fault begin(Harm harm, Node node, long beginUs) {
+  private Fault begin(Harm harm, Node node) {
     return switch (harm.kind()) {
       case KILL -> until(node, cluster::kill, this::restart);
       case WIPE -> until(node, cluster::wipe, this::restart);
@@ -121,16 +124,12 @@ final class Harms {
       case PAUSE -> until(node, cluster::pause, cluster::resume);
       case ISOLATE -> wiring.isolate(node);
       case MAROON -> wiring.maroon(node);
-      case SLOW -> {
-        stutter(harm, node, beginUs);
-        yield () -> {};
-      }
+      case SLOW -> () -> {};
     };
   }
 
-  /** Blocks until the harm is over, and leaves the process running. */
-  private void stutter(Harm harm, Node node, long beginUs) {
-    long endUs = beginUs + harm.forMs() * 1000;
+  /** Blocks until that time, and leaves the process running. */
+  private void stutter(Harm harm, Node node, long endUs) {
     while (Clock.nowUs() < endUs) {
       cluster.pause(node);
       Clock.sleepUntil(Math.min(endUs, Clock.nowUs() + harm.stopMs() * 1000));

@@ -88,13 +88,15 @@ final class LocalStage implements Stage {
   }
 
   @Override
-  public List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault) {
+  public List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault, Span span) {
     return switch (fault) {
-      case Op.Cut cut -> List.of(wiring.cut(cut));
+      case Op.Cut cut -> List.of(wiring.cut(cut, span));
       case Op.Harm harm when harm.who().equals(Op.Harm.DATABASE) ->
-          List.of(inBackground(() -> killDatabase(harm)));
+          List.of(inBackground(() -> killDatabase(harm, span)));
       case Op.Harm harm ->
-          harm.sites().stream().map(site -> inBackground(() -> harms.inflict(harm, site))).toList();
+          harm.sites().stream()
+              .map(site -> inBackground(() -> harms.inflict(harm, site, span)))
+              .toList();
     };
   }
 
@@ -103,10 +105,10 @@ final class LocalStage implements Stage {
     return CompletableFuture.supplyAsync(harm, Thread.ofPlatform().daemon()::start);
   }
 
-  private synchronized Outage.Builder killDatabase(Op.Harm harm) {
+  private synchronized Outage.Builder killDatabase(Op.Harm harm, Span span) {
     long beginUs = Clock.nowUs();
     requireNonNull(database).kill();
-    Clock.sleepUntil(beginUs + harm.forMs() * 1000);
+    span.last(beginUs);
     database.start();
     return Outage.newBuilder().setBeginUs(beginUs).setEndUs(Clock.nowUs()).setProcess(harm.who());
   }

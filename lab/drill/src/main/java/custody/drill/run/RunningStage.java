@@ -48,7 +48,7 @@ record RunningStage(Federation federation, ClusterLayout layout) implements Stag
   public void setLink(Op.Link link) {}
 
   @Override
-  public List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault) {
+  public List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault, Span span) {
     throw new IllegalStateException("a scenario with faults should have been refused");
   }
 

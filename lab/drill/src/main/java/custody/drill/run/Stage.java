@@ -26,7 +26,7 @@ interface Stage extends AutoCloseable {
   void setLink(Op.Link link);
 
   /** Each outage that the fault causes, which completes when it has healed. */
-  List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault);
+  List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault, Span span);
 
   void endSetUp();
 

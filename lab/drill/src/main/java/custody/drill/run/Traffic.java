@@ -3,6 +3,8 @@ package custody.drill.run;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.gson.JsonPrimitive;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
@@ -20,6 +22,7 @@ import custody.drill.record.Outage;
 import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +41,9 @@ final class Traffic {
   private final Map<Map.Entry<String, Map<String, String>>, Object> turns =
       new ConcurrentHashMap<>();
 
+  /** The faults that wait for each job's next move. */
+  private final ListMultimap<String, Span> untilMoved = ArrayListMultimap.create();
+
   /** Calls {@code onProgress} whenever a drain that is under way has moved more jobs. */
   Traffic(Scenario scenario, Stage stage, Calls calls, Probes probes, Runnable onProgress) {
     this.stage = stage;
@@ -50,8 +56,7 @@ final class Traffic {
 
   CompletableFuture<?> issue(Cue cue, Op op) {
     return switch (op) {
-      case Op.Move move ->
-          moves.move(cue, calls.requestId(cue), move.job(), move.to(), move.copies());
+      case Op.Move move -> move(cue, move);
       case Op.Create create -> inBackground(() -> creator.create(cue, create));
       case Op.Policy policy -> setPolicy(cue, policy);
       case Op.Drain drain -> inBackground(() -> drainInTurn(cue, drain));
@@ -69,11 +74,31 @@ final class Traffic {
     return CompletableFuture.runAsync(steps, Thread::startVirtualThread);
   }
 
+  private CompletableFuture<?> move(Cue cue, Op.Move move) {
+    CompletableFuture<?> answer =
+        moves.move(cue, calls.requestId(cue), move.job(), move.to(), move.copies());
+    List<Span> waiting = untilMoved.removeAll(move.job());
+    return waiting.isEmpty()
+        ? answer
+        : answer.whenComplete((_, _) -> waiting.forEach(Span::onMoved));
+  }
+
+  /** One with {@code until} is in force on return, so that no later line can overtake it. */
   private CompletableFuture<?> inflict(Cue cue, Op.Fault fault) {
+    var span =
+        new Span(
+            fault,
+            Span.PATIENCE_US,
+            problem -> calls.recorder().problem("Line " + cue.line() + ": " + problem));
     Consumer<Outage.Builder> record =
         outage -> calls.recorder().add(Event.newBuilder().setOutage(outage.setLine(cue.line())));
+    List<CompletableFuture<Outage.Builder>> outages = stage.inflict(fault, span);
+    if (!fault.until().isEmpty()) {
+      untilMoved.put(fault.until(), span);
+      span.awaitBeginning(outages);
+    }
     return CompletableFuture.allOf(
-        stage.inflict(fault).stream()
+        outages.stream()
             .map(outage -> outage.thenAccept(record))
             .toArray(CompletableFuture<?>[]::new));
   }

@@ -1,6 +1,5 @@
 package custody.drill.run;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
@@ -98,7 +97,7 @@ final class Wiring implements AutoCloseable {
   }
 
   /** The cut is in force on return, and has healed when the result completes. */
-  CompletableFuture<Outage.Builder> cut(Op.Cut cut) {
+  CompletableFuture<Outage.Builder> cut(Op.Cut cut, Span span) {
     var outage = Outage.newBuilder().setBeginUs(Clock.nowUs());
     List<Fault> faults =
         cut.ways().stream()
@@ -107,11 +106,12 @@ final class Wiring implements AutoCloseable {
             .toList();
     return CompletableFuture.supplyAsync(
         () -> {
+          span.last(outage.getBeginUs());
           outage.setEndUs(Clock.nowUs());
           faults.forEach(Fault::heal);
           return outage;
         },
-        CompletableFuture.delayedExecutor(cut.forMs(), MILLISECONDS, Thread::startVirtualThread));
+        Thread::startVirtualThread);
   }
 
   Fault isolate(Node node) {

@@ -45,7 +45,15 @@ public sealed interface Op {
 
   /** An op that breaks something, and later mends it. */
   sealed interface Fault extends Op {
+    String HANDOVER = "handover";
+
     long forMs();
+
+    /**
+     * What must also have happened before it is mended: {@link #HANDOVER}, or the answer to the
+     * next move of the job with this id. Empty if only the time counts.
+     */
+    String until();
   }
 
   /** One direction of a link. */
@@ -75,7 +83,7 @@ public sealed interface Op {
       implements Between {}
 
   /** Drops traffic for a while. */
-  record Cut(List<String> a, List<String> b, long forMs, boolean oneWay)
+  record Cut(List<String> a, List<String> b, long forMs, String until, boolean oneWay)
       implements Between, Fault {}
 
   /** Creates paying jobs. */
@@ -126,7 +134,8 @@ public sealed interface Op {
    *     replica's number
    * @param stopMs with {@code runMs}, the turns of a slow process; otherwise 0
    */
-  record Harm(Kind kind, List<String> sites, String who, long forMs, long stopMs, long runMs)
+  record Harm(
+      Kind kind, List<String> sites, String who, long forMs, String until, long stopMs, long runMs)
       implements Fault {
     public static final String LEADER = "leader";
     public static final String FOLLOWER = "follower";

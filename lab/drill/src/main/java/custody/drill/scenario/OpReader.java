@@ -64,7 +64,12 @@ final class OpReader {
       case "drain" -> drain(fields);
       case "audit" -> new Op.Audit(job(fields));
       case "cut" ->
-          new Op.Cut(sites(fields, "a"), sites(fields, "b"), forMs(fields), fields.flag("one_way"));
+          new Op.Cut(
+              sites(fields, "a"),
+              sites(fields, "b"),
+              forMs(fields),
+              until(fields, false),
+              fields.flag("one_way"));
       case "kill" -> harm(Harm.Kind.KILL, fields, timed);
       case "pause" -> harm(Harm.Kind.PAUSE, fields, timed);
       case "slow" -> harm(Harm.Kind.SLOW, fields, timed);
@@ -153,6 +158,7 @@ final class OpReader {
             sites(fields.text("zone")),
             fields.textOrNumber("who"),
             forMs(fields),
+            until(fields, fields.textOrNumber("who").equals(Harm.LEADER)),
             slow ? fields.whole("stop_ms", 1, MAX_VALUE) : 0,
             slow ? fields.whole("run_ms", 1, MAX_VALUE) : 0);
     if (harm.who().equals(Harm.DATABASE)) {
@@ -183,8 +189,25 @@ final class OpReader {
     return fields.whole("for_ms", 0, MAX_VALUE);
   }
 
+  private String until(Fields fields, boolean harmsALeader) {
+    if (!fields.has("until")) {
+      return "";
+    }
+    String until = fields.text("until");
+    if (!until.equals(Op.Fault.HANDOVER)) {
+      return created(until);
+    }
+    if (!harmsALeader) {
+      throw new BadLine("only a leader hands over. Make \"who\" leader, or \"until\" a job.");
+    }
+    return until;
+  }
+
   private String job(Fields fields) {
-    String job = fields.text("job");
+    return created(fields.text("job"));
+  }
+
+  private String created(String job) {
     if (jobs.creator(job) == null) {
       throw new BadLine(
           "no earlier line creates " + Fields.quote(job) + ". Check its prefix and the count.");

@@ -47,8 +47,8 @@ class ScenarioReaderTest {
         .containsExactly(
             new Line(3, 0, new Op.Move("eu-17", "z02", 1)),
             new Line(5, 500, new Op.Drain("z01", List.of(), Map.of(), 30_000)),
-            new Line(6, 900, new Op.Cut(List.of("z01"), List.of("z03", "sink"), 8000, false)),
-            new Line(7, 900, new Op.Harm(Op.Harm.Kind.WIPE, List.of("sink"), "2", 1, 0, 0)));
+            new Line(6, 900, new Op.Cut(List.of("z01"), List.of("z03", "sink"), 8000, "", false)),
+            new Line(7, 900, new Op.Harm(Op.Harm.Kind.WIPE, List.of("sink"), "2", 1, "", 0, 0)));
   }
 
   @Test
@@ -111,6 +111,8 @@ class ScenarioReaderTest {
           {"op":"link","a":["z01"],"b":["z02"],"loss":2}              | a number from 0 to 1
           {"op":"drain","zone":"z01","to":["z01"]}                    | cannot drain into itself
           {"op":"slow","zone":"z01","who":"leader","for_ms":1}        | stop_ms
+          {"op":"kill","zone":"z01","who":1,"for_ms":1,"until":"eu-20"} | no earlier line creates "eu-20"
+          {"op":"kill","zone":"z01","who":1,"for_ms":1,"until":"handover"} | only a leader hands over
           {"op":"link","a":["z01"],"b":["z02"],"burst":0.5}           | 1 or more
           {"op":"wipe","zone":"z01","who":"worker","for_ms":1}        | a worker has no disk
           {"op":"kill","zone":"z01","who":4,"for_ms":1}               | a number from 1 to 3
