@@ -38,6 +38,7 @@ public final class Calls {
           CLOSE,
           SET_ROSTER,
           SET_SITE,
+          EXCUSE_ZONES,
           ARCHIVE_PAYMENTS ->
           true;
       case SET_POLICY -> !request.getSetPolicy().getDryRun();

@@ -51,7 +51,7 @@ public final class Access {
               servedIf(sink, site) && (reader || (fromZone && caller.role() == Role.PEER));
           case LIST_HEADS, GET_SINK -> servedIf(sink, site) && reader;
           case LIST_PAYMENTS -> servedIf(sink, site) && own && reader;
-          case ARCHIVE_PAYMENTS, WRITE_OFF -> servedIf(sink, site) && operator;
+          case ARCHIVE_PAYMENTS, WRITE_OFF, EXCUSE_ZONES -> servedIf(sink, site) && operator;
           case CALL_NOT_SET -> servedIf(false, site);
         };
     require(allowed, site, caller, call);

@@ -39,6 +39,7 @@ final class ClockExchange implements Clocks {
 
   private @Nullable SinkLeader leader;
   private long term;
+  private volatile boolean shardWaits;
   private boolean besideOldBuild;
 
   ClockExchange(Siblings siblings, boolean hasDatabase) {
@@ -91,8 +92,19 @@ final class ClockExchange implements Clocks {
   @Override
   public void ask(long round) {
     var question =
-        ClockReading.newBuilder().setTerm(term).setRound(round).setAskedByNewBuild(true).build();
+        ClockReading.newBuilder()
+            .setTerm(term)
+            .setRound(round)
+            .setAskedByNewBuild(true)
+            .setWaiting(leader != null && leader.isWaiting())
+            .build();
+    shardWaits = question.getWaiting();
     replicas().forEach(replica -> tell(replica, question));
+  }
+
+  /** Whether a leader last said that the shard is waiting after a cold start. On any thread. */
+  boolean shardWaits() {
+    return shardWaits;
   }
 
   void onMessage(int from, ClockReading reading) {
@@ -100,6 +112,7 @@ final class ClockExchange implements Clocks {
     besideOldBuild |=
         reading.hasTimeMs() ? reading.getProcess() == 0 : !reading.getAskedByNewBuild();
     if (!reading.hasTimeMs()) {
+      shardWaits = reading.getWaiting();
       tell(
           from,
           reading.toBuilder()

@@ -148,7 +148,7 @@ public final class SinkMachine implements Machine {
 
   @Override
   public boolean isUnnoted() {
-    return unnoted;
+    return unnoted && !clocks.shardWaits();
   }
 
   @Override

@@ -6,10 +6,12 @@ import custody.api.Federation;
 import custody.core.Committed;
 import custody.core.Key;
 import custody.core.MemoryStore;
+import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.HistoryRow;
 import custody.core.log.JudgeMark;
 import custody.core.log.ShardNote;
+import custody.core.log.SinkMessage;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.server.migration.MigratingSink;
@@ -65,12 +67,28 @@ final class SinkMachineTest {
   }
 
   @Test
-  void noNoteIsAwaitedBesideAnOldBuildOrAfterAHalt() {
+  void soIsOneThatIsStillReplayingUpToTheFirstNote() {
+    SinkMachine machine = machine(null, null);
+    machine.load(new MemoryStore());
+    assertThat(machine.isUnnoted()).isTrue();
+  }
+
+  @Test
+  void noNoteIsAwaitedWhileTheLeaderSaysThatItIsWaiting() {
+    SinkMachine machine = machine(null, null);
+    machine.load(new MemoryStore());
+
+    for (boolean waiting : List.of(true, false)) {
+      var question = ClockReading.newBuilder().setWaiting(waiting);
+      machine.onMessage(2, SinkMessage.newBuilder().setClock(question).build().toByteString());
+      assertThat(machine.isUnnoted()).isEqualTo(!waiting);
+    }
+  }
+
+  @Test
+  void norAfterAHalt() {
     var rows = new MemoryStore();
     SinkMachine machine = machine(null, null);
-
-    machine.load(rows);
-    assertThat(machine.isUnnoted()).isFalse();
 
     rows.put(Key.of('w'), noteOf(2));
     rows.put(Key.of('e'), HistoryRow.newBuilder().setHalted("restored").build());

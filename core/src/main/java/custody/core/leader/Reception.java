@@ -100,7 +100,7 @@ final class Reception {
             .setRoomInDoubt(vacancies.areInDoubt() || vacancies.areWithheld())
             .setCannotSign(term.certifier().isStuck())
             .putAllKindsUnpayable(term.pool().unpayableKinds())
-            .setShardsUnpayable(term.pool().unpayableShards() | sink.awaiting());
+            .setShardsUnpayable(term.pool().unpayableShards());
     if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
       pong.setAdvert(term.state().advert());
     }

@@ -27,10 +27,8 @@ import custody.core.zone.Unconfirmed;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -72,20 +70,12 @@ public final class Advancer {
     }
   }
 
-  /** A job's branches after the record with this hash, which the shard must see for an inquiry. */
-  private record Rest(Job job, ByteString after, long inquiry) {}
-
   private final Term term;
   private final Shards shards;
   private final SinkLink sink;
   private final Listener listener;
   private final Outbox<Due, Request, SinkLink.Said> outbox;
   private final Outbox<Due, Request, SinkLink.Said> backlog;
-
-  private final Outbox<Rest, Request, SinkLink.Said> rests;
-
-  /** The jobs that have a {@link Rest} under way. */
-  private final Set<Job> offering = new HashSet<>();
 
   /** The jobs with lost transfers that it is asking about. It asks again only after the answer. */
   private final Set<Job> asking = new HashSet<>();
@@ -102,7 +92,6 @@ public final class Advancer {
         new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
     this.backlog =
         new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
-    this.rests = new Outbox<>(term.host(), sink::forAdvances, this::packRest);
     sink.onLateReplies(said -> take(said, /* sawAll= */ false));
     long size = term.state().archive().tree().size();
     // Jobs that arrived together go together, so that each peer's bundle is opened about once.
@@ -174,53 +163,6 @@ public final class Advancer {
   public void flush() {
     outbox.flush();
     backlog.flush();
-    rests.flush();
-  }
-
-  /**
-   * R14: a shard that awaits this zone confirms no branch until it has been offered them all. So
-   * each later one goes once the one before it has been judged, and its answer confirms nothing.
-   */
-  private Outbox.@Nullable Letter<Rest, Request, SinkLink.Said> packRest(
-      SequencedCollection<Rest> line) {
-    Certificate certificate = term.certifier().newest();
-    Outbox.Letter<Rest, Request, SinkLink.Said> letter = null;
-    while (certificate != null && letter == null && !line.isEmpty()) {
-      letter = offer(line.removeFirst(), certificate);
-    }
-    return letter;
-  }
-
-  /** Returns null if no more of the job is to be offered. */
-  private Outbox.@Nullable Letter<Rest, Request, SinkLink.Said> offer(
-      Rest rest, Certificate certificate) {
-    List<Unconfirmed> all = term.jobs().unconfirmed(rest.job());
-    List<Unconfirmed> later = all.subList(Confirmations.indexOf(all, rest.after()) + 1, all.size());
-    List<Unconfirmed> branch =
-        Confirmations.firstBranch(later, term.state().archive()).stream()
-            .takeWhile(record -> Archive.covers(certificate, record))
-            .toList();
-    boolean isWanted = rest.inquiry() == sink.inquiryInto(rest.job());
-    if (branch.isEmpty() || !isWanted) {
-      offering.remove(rest.job());
-      if (isWanted) {
-        sink.onOffered(rest.job());
-      }
-      return null;
-    }
-    var places = new Places();
-    branch.forEach(places::add);
-    var advance =
-        sink.emptyAdvance().addAllBundles(places.prove(term.state().archive(), certificate));
-    return new Outbox.Letter<>(
-        Request.newBuilder().setAdvance(advance).build(),
-        List.of(rest),
-        said -> {
-          if (said.reply().hasAdvance()) {
-            rests.add(new Rest(rest.job(), branch.getLast().hash(), rest.inquiry()));
-          }
-          return said.reply().hasAdvance();
-        });
   }
 
   private Outbox.@Nullable Letter<Due, Request, SinkLink.Said> pack(
@@ -255,9 +197,6 @@ public final class Advancer {
     final List<Due> jobs = new ArrayList<>();
     final Places places = new Places();
 
-    /** What follows, for the jobs that have later branches than the ones here. */
-    final Map<Job, Rest> withMore = new HashMap<>();
-
     boolean lacksSeals;
 
     Batch(Certificate certificate) {
@@ -276,10 +215,6 @@ public final class Advancer {
     void add(Due due) {
       int before = places.count();
       List<Unconfirmed> records = firstBranch(due.job());
-      if (records.size() < term.jobs().unconfirmed(due.job()).size()) {
-        withMore.put(
-            due.job(), new Rest(due.job(), records.getLast().hash(), sink.inquiryInto(due.job())));
-      }
       if (due.omitsSeal() && areSealAndVerdict(records)) {
         records = records.subList(1, 2);
         lacksSeals = true;
@@ -306,20 +241,10 @@ public final class Advancer {
     boolean onReply(SinkLink.Said said) {
       take(said, !lacksSeals);
       boolean done = true;
-      boolean judged = said.reply().hasAdvance() && !lacksSeals;
-      boolean isNewest = certificate.getSize() == term.certifier().mostCertified();
       for (Due due : jobs) {
         asking.remove(due.job());
         List<Unconfirmed> left = term.jobs().unconfirmed(due.job());
         done &= left.isEmpty() || !Archive.covers(certificate, left.getFirst());
-        boolean isSeen =
-            !left.isEmpty() && judged && (isNewest || Archive.covers(certificate, left.getLast()));
-        Rest rest = withMore.get(due.job());
-        if (left.isEmpty() || (isSeen && rest == null)) {
-          sink.onOffered(due.job());
-        } else if (isSeen && rest != null && rest.inquiry() != 0 && offering.add(due.job())) {
-          rests.add(rest);
-        }
       }
       return done;
     }

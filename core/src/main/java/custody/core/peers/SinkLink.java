@@ -8,12 +8,10 @@ import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
-import custody.api.Shards;
 import custody.core.Format;
 import custody.core.Lru;
 import custody.core.term.Lane;
 import custody.core.term.Term;
-import custody.core.zone.Job;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +36,6 @@ public final class SinkLink {
 
   private final Term term;
   private final Neighbours neighbours;
-  private final Shards shards;
   private final int shard;
   private final Testimony testimony;
   private final MarkKeeper marks;
@@ -66,12 +63,10 @@ public final class SinkLink {
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
-  private boolean awaited;
   private long calendarMs;
   private long calendarHeardMs;
 
-  SinkLink(Term term, Neighbours neighbours, Shards shards, int shard) {
-    this.shards = shards;
+  SinkLink(Term term, Neighbours neighbours, int shard) {
     this.testimony = new Testimony(term);
     this.shard = shard;
     this.term = term;
@@ -161,11 +156,6 @@ public final class SinkLink {
     return view.getVersion() > 0 && !view.getZonesList().contains(zone);
   }
 
-  /** R14: whether it pays none of this zone's jobs until it has heard from the zone in person. */
-  boolean awaitsThisZone() {
-    return awaited && !isReachable();
-  }
-
   /** Whether it answers, and lets this zone's jobs pay. */
   boolean serves() {
     return isReachable() && view.getZonesList().contains(term.state().name());
@@ -203,8 +193,7 @@ public final class SinkLink {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
         .setRoster(term.state().roster().note())
-        .setViewVersion(view.getVersion())
-        .setTestimony(0);
+        .setViewVersion(view.getVersion());
   }
 
   public Channel<Request, Said> direct() {
@@ -299,11 +288,11 @@ public final class SinkLink {
     }
     pulse.onEcho(probe.sentMs());
     if (reply.hasAdvance()) {
-      // A shard that awaits this zone gives no mark, so for the marks that is no answer.
+      // A shard that is waiting gives no mark, so for the marks that is no answer.
       if (reply.hasMark()) {
         marks.onShown(probe.hearsay());
       }
-      hearInquiry(reply);
+      testimony.onInquiry(reply.getAdvance().getInquiry());
     }
     if (reply.getAdvance().getView().getVersion() > view.getVersion()) {
       view = reply.getAdvance().getView();
@@ -320,16 +309,6 @@ public final class SinkLink {
     testimony.onHeard(inventory.getWorker());
   }
 
-  /** The shard's inquiry for which the job has yet to be offered, or 0. */
-  public long inquiryInto(Job job) {
-    return testimony.inquiryInto(job);
-  }
-
-  /** The shard has judged all of the job's records. */
-  public void onOffered(Job job) {
-    testimony.onOffered(job);
-  }
-
   public void onRelayed(String peer, Reply reply) {
     if (isReachable()) {
       return;
@@ -339,20 +318,12 @@ public final class SinkLink {
     if (probe == null) {
       marks.onRelayed(reply);
       answer(relayed.computeIfAbsent(peer, this::channelThrough), new Said(reply, true));
-    } else {
-      hearInquiry(reply);
-      if (reply.hasAdvance() && probe.sentMs() >= rumouredMs) {
-        // The shard leaves out a view that the zone has.
-        rumoured =
-            (reply.getAdvance().hasView() ? reply.getAdvance().getView() : view).getZonesList();
-        rumouredMs = probe.sentMs();
-      }
+    } else if (reply.hasAdvance() && probe.sentMs() >= rumouredMs) {
+      // The shard leaves out a view that the zone has.
+      rumoured =
+          (reply.getAdvance().hasView() ? reply.getAdvance().getView() : view).getZonesList();
+      rumouredMs = probe.sentMs();
     }
-  }
-
-  private void hearInquiry(Reply reply) {
-    awaited = reply.hasAdvance() ? reply.getAdvance().getInquiry() != 0 : awaited;
-    testimony.onInquiry(reply.getAdvance().getInquiry(), job -> shards.indexOf(job) == shard);
   }
 
   private void answer(Channel<Request, Said> channel, Said said) {
@@ -384,7 +355,7 @@ public final class SinkLink {
       lastProbeId += Channel.ID_STEP;
       List<Mark> hearsay = marks.hearsay();
       probes.put(lastProbeId, new Probe(probedMs, hearsay));
-      var probe = emptyAdvance().addAllHearsay(hearsay).setTestimony(testimony.given());
+      var probe = emptyAdvance().addAllHearsay(hearsay);
       if (!isReachable()) {
         // A relay shows its own mark with the request.
         var _ =
@@ -394,6 +365,7 @@ public final class SinkLink {
                     .setId(lastProbeId)
                     .setAdvance(probe.clone().addHearsay(mark())));
       }
+      probe.setTestimony(testimony.given());
       probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));
     }

@@ -12,7 +12,7 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     this(
         shards,
         IntStream.range(0, shards.count())
-            .mapToObj(i -> new SinkLink(term, neighbours, shards, i))
+            .mapToObj(i -> new SinkLink(term, neighbours, i))
             .toList());
   }
 
@@ -58,14 +58,6 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   /** A bit for each shard that answers, and lets this zone's jobs pay. */
   public long reachable() {
     return all.stream().filter(SinkLink::serves).mapToLong(link -> 1L << link.shard()).sum();
-  }
-
-  /** A bit for each shard that has restarted, and pays no job here while it is cut off. */
-  public long awaiting() {
-    return all.stream()
-        .filter(SinkLink::awaitsThisZone)
-        .mapToLong(link -> 1L << link.shard())
-        .sum();
   }
 
   /** To the farthest shard. */

@@ -159,7 +159,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     return position == next && leavesAwaitedZone(job, record) ? Result.BEHIND : Result.TAKEN;
   }
 
-  /** R14: the zone may know of payments that this shard has lost, which the next would repeat. */
+  /** Only 0.3.1 logs whom it awaits, and its entries must apply as they did. */
   private boolean leavesAwaitedZone(Job job, HashedRecord record) {
     ShardNote note = ledger.note();
     return note != null

@@ -18,11 +18,13 @@ public final class Feed {
 
   private final Ledger ledger;
   private final MarkDesk marks;
-  private final Witnesses witnesses;
+  private final Gate gate;
+  private final DatabaseCopy database;
   private final ArchiveReader archive;
 
-  Feed(Ledger ledger, MarkDesk marks, Witnesses witnesses, ArchiveReader archive) {
-    this.witnesses = witnesses;
+  Feed(Ledger ledger, MarkDesk marks, Gate gate, DatabaseCopy database, ArchiveReader archive) {
+    this.gate = gate;
+    this.database = database;
     this.archive = archive;
     this.ledger = ledger;
     this.marks = marks;
@@ -40,7 +42,7 @@ public final class Feed {
     }
     List<Payment> payments = payments(cursor.sequence(), 0);
     boolean unclaimed = cursor.mark().getPosition() == 0;
-    return ledger.history().hasBegun() && (unclaimed || !payments.isEmpty())
+    return gate.isOpen() && ledger.history().hasBegun() && (unclaimed || !payments.isEmpty())
         ? new Page(
             payments, new Cursor(cursor.sequence() + payments.size(), ledger.history().newest()))
         : new Page(List.of(), cursor);
@@ -59,7 +61,7 @@ public final class Feed {
 
   /** Call it once the database's cursor and rows have passed: it shows nothing to be lost. */
   public void onCompared() {
-    witnesses.onDatabaseCompared();
+    database.onCompared();
   }
 
   private List<Payment> payments(long after, int limit) {

@@ -103,7 +103,7 @@ final class Leaps {
         areAllNew
             && readings.size() < calendar.replicas()
             && notebook.note.getSteadyMs() > 0
-            && host.monotonicMs() - ledSinceMs < Witnesses.GRACE_MS;
+            && host.monotonicMs() - ledSinceMs < Gate.ZONES_WAIT_MS;
     if (areAllNew) {
       // A calendar that is ahead cannot be told from an outage.
       if (calendar.isAgreed() && nowSteadyMs < notebook.note.getSteadyMs() - 2 * TOLERANCE_MS) {

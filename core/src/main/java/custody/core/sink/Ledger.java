@@ -69,14 +69,14 @@ public class Ledger {
     store.put(Key.of(TRUST, row.getSite().getName()), row);
   }
 
-  /** Null until every replica has run a build that keeps notes. */
+  /** Null until the shard has first resumed, and in data from before 0.3.1. */
   @Nullable ShardNote note() {
     return note;
   }
 
-  /** Whether the shard keeps a note, and this process is not in it. */
+  /** Whether the log has yet to name this process: see {@link Processes}. */
   public boolean lacksProcess(long id) {
-    return note != null && note.getProcessesList().stream().noneMatch(it -> it.getId() == id);
+    return note == null || note.getProcessesList().stream().noneMatch(it -> it.getId() == id);
   }
 
   void putNote(ShardNote newNote) {

@@ -13,7 +13,7 @@ import custody.core.log.Command;
 import custody.core.log.JudgeMark;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
 /** Checks the mark on each request of a zone or a worker, and puts one on each reply (R14). */
 final class MarkDesk {
@@ -24,7 +24,7 @@ final class MarkDesk {
   private final History history;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
-  private final BiPredicate<String, Request> mayHaveMarks;
+  private final BooleanSupplier hasResumed;
   private final Map<String, Long> strangersSeenMs = new TreeMap<>();
   private boolean judging;
 
@@ -34,8 +34,8 @@ final class MarkDesk {
       Proposals<Reply.Builder> proposals,
       Host host,
       ByteString secret,
-      BiPredicate<String, Request> mayHaveMarks) {
-    this.mayHaveMarks = mayHaveMarks;
+      BooleanSupplier hasResumed) {
+    this.hasResumed = hasResumed;
     this.history = history;
     this.proposals = proposals;
     this.host = host;
@@ -46,7 +46,7 @@ final class MarkDesk {
 
   /** Returns the request without its mark, or throws {@link Refused} if it must not be served. */
   Request admit(Caller caller, Request request) {
-    // A halted shard can still be read. Until then an auditor may show it a zone's mark.
+    // Until the shard halts, an auditor may show it a zone's mark.
     boolean checked = holdsMarks(caller) || history.halted().isEmpty();
     if (checked && !isKnown(caller.toString(), request.getMark()) && holdsMarks(caller)) {
       forgetOldStrangers();
@@ -86,6 +86,11 @@ final class MarkDesk {
     throw Refused.unavailable(JUDGING);
   }
 
+  /** Whether it has been shown a mark that it seems to have lost, and so is about to halt. */
+  boolean isJudging() {
+    return judging;
+  }
+
   Answer answer(Caller caller, Request request, Answer answer) {
     return new Answer(
         answer.id(), reply -> answer.caller().accept(complete(caller, request, reply)));
@@ -107,10 +112,7 @@ final class MarkDesk {
     }
     // A restored shard's mark must not displace the one that exposes it.
     boolean served = !reply.hasRefusal() && history.halted().isEmpty();
-    return holdsMarks(caller)
-            && served
-            && history.hasBegun()
-            && mayHaveMarks.test(caller.site(), request)
+    return holdsMarks(caller) && served && history.hasBegun() && hasResumed.getAsBoolean()
         ? reply.toBuilder().setMark(history.newest()).build()
         : reply;
   }

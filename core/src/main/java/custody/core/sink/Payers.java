@@ -40,7 +40,6 @@ final class Payers {
   private final Steps steps;
   private final Calendar calendar;
   private final Leaps leaps;
-  private final Witnesses witnesses;
   private final ArchiveReader archive;
   private final Proposals<Reply.Builder> proposals;
   private final Barriers barriers;
@@ -60,7 +59,6 @@ final class Payers {
       Steps steps,
       Calendar calendar,
       Leaps leaps,
-      Witnesses witnesses,
       ArchiveReader archive,
       Proposals<Reply.Builder> proposals,
       Barriers barriers,
@@ -69,7 +67,6 @@ final class Payers {
     this.steps = steps;
     this.calendar = calendar;
     this.leaps = leaps;
-    this.witnesses = witnesses;
     this.archive = archive;
     this.proposals = proposals;
     this.barriers = barriers;
@@ -134,16 +131,15 @@ final class Payers {
   }
 
   private boolean isReady(Screened screened) {
-    return witnesses.areNamed() && screened.screening().isReady();
+    return screened.screening().isReady();
   }
 
   private void decide(Screened screened) {
-    Refused obstacle =
-        leaps.awaitsReplica()
-            ? Refused.unavailable("the sink has restarted, and awaits a silent replica's clock")
-            : witnesses.obstacle(screened.waiting().label().zone());
-    if (obstacle != null && screened.screening().mayConfirm()) {
-      answer(screened, obstacle.reply());
+    if (leaps.awaitsReplica() && screened.screening().mayConfirm()) {
+      answer(
+          screened,
+          Refused.unavailable("the sink has restarted, and awaits a silent replica's clock")
+              .reply());
       return;
     }
     Command.Builder command = screened.screening().decide();

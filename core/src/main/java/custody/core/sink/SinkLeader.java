@@ -44,7 +44,9 @@ public final class SinkLeader implements Leader {
   private final SinkState state;
   private final Proposals<Reply.Builder> proposals;
   private final Notebook notebook;
-  private final Witnesses witnesses;
+  private final Processes processes;
+  private final DatabaseCopy database;
+  private final Gate gate;
   private final Leaps leaps;
   private final Calendar calendar;
   private final Payers payers;
@@ -58,7 +60,7 @@ public final class SinkLeader implements Leader {
   private final ArchiveWatch watch;
   private final Archiver archiver;
 
-  /** R14: calls that came before the first round of the clocks had shown who is awaited. */
+  /** Calls that came before a majority of the replicas had shown whether the start is cold. */
   private final Queue<Runnable> deferred = new ArrayDeque<>();
 
   private final Allowance<String> deferredBytes = new Allowance<>(32 << 20, WAITING);
@@ -76,25 +78,23 @@ public final class SinkLeader implements Leader {
     this.barriers = new Barriers(host);
     this.turns = new Turns(host, barriers, state.ledger().store());
     this.notebook = new Notebook(state.ledger().note(), proposals);
-    this.witnesses = new Witnesses(notebook, state, federation, host, secret);
-    this.marks =
-        new MarkDesk(state.ledger().history(), proposals, host, secret, witnesses::mayGiveMark);
+    this.processes = new Processes(notebook, clocks);
+    this.database = new DatabaseCopy(notebook);
+    this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret, this::hasResumed);
+    OutsideCopy offsiteLog = () -> OutsideCopy.State.ABSENT;
+    this.gate =
+        new Gate(state, federation, notebook, processes, marks, database, offsiteLog, host, secret);
     this.leaps = new Leaps(notebook, host);
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
-    this.writeOffs = new WriteOffDesk(state, witnesses, proposals, host);
+    this.writeOffs = new WriteOffDesk(state, proposals, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.watch =
         new ArchiveWatch(
             state.ledger(), files, host, Hashes.sha256(secret).asReadOnlyByteBuffer().getLong());
     this.archiver =
         new Archiver(
-            state.ledger(),
-            files,
-            proposals,
-            host,
-            () -> witnesses.lacksDatabase() ? 0 : Long.MAX_VALUE);
-    this.payers =
-        new Payers(state.steps(), calendar, leaps, witnesses, archive, proposals, barriers, host);
+            state.ledger(), files, proposals, host, () -> database.isUnfed() ? 0 : Long.MAX_VALUE);
+    this.payers = new Payers(state.steps(), calendar, leaps, archive, proposals, barriers, host);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     // This only marks the start of the term, so it must bring no description that is not news.
@@ -106,28 +106,37 @@ public final class SinkLeader implements Leader {
   /** From now on, nothing is archived past the last payment that the database is known to have. */
   public Feed feed(LongSupplier delivered) {
     archiver.awaitDelivery(delivered);
-    witnesses.onFeeding();
-    return new Feed(state.ledger(), marks, witnesses, archive);
+    database.onFeeding();
+    return new Feed(state.ledger(), marks, gate, database, archive);
   }
 
   /** The operator says that the shard no longer has a database. */
   public void forgetDatabase() {
-    witnesses.forgetDatabase();
+    database.giveUp();
+  }
+
+  private boolean hasResumed() {
+    return gate.hasResumed();
+  }
+
+  /** Whether this leader has found that the start was cold, and has not resumed since. */
+  public boolean isWaiting() {
+    return !gate.hasResumed() && processes.haveMostAnswered();
   }
 
   private void onClocksRead() {
-    if (!witnesses.areNamed()) {
-      witnesses.name(calendar.readings(), calendar.replicas());
-    }
-    if (witnesses.areNamed()) {
-      notebook.enter(calendar.readings(), calendar.replicas());
-      if (notebook.isOpen()) {
-        leaps.onReadings(calendar);
-      }
+    if (gate.hasResumed()) {
+      leaps.onReadings(calendar);
       notebook.flush();
-      while (!deferred.isEmpty()) {
-        deferred.remove().run();
-      }
+    }
+  }
+
+  private void updateGate() {
+    if (gate.update() && calendar.reachedMs() > 0) {
+      onClocksRead();
+    }
+    while (!deferred.isEmpty() && (gate.hasResumed() || isWaiting())) {
+      deferred.remove().run();
     }
   }
 
@@ -143,57 +152,61 @@ public final class SinkLeader implements Leader {
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);
-      Request request = marks.admit(caller, marked);
-      if (request.hasListHeads()) {
-        turns.readAside(
-            caller,
-            request,
-            answer,
-            () ->
-                new HeadPage(
-                        request.getListHeads(),
-                        state.trust().writtenOff(),
-                        state.ledger().leaptMs())
-                    ::read);
-      } else if (request.hasWriteOff()) {
-        onceNamed(caller, request, answer, it -> writeOffs.decide(request.getWriteOff(), it));
-      } else if (request.hasArchivePayments()) {
-        onceNamed(
-            caller,
-            request,
-            answer,
-            it -> archiver.start(limitMs(request.getArchivePayments()), it));
-      } else if (request.hasListPayments()) {
-        list(caller, request, answer, /* mayFetch= */ true);
-      } else if (request.hasGetSink()) {
-        onceNamed(caller, request, answer, it -> read(caller, request, it));
-      } else if (!SinkRequests.changesState(request)) {
-        read(caller, request, answer);
-      } else if (request.hasWrite()) {
-        if (request.getWrite().getArrivals()) {
-          // Its steps have only just fallen due. The clocks can say so while it awaits its Admit.
-          var _ = calendar.nextRound();
-        }
-        early.hold(
-            request.getWrite(),
-            () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
-      } else if (SinkRequests.isProbe(request, this::rosterNote)) {
-        answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
-      } else if (request.hasSetSite()) {
-        submit(caller, request, answer);
+      updateGate();
+      if (gate.hasResumed() || isWaiting()) {
+        admit(caller, marked, answer);
       } else {
-        onceNamed(caller, request, answer, it -> submit(caller, request, it));
+        Answer counted = deferredBytes.take(caller.site(), marked.getSerializedSize(), answer);
+        deferred.add(() -> counted.attempt(() -> admit(caller, marked, counted)));
       }
     });
   }
 
-  /** R14: until this leader knows whom it awaits, it looks as if it awaited nobody. */
-  private void onceNamed(Caller caller, Request request, Answer answer, Consumer<Answer> action) {
-    if (witnesses.areNamed()) {
-      action.accept(answer);
+  /** R14: every call passes the gate here. */
+  private void admit(Caller caller, Request marked, Answer answer) {
+    Request request = marks.admit(caller, marked);
+    if (gate.isOpen() || SinkRequests.passesShutGate(request)) {
+      serve(caller, request, answer);
+    } else if (request.hasAdvance()) {
+      // It takes no record. A zone of 0.3.1 answers the inquiry only if that is not a refusal.
+      answer.send(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance())));
     } else {
-      Answer counted = deferredBytes.take(caller.site(), request.getSerializedSize(), answer);
-      deferred.add(() -> counted.attempt(() -> action.accept(counted)));
+      throw gate.refusal();
+    }
+  }
+
+  private void serve(Caller caller, Request request, Answer answer) {
+    if (request.hasListHeads()) {
+      turns.readAside(
+          caller,
+          request,
+          answer,
+          () ->
+              new HeadPage(
+                      request.getListHeads(), state.trust().writtenOff(), state.ledger().leaptMs())
+                  ::read);
+    } else if (request.hasExcuseZones()) {
+      answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
+    } else if (request.hasWriteOff()) {
+      writeOffs.decide(request.getWriteOff(), answer);
+    } else if (request.hasArchivePayments()) {
+      archiver.start(limitMs(request.getArchivePayments()), answer);
+    } else if (request.hasListPayments()) {
+      list(caller, request, answer, /* mayFetch= */ true);
+    } else if (!SinkRequests.changesState(request)) {
+      read(caller, request, answer);
+    } else if (request.hasWrite()) {
+      if (request.getWrite().getArrivals()) {
+        // Its steps have only just fallen due. The clocks can say so while it awaits its Admit.
+        var _ = calendar.nextRound();
+      }
+      early.hold(
+          request.getWrite(),
+          () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
+    } else if (SinkRequests.isProbe(request, this::rosterNote)) {
+      answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
+    } else {
+      submit(caller, request, answer);
     }
   }
 
@@ -216,19 +229,11 @@ public final class SinkLeader implements Leader {
     if (proposals.isBacklogged()) {
       throw Refused.overloaded(WAITING);
     }
-    if ((request.hasReserve() && !witnesses.mayGiveMark(caller.site(), request))
-        || (request.getReserve().getJobsCount() > 0 && !witnesses.takesNewJobs())) {
-      throw witnesses.refusal();
-    }
     lateReserves.check(caller.site(), request.getReserve());
     proposals.submit(
         anchored(SinkRequests.command(caller.site(), request)),
         applied -> {
           early.onAdvanced();
-          if (applied.hasAdvance() && !witnesses.mayGiveMark(caller.site(), request)) {
-            // R14: its records end their epochs, and are confirmed when it sends them again.
-            applied.getAdvanceBuilder().clearJobs().clearHeads();
-          }
           answer.send(dated(applied));
         });
   }
@@ -237,22 +242,15 @@ public final class SinkLeader implements Leader {
     AdvanceReply.Builder reply = state.advances().emptyReply(probe);
     boolean direct = caller.site().equals(probe.getZone());
     String holder = (direct ? "a worker or relay of " : "a relay of ") + probe.getZone();
-    boolean allKnown = true;
     for (Mark mark : Iterables.limit(probe.getHearsayList(), MAX_HEARSAY)) {
-      allKnown &= marks.isKnown(holder, mark);
+      var _ = marks.isKnown(holder, mark);
     }
-    if (direct) {
-      reply.setInquiry(witnesses.onProbe(probe));
-    } else if (allKnown) {
-      // Otherwise the zone's own mark may be one for which it would be refused.
-      reply.setInquiry(witnesses.onRelayedProbe(probe));
-    }
-    return reply;
+    return direct ? reply.setInquiry(gate.onCall(probe)) : reply;
   }
 
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
   private Command.Builder anchored(Command.Builder command) {
-    if (command.getSinkCall().getRequest().hasAdvance() && notebook.isOpen()) {
+    if (command.getSinkCall().getRequest().hasAdvance()) {
       command
           .getSinkCallBuilder()
           .setAnchorMs(leaps.anchorNowMs(calendar))
@@ -296,10 +294,7 @@ public final class SinkLeader implements Leader {
   private Reply.Builder withOwn(Request request, Reply.Builder reply) {
     long overdueByMs = Integer.toUnsignedLong(request.getGetHeads().getOverdueByMs());
     if (overdueByMs > 0) {
-      boolean pays =
-          calendar.isAgreed()
-              && witnesses.describe().isEmpty()
-              && state.ledger().history().halted().isEmpty();
+      boolean pays = calendar.isAgreed() && gate.isOpen();
       reply.setGetHeads(
           pays
               ? Overdue.among(reply.getGetHeads(), overdueByMs, calendar.estimateMs())
@@ -309,9 +304,10 @@ public final class SinkLeader implements Leader {
       reply
           .getGetSinkBuilder()
           .setClocksDisagree(calendar.isInDispute())
-          .setAwaiting(witnesses.describe())
+          .setAwaiting(gate.describe())
+          .addAllAwaitedZones(gate.awaitedZones())
           .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());
-      if (witnesses.lacksDatabase()) {
+      if (database.isUnfed()) {
         reply.getGetSinkBuilder().getDatabaseBuilder().setProblem(NO_SETTING);
       }
     }
@@ -331,6 +327,13 @@ public final class SinkLeader implements Leader {
 
   /** Takes another replica's answer to {@link Clocks#ask}. */
   public void onClock(int replica, ClockReading answer) {
+    processes.onAnswer(replica, answer);
+    if (answer.getHasDatabase()) {
+      database.onAnotherReplicasSetting();
+    }
+    if (gate.hasResumed()) {
+      processes.log();
+    }
     calendar.onReading(replica, answer);
   }
 
@@ -351,7 +354,7 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void flush() {
-    witnesses.flush();
+    updateGate();
     notebook.flush();
     early.flush();
     payers.flush();

@@ -56,6 +56,17 @@ public final class SinkRequests {
     Inputs.atMost("the request", request.getWritesCount(), Limits.WRITES_PER_REQUEST, "writes");
   }
 
+  /** Whether a shard takes the request even while it waits after a cold start, or has halted. */
+  static boolean passesShutGate(Request request) {
+    return switch (request.getCallCase()) {
+      case GET_SINK, SET_SITE, EXCUSE_ZONES -> true;
+      case GET_HEADS -> request.getGetHeads().getAllowIncomplete();
+      case LIST_HEADS -> request.getListHeads().getAllowIncomplete();
+      case LIST_PAYMENTS -> request.getListPayments().getAllowIncomplete();
+      default -> false;
+    };
+  }
+
   /** Whether the request goes to {@link SinkState#apply}, rather than {@link SinkState#read}. */
   public static boolean changesState(Request request) {
     return request.hasReserve()

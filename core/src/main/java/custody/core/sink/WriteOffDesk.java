@@ -26,15 +26,12 @@ final class WriteOffDesk {
 
   private final String shard;
   private final Trust trust;
-  private final Witnesses witnesses;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
   private final long ledSinceMs;
   private final Map<String, Heard> lastHeard = new HashMap<>();
 
-  WriteOffDesk(
-      SinkState state, Witnesses witnesses, Proposals<Reply.Builder> proposals, Host host) {
-    this.witnesses = witnesses;
+  WriteOffDesk(SinkState state, Proposals<Reply.Builder> proposals, Host host) {
     this.shard = state.shard().site();
     this.trust = state.trust();
     this.proposals = proposals;
@@ -61,19 +58,11 @@ final class WriteOffDesk {
     if (!trust.isZone(zone)) {
       throw Refused.notFound("zone " + zone + " is unknown here; check its name");
     }
-    if (witnesses.awaitsDatabase()) {
-      // R14: its jobs would be made again from last steps that may be too low.
-      throw Refused.notNow(witnesses.refusal().reason());
-    }
     WriteOffReply left =
         request.getForce() || trust.isWrittenOff(zone)
             ? WriteOffReply.getDefaultInstance()
             : silenceLeft(zone);
     if (request.getDryRun()) {
-      if (request.getIntended() && left.getWaitMs() == 0) {
-        // The command next waits for the Admits of the jobs that had left it.
-        witnesses.letJobsLeave(zone);
-      }
       answer.send(Reply.newBuilder().setWriteOff(left));
       return;
     }

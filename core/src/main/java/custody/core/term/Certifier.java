@@ -33,7 +33,6 @@ public final class Certifier {
 
   private final ZoneState state;
   private final ZoneHost host;
-  private final long inheritedSize;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable Certificate newest;
   private final NavigableMap<Long, Certificate.Builder> partlySigned = new TreeMap<>();
@@ -52,18 +51,12 @@ public final class Certifier {
     this.state = state;
     this.host = host;
     this.calledMs = host.monotonicMs();
-    this.inheritedSize = state.archive().tree().size();
-    this.sizeToCall = inheritedSize;
+    this.sizeToCall = state.archive().tree().size();
   }
 
   /** The newest certificate, unless the roster that signed it has been replaced. */
   public @Nullable Certificate newest() {
     return newest != null && newest.getRosterVersion() == state.roster().version() ? newest : null;
-  }
-
-  /** No leader, this or an earlier one, has had a certificate of a bigger tree. */
-  public long mostCertified() {
-    return newest == null ? inheritedSize : newest.getSize();
   }
 
   /** Runs the action once every record written so far is certified. */

@@ -89,7 +89,7 @@ final class LeapsTest {
     sink.pass(DAY_MS);
     sink.down.add(2);
     sink = sink.restartedAs(4, 5, 3);
-    sink.pass(Witnesses.GRACE_MS);
+    sink.pass(Gate.ZONES_WAIT_MS);
     sink.settle();
     assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);
   }
@@ -154,21 +154,6 @@ final class LeapsTest {
     sink.pass(DAY_MS);
     sink = sink.restartedAs(4, 5, 6);
     assertThat(sink.write(step("a", 3, DAY_MS)).getWaitMs()).isEqualTo(MINUTE_MS);
-  }
-
-  @Test
-  void nothingNewIsLoggedWhileAReplicaRunsTheOldBuild() {
-    sink =
-        new PayingSink(
-            new MemoryStore(), sink.archived, 0, new long[3], Set.of(), Set.of(), false, 1, 2, 0);
-    begin("a");
-    setClocks(DAY_MS);
-    assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);
-    assertThat(sink.ledger.note()).isNull();
-
-    sink.processes[2] = 3;
-    setClocks(DAY_MS);
-    assertThat(sink.ledger.note()).isNotNull();
   }
 
   private void begin(String job) {

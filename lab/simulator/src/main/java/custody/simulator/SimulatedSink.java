@@ -3,9 +3,12 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.Advanced;
+import custody.api.Caller;
+import custody.api.ExcuseZonesRequest;
 import custody.api.Federation;
 import custody.api.Payment;
 import custody.api.Reply;
+import custody.api.Request;
 import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Written;
@@ -17,6 +20,7 @@ import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
 import custody.promises.Promise;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +80,13 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   @Override
   SinkTerm newTerm(long number) {
     return new SinkTerm(world, this, number, requireNonNull(state), federation());
+  }
+
+  /** The operator ends the shard's wait for these zones after a cold start. */
+  Call excuse(String... zones) {
+    var excuse = ExcuseZonesRequest.newBuilder().addAllZones(List.of(zones));
+    var operator = new Caller(name, Caller.Role.OPERATOR, "admin");
+    return new Call(world, this, operator, Request.newBuilder().setExcuseZones(excuse).build());
   }
 
   long process(int replica) {

@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
-import custody.api.DrainPlan;
 import custody.api.GetSinkRequest;
 import custody.api.Mark;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
-import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import custody.core.Committed;
 import custody.core.Key;
@@ -41,6 +39,7 @@ final class RestoredSinkTest extends Script {
     sink.replaceLeader();
     assertThat(info().getHalted()).contains("restore", "z1/peer/");
     sink.restore(whole);
+    network.heal();
     assertPaysIn(z1);
   }
 
@@ -304,53 +303,65 @@ final class RestoredSinkTest extends Script {
   }
 
   @Test
-  void afterAColdStartAZoneThatOnlyRelaysCanBeEmptied() {
+  void afterAColdStartAZoneThatOnlyRelaysCanBeEmptiedOnceItIsExcused() {
     network.cut("z1", SINK);
     sink.restore(sink.backUp());
-    seconds(11);
+    assertPaysNothingFor(30);
+    assertThat(info().getAwaitedZonesList()).containsExactly("z1");
+
+    sink.excuse("z1").await();
 
     moveAndWait(z1, z2);
     assertPaysIn(z2);
   }
 
   @Test
-  void aWriteOffFirstLetsInTheJobsThatHadLeftAnAwaitedZone() {
-    network.cut("z1", SINK);
-    network.cut("z2", SINK);
-    network.cut("z3", SINK);
+  void aWriteOffDoesNotEndTheWaitButAnExcuseLetsInTheJobsThatHadLeft() {
+    List.of(z1, z2, z3).forEach(zone -> network.cut(zone.name, SINK));
     var _ = z1.operator.move(JOB, "z2");
     until(() -> holds(z2));
     z1.workers().getFirst().kill();
     requireNonNull(z1.leader()).loop().pause();
     sink.restore(sink.backUp());
     network.heal();
+    seconds(100);
 
-    seconds(60);
-    assertThat(tryWriteOff(/* intended= */ true).getWaitMs()).isPositive();
-    assertPaysNothingFor(35);
-    assertThat(tryWriteOff(/* intended= */ false).getWaitMs()).isZero();
-    assertPaysNothingFor(10);
-    assertThat(tryWriteOff(/* intended= */ true).getWaitMs()).isZero();
+    var dryRun = WriteOffRequest.newBuilder().setZone("z1").setDryRun(true);
+    assertThat(ask(Request.newBuilder().setWriteOff(dryRun)).getRefusal().getMessage())
+        .contains("from z1", "federation excuse");
+    assertPaysNothingFor(30);
+
+    sink.excuse("z1").await();
     assertPaysIn(z2);
     requireNonNull(z1.leader()).loop().resume();
     z1.addWorker();
   }
 
   @Test
-  void whatItConfirmsWhileItAwaitsAnotherZoneHasAMark() {
+  void aRestoredSinkThatOneZoneReachesFirstDoesNotSpoilTheTrueData() {
+    String other = createJobs(z2, "eu", 1, 100).getFirst();
+    List.of(SINK, "z1", "z3").forEach(site -> network.cut("z2", site));
+    z2.workers().getFirst().kill();
+    z2.addWorker();
     network.cut("z3", SINK);
-    List.of(z1, z2).forEach(zone -> network.cut("z3", zone.name));
-    sink.restore(sink.backUp());
     SimulatedSite.Backup old = sink.backUp();
-    moveAndWait(z1, z2);
+    awaitPayment(JOB);
+    z1.workers().getFirst().pause();
     seconds(2);
-    assertThat(info().getAwaiting()).contains("pays nothing");
     SimulatedSite.Backup whole = sink.backUp();
 
+    network.cut("z1", SINK);
+    network.cut("z1", "z3");
     sink.restore(old);
+    network.heal("z2", SINK);
+    seconds(8);
+    network.heal();
+    until(() -> !info().getHalted().isEmpty());
 
-    within(5000, () -> !info().getHalted().isEmpty());
     sink.restore(whole);
+    z1.workers().getFirst().resume();
+    awaitPayment(other);
+    assertPaysIn(z1);
   }
 
   @Test
@@ -387,41 +398,24 @@ final class RestoredSinkTest extends Script {
   }
 
   @Test
-  void aDrainSendsNoJobToAZoneThatIsAwaitedInPerson() {
-    Network.Tap replicasCalls =
-        network.hold(it ->
-            it.from().equals("z3")
-                && it.to().equals(SINK)
-                && !(it.body() instanceof Request request && request.hasWrite()));
-    sink.restore(sink.backUp());
-    seconds(12);
-
-    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z3")).await();
-    seconds(10);
-    assertPaysIn(z1);
-
-    replicasCalls.remove();
-    awaitEnd(z1, "all");
-    assertPaysIn(z3);
-  }
-
-  @Test
-  void afterAColdStartADeadZoneHoldsUpOthersForTenSecondsAndItsOwnJobsUntilItIsBack() {
+  void afterAColdStartADeadZoneHoldsUpEveryJobUntilItIsBack() {
     String other = createJobs(z2, "eu", 1, 100).getFirst();
-    requireNonNull(z1.leader()).loop().pause();
+    requireNonNull(z3.leader()).loop().pause();
 
     sink.restore(sink.backUp());
     long steps = world.books.steps(other);
-    seconds(9);
-    assertThat(world.books.steps(other)).isEqualTo(steps);
-    sink.replaceLeader();
-    awaitPayment(other);
-    sink.replaceLeader();
-    within(5000, () -> info().getAwaiting().matches(".*no job of these zones.* z1"));
+    Call create = z1.operator.create("new", "eu");
+    Call move = z1.operator.move(JOB, "z2");
     assertPaysNothingFor(20);
+    sink.replaceLeader();
+    assertPaysNothingFor(20);
+    assertThat(world.books.steps(other)).isEqualTo(steps);
+    assertThat(create.isAnswered() || move.isAnswered()).isFalse();
+    assertThat(info().getAwaitedZonesList()).containsExactly("z3");
 
-    requireNonNull(z1.leader()).loop().resume();
-    assertPaysIn(z1);
+    requireNonNull(z3.leader()).loop().resume();
+    assertThat(create.await().getCreateJob().getCreated()).isTrue();
+    assertPaysIn(z2);
     assertThat(info().getAwaiting()).isEmpty();
   }
 
@@ -445,24 +439,6 @@ final class RestoredSinkTest extends Script {
     sink.restore(whole);
     requireNonNull(z1.leader()).loop().resume();
     assertThat(again.await().getCreateJob().getZone()).isEqualTo("z1");
-  }
-
-  @Test
-  void butJobsStillMoveMeanwhileAndARelayedAnswerEndsThatWait() {
-    Network.Tap ofZ3 = network.hold(it -> it.from().equals("z3"));
-    network.cut("z3", SINK);
-    sink.restore(sink.backUp());
-    Call create = z1.operator.create("new", "eu");
-    seconds(15);
-
-    moveAndWait(z1, z2);
-    assertPaysIn(z2);
-    assertThat(create.isAnswered()).isFalse();
-    assertThat(info().getAwaiting()).contains("takes no new job");
-
-    ofZ3.remove();
-    assertThat(create.await().getCreateJob().getCreated()).isTrue();
-    assertThat(info().getAwaiting()).contains("z3").doesNotContain("new job");
   }
 
   @Test
@@ -610,19 +586,12 @@ final class RestoredSinkTest extends Script {
         Request.newBuilder().setMark(mark).setAdvance(advance));
   }
 
-  private WriteOffReply tryWriteOff(boolean intended) {
-    var dryRun = WriteOffRequest.newBuilder().setZone("z1").setDryRun(true).setIntended(intended);
-    return call(
-            new Caller(SINK, Caller.Role.OPERATOR, "admin"),
-            Request.newBuilder().setWriteOff(dryRun))
-        .getWriteOff();
+  private Reply ask(Request.Builder request) {
+    return call(new Caller(SINK, Caller.Role.OPERATOR, "admin"), request);
   }
 
   private SinkInfo info() {
-    return call(
-            new Caller(SINK, Caller.Role.OPERATOR, "admin"),
-            Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()))
-        .getGetSink();
+    return ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance())).getGetSink();
   }
 
   private Reply call(Caller caller, Request.Builder request) {

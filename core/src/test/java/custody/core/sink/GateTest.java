@@ -4,19 +4,25 @@ import static custody.api.Written.Result.PAID;
 import static custody.api.Written.Result.STALE;
 import static custody.core.sink.PayingSink.ZONE;
 import static custody.core.sink.PayingSink.step;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
+import custody.api.ExcuseZonesRequest;
+import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
+import custody.api.ListHeadsRequest;
+import custody.api.ListPaymentsRequest;
 import custody.api.Mark;
-import custody.api.RecordType;
+import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.WriteOffRequest;
 import custody.core.Key;
+import custody.core.log.Awaited;
 import custody.core.rows.TrustRow;
 import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;
@@ -27,14 +33,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** R14: who is awaited after a cold start. {@code RestoredSinkTest} has the zones' side. */
-final class WitnessesTest {
+final class GateTest {
   private static final KeyPair KEYS = Ed25519.generate();
   private static final NoteSigner ROOT = new NoteSigner(ZONE, KEYS.getPrivate(), KEYS.getPublic());
   private static final String ROSTER = Roster.issue(ZONE, 1, List.of(ROOT.verifierKey()), ROOT);
 
   private PayingSink sink = new PayingSink();
 
-  WitnessesTest() {
+  GateTest() {
     var zone = Site.newBuilder().setName(ZONE).setRootKey(ROOT.verifierKey());
     sink.ledger.putTrust(TrustRow.newBuilder().setSite(zone).setRoster(ROSTER).build());
     sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).build());
@@ -64,7 +70,7 @@ final class WitnessesTest {
   void aZoneWhoseMarkIsFromAfterABackupWithNoKeyGetsNothingPaidEvenToAWorkerWithNoMark() {
     long inquiry = coldStart();
     probe(ZONE, inquiry, Mark.newBuilder().setPosition(99).build());
-    sink.pass(10 * Witnesses.GRACE_MS);
+    sink.pass(10 * Gate.ZONES_WAIT_MS);
     assertAwaits(ZONE);
   }
 
@@ -73,8 +79,9 @@ final class WitnessesTest {
     sink.leader.feed(() -> 0).onCompared();
     sink.settle();
     probe(ZONE, coldStart(), Mark.getDefaultInstance());
-    sink.pass(10 * Witnesses.GRACE_MS);
+    sink.pass(10 * Gate.ZONES_WAIT_MS);
     sink = sink.restarted();
+    answerAsZone();
     assertAwaits("its database");
 
     sink.leader.feed(() -> 0).onCompared();
@@ -144,57 +151,138 @@ final class WitnessesTest {
   }
 
   @Test
-  void anOperatorCanGiveUpADatabaseAndWriteOffAZoneThatNeverAnswer() {
+  void anOperatorCanGiveUpADatabaseAndExcuseAZoneThatNeverAnswer() {
     sink.leader.feed(() -> 0).onCompared();
     sink.settle();
     coldStart();
+    assertThat(excuse("z99").getRefusal().getCode()).isEqualTo(Refusal.Code.NOT_FOUND);
 
     sink.leader.forgetDatabase();
-    sink.settle();
+    sink.pass(10 * Gate.ZONES_WAIT_MS);
     assertAwaits(ZONE);
-    sink.pass(90_000);
-    sink.ask(Request.newBuilder().setWriteOff(WriteOffRequest.newBuilder().setZone(ZONE)));
-    sink.settle();
+    assertThat(excuse(ZONE).getExcuseZones().getExcusedList()).containsExactly(ZONE);
 
     sink = sink.restarted();
-    var info = sink.ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
-    sink.settle();
-    assertThat(info.getFirst().getGetSink().getAwaiting()).isEmpty();
+    assertPays();
+  }
+
+  @Test
+  void anExcuseCountsForOneColdStartOnly() {
+    assertThat(excuse(ZONE).getExcuseZones().getExcusedList()).isEmpty();
+    coldStart();
+    excuse(ZONE);
+    assertPays();
+
+    sink = sink.restartedAs(7, 8, 9);
+    assertAwaits(ZONE);
+  }
+
+  @Test
+  void aZoneThatIsWrittenOffIsNotAwaited() {
+    var lost = Site.newBuilder().setName(ZONE).setRootKey(ROOT.verifierKey()).setWrittenOff(true);
+    sink.ledger.putTrust(TrustRow.newBuilder().setSite(lost).setRoster(ROSTER).build());
+    coldStart();
     assertThat(sink.write(step("a", 1, 0)).getResult()).isEqualTo(STALE);
   }
 
   @Test
-  void aStaleWriteIsRejectedMeanwhile() {
-    sink.setHead("b", RecordType.SEAL, 1);
-    coldStart();
-    assertThat(sink.write(step("b", 1, 0)).getResult()).isEqualTo(STALE);
-    assertThat(sink.call(step("b", 1, 0), step("a", 1, 0)).hasRefusal()).isTrue();
-  }
-
-  @Test
-  void anAwaitedZoneGetsNoMarkThatCouldHideItsWorkers() {
+  void nobodyGetsAMarkUntilEveryoneHasAnswered() {
+    sink.fedBy.add(2);
+    assertPays();
     long inquiry = coldStart();
-    assertThat(probe(ZONE, 0, Mark.getDefaultInstance()).hasMark()).isFalse();
+    assertThat(probe(ZONE, inquiry, Mark.getDefaultInstance()).hasMark()).isFalse();
+
+    sink.leader.feed(() -> 0).onCompared();
+    sink.settle();
     assertThat(probe(ZONE, inquiry, Mark.getDefaultInstance()).hasMark()).isTrue();
   }
 
   @Test
-  void norDoesItsRelayUntilItHasAnsweredThroughOne() {
-    long inquiry = coldStart();
-    sink.pass(Witnesses.GRACE_MS);
+  void norDoesTheDatabase() {
+    assertPays();
+    coldStart();
+    Feed feed = sink.leader.feed(() -> 0);
+    var start = new Feed.Cursor(0, Mark.getDefaultInstance());
+    feed.onCompared();
     sink.settle();
-    assertThat(probe("relay", 0, Mark.getDefaultInstance()).hasMark()).isFalse();
-    assertThat(probe("relay", inquiry, Mark.getDefaultInstance()).hasMark()).isTrue();
+    assertThat(feed.after(start)).isEqualTo(new Feed.Page(List.of(), start));
+
+    answerAsZone();
+    assertThat(feed.after(start).payments()).hasSize(1);
+  }
+
+  @Test
+  void aWaitingShardIsReadOnlyByThoseWhoAllowForThat() {
+    assertPays();
+    coldStart();
+    for (boolean allow : List.of(false, true)) {
+      for (Request.Builder read :
+          List.of(
+              Request.newBuilder()
+                  .setListPayments(ListPaymentsRequest.newBuilder().setAllowIncomplete(allow)),
+              Request.newBuilder()
+                  .setListHeads(ListHeadsRequest.newBuilder().setAllowIncomplete(allow)),
+              Request.newBuilder()
+                  .setGetHeads(
+                      GetHeadsRequest.newBuilder().addJobs("a").setAllowIncomplete(allow)))) {
+        var replies = sink.ask(read);
+        sink.settle();
+        assertThat(replies.getFirst().hasRefusal()).as("%s", read).isEqualTo(!allow);
+      }
+    }
+  }
+
+  @Test
+  void aSlowReplicaCanStillShowThatTheStartWasNotCold() {
+    sink.down.add(2);
+    sink = sink.restartedAs(1, 5, 3);
+    sink.pass(Gate.ZONES_WAIT_MS);
+    assertAwaits(ZONE);
+
+    sink.down.clear();
+    sink.pass(1000);
+    sink.settle();
+    assertPays();
+  }
+
+  @Test
+  void anElectionDuringTheCheckDoesNotEndIt() {
+    coldStart();
+    sink = sink.restarted();
     assertAwaits(ZONE);
   }
 
   @Test
-  void theElectionAfterTheLastOldReplicaStopsIsNotCold() {
-    sink.rows.rows().remove(Key.of('w'));
-    sink = sink.restartedAs(4, 5, 0);
-    sink.down.add(2);
+  void norDoesAnUpgradeFromALeaderThatHadLoggedItsProcessesWhileItWaited() {
+    var note = requireNonNull(sink.ledger.note()).toBuilder();
+    sink.ledger.putNote(note.setAwaited(Awaited.newBuilder().addZones(ZONE)).build());
+    sink = sink.restarted();
+    assertAwaits(ZONE);
+
+    answerAsZone();
     sink = sink.restarted();
     assertPays();
+  }
+
+  @Test
+  void dataFromBeforeProcessesWereLoggedStartsCold() {
+    sink.rows.rows().remove(Key.of('w'));
+    sink.down.add(2);
+    sink = sink.restarted();
+    assertAwaits(ZONE);
+  }
+
+  private Reply excuse(String zone) {
+    var replies =
+        sink.ask(
+            Request.newBuilder().setExcuseZones(ExcuseZonesRequest.newBuilder().addZones(zone)));
+    sink.settle();
+    return replies.getFirst();
+  }
+
+  private void answerAsZone() {
+    Mark none = Mark.getDefaultInstance();
+    probe(ZONE, probe(ZONE, 0, none).getAdvance().getInquiry(), none);
   }
 
   private long coldStart() {
@@ -213,8 +301,9 @@ final class WitnessesTest {
     return replies.getFirst();
   }
 
-  private void assertAwaits(String witness) {
-    assertThat(sink.call(step("a", 1, 0)).getRefusal().getMessage()).endsWith("from " + witness);
+  private void assertAwaits(String who) {
+    assertThat(sink.call(step("a", 1, 0)).getRefusal().getMessage())
+        .matches(".* from " + who + "(\\. .*)?");
   }
 
   private void assertPays() {

@@ -1,0 +1,72 @@
+package custody.core.sink;
+
+import custody.core.log.ClockReading;
+import custody.core.log.ShardNote;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The processes that run the shard's replicas. Each draws a random id as it starts, and a leader
+ * that serves logs those ids. A process whose id is in the log has therefore run on this very data.
+ * A start is cold unless that is so for a majority.
+ */
+final class Processes {
+  /** Far more than a shard has replicas. */
+  private static final int MOST_LOGGED = 32;
+
+  private final Notebook notebook;
+  private final Clocks clocks;
+
+  /** The other replicas' newest answers to this leader. */
+  private final Map<Integer, ClockReading> answers = new TreeMap<>();
+
+  Processes(Notebook notebook, Clocks clocks) {
+    this.notebook = notebook;
+    this.clocks = clocks;
+  }
+
+  void onAnswer(int replica, ClockReading answer) {
+    answers.merge(replica, answer, (old, now) -> now.getRound() < old.getRound() ? old : now);
+  }
+
+  boolean haveMostAnswered() {
+    return holdsForMost(_ -> true);
+  }
+
+  boolean areMostLogged() {
+    return holdsForMost(process -> notebook.process(process) != null);
+  }
+
+  private boolean holdsForMost(Predicate<Long> test) {
+    long others =
+        clocks.replicas().stream()
+            .map(answers::get)
+            .filter(answer -> answer != null && test.test(answer.getProcess()))
+            .count();
+    return 2 * (others + (test.test(clocks.process()) ? 1 : 0)) > clocks.replicas().size() + 1;
+  }
+
+  /** Call it only once the shard has resumed, since the next leader will take it that it has. */
+  void log() {
+    log(clocks.process(), clocks.boot());
+    answers.values().forEach(answer -> log(answer.getProcess(), answer.getBoot()));
+    notebook.flush();
+  }
+
+  private void log(long id, long boot) {
+    if (notebook.process(id) != null) {
+      return;
+    }
+    // A monotonic clock outlasts its processes, and so shows a leap while all were stopped.
+    ShardNote.Process ofSameBoot =
+        notebook.note.getProcessesList().reversed().stream()
+            .filter(it -> boot != 0 && it.getBoot() == boot)
+            .findFirst()
+            .orElse(ShardNote.Process.getDefaultInstance());
+    notebook.edit().addProcesses(ofSameBoot.toBuilder().setId(id).setBoot(boot));
+    if (notebook.note.getProcessesCount() > MOST_LOGGED) {
+      notebook.edit().removeProcesses(0);
+    }
+  }
+}
