@@ -31,13 +31,16 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
   private final long linesBefore;
   private final LongConsumer onBadQuotes;
 
-  CsvLines(String text, CSVFormat format, long linesBefore, LongConsumer onBadQuotes)
-      throws IOException {
+  CsvLines(String text, CSVFormat format, long linesBefore, LongConsumer onBadQuotes) {
     this.text = text;
     this.linesBefore = linesBefore;
     this.onBadQuotes = onBadQuotes;
     separator = format.getDelimiterString().charAt(0);
-    parser = CSVParser.parse(text, format);
+    try {
+      parser = CSVParser.parse(text, format);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     records = parser.iterator();
   }
 
@@ -69,12 +72,6 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
     return (separator == '\t' || separator == '|')
         && line.cells().stream()
             .anyMatch(cell -> BREAK.matchesAnyOf(cell) && cell.indexOf(separator) >= 0);
-  }
-
-  /** Whether no line break ends this line, which must be the last. */
-  boolean isUnfinished(Line last) {
-    String rest = text.substring(last.offset());
-    return !BREAK.matchesAnyOf(rest.substring(CharMatcher.whitespace().negate().lastIndexIn(rest)));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package custody.cli.input;
 
-import static java.util.function.Predicate.not;
-
 import com.google.common.collect.Streams;
 import custody.cli.input.CsvLines.Line;
 import custody.cli.output.Formulas;
@@ -11,10 +9,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -26,6 +24,11 @@ final class CsvRows {
   private static final int LINES_BEFORE_HEADER = 30;
   private static final Pattern PSQL_FOOTER = Pattern.compile("\\(([0-9]+) rows?\\)");
   private static final Pattern WHOLE_WITH_POINT = Pattern.compile("-?[0-9]+[.,]0+");
+
+  /** Such as ="00123", #REF! in any language, #N/A, and the ##### of a narrow column. */
+  private static final Pattern NO_VALUE =
+      Pattern.compile("=\".*\"|#[¡¿]?\\p{Lu}[\\p{Lu}/0_.]*[!?]|#N/?[ADV]|#{3,}|Err:\\d{3}");
+
   private static final String STATE = "state";
 
   private record Header(long linesBefore, int offset, CSVFormat format) {}
@@ -33,21 +36,24 @@ final class CsvRows {
   private final List<@Nullable String> names;
   private final int width;
   private final Notes notes;
+  private final @Nullable Totals totals;
   private final RowSink sink;
   private final Columns columns;
   private long count;
   private boolean isCounted;
 
   private CsvRows(
-      List<@Nullable String> names, Columns columns, Stream<List<String>> rows, RowSink sink) {
+      List<@Nullable String> names, Columns columns, Iterable<List<String>> rows, RowSink sink) {
     this.names = names;
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
-    this.notes = new Notes(names.indexOf(columns.key()), width, rows);
+    int keyColumn = names.indexOf(columns.key());
+    this.notes = new Notes(keyColumn, width, Streams.stream(rows));
+    this.totals = columns.idsAreNew() ? new Totals(notes, keyColumn, Streams.stream(rows)) : null;
     this.columns = columns;
     this.sink = sink;
   }
 
-  static void read(String text, Columns columns, RowSink sink) throws IOException {
+  static void read(String text, Columns columns, RowSink sink) {
     Header header = findHeader(text, columns);
     String table = text.substring(header.offset());
     var lines = new CsvLines(table, header.format(), header.linesBefore(), badQuotes(sink));
@@ -59,9 +65,13 @@ final class CsvRows {
       sink.problem(header.linesBefore() + 1, String.valueOf(e.getMessage()));
       return;
     }
-    Stream<List<String>> all =
-        Streams.stream(new CsvLines(table, header.format(), 0, _ -> {})).map(Line::cells);
-    var rows = new CsvRows(names, columns, all.filter(not(headings::equals)), sink);
+    Iterable<List<String>> all =
+        () ->
+            Streams.stream(new CsvLines(table, header.format(), 0, _ -> {}))
+                .map(Line::cells)
+                .filter(cells -> !cells.equals(headings) && !Notes.isRule(cells))
+                .iterator();
+    var rows = new CsvRows(names, columns, all, sink);
     rows.requireTitles(text, header);
     if (lines.hasNext() && Notes.isRule(lines.peek().cells())) {
       lines.next();
@@ -79,7 +89,7 @@ final class CsvRows {
         sink.problem(line, "a quoted cell does not end properly. Double each \" inside it");
   }
 
-  private void requireTitles(String text, Header header) throws IOException {
+  private void requireTitles(String text, Header header) {
     CSVFormat lenient = header.format().builder().setLenientEof(true).setTrailingData(true).get();
     var above = new CsvLines(text.substring(0, header.offset()), lenient, 0, badQuotes(sink));
     while (above.hasNext()) {
@@ -107,6 +117,8 @@ final class CsvRows {
       return;
     }
     count++;
+    Optional<String> doubt =
+        totals == null ? Optional.empty() : totals.doubt(row, !lines.hasNext());
     if (isCounted) {
       sink.problem(line, "it follows the count of rows, so it may be a note. Remove one of them");
     } else if (cells.size() == 1 && width > 1) {
@@ -142,18 +154,11 @@ final class CsvRows {
       sink.problem(
           line,
           "its state has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines");
-    } else if (!lines.hasNext() && lines.isUnfinished(row) && !isUnnamed(cells.size() - 1)) {
-      sink.problem(
-          line,
-          "no line break ends it, so the file may be cut off. If it is whole, add one: echo >> FILE");
+    } else if (doubt.isPresent()) {
+      sink.problem(line, doubt.get() + ". Remove it or, if it is a row, use JSON Lines");
     } else {
       readCells(line, cells);
     }
-  }
-
-  /** As what follows the last bar of a Markdown table is. */
-  private boolean isUnnamed(int column) {
-    return "".equals(names.get(column));
   }
 
   private static boolean lostSpaces(Line row, int column, CsvLines lines) {
@@ -171,6 +176,12 @@ final class CsvRows {
             line,
             "cell %d has no heading. Name its column, or quote the cell that holds a separator"
                 .formatted(i + 1));
+        return;
+      } else if (columns.idsAreNew() && NO_VALUE.matcher(cells.get(i)).matches()) {
+        sink.problem(line, cells.get(i) + " is a spreadsheet's formula or error. Write its value");
+        return;
+      } else if (columns.idsAreNew() && RowFile.ROUNDED_NUMBER.matcher(cells.get(i)).matches()) {
+        sink.problem(line, cells.get(i) + RowFile.ROUNDED);
         return;
       }
       // No listing has a state, whose bytes must stay as they were written.

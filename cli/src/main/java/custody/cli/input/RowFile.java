@@ -23,14 +23,13 @@ public final class RowFile {
   /** Begins the name of a column that holds one label. */
   public static final String LABEL = "label:";
 
-  static final String ROUNDED = " is a number that a tool rounded. Format ids as text";
+  static final String ROUNDED = " is a number that a tool rounded. Format its column as text";
 
   private static final int MAX_BYTES = 512 << 20;
   private static final int PROBLEMS_SHOWN = 100;
 
   /** A whole number that has been through floating point. "12e45" may be hexadecimal. */
-  private static final Pattern ROUNDED_NUMBER =
-      Pattern.compile("(?i)-?\\d([.,]\\d+e\\+?|e\\+)\\d+");
+  static final Pattern ROUNDED_NUMBER = Pattern.compile("(?i)-?\\d([.,]\\d+e\\+?|e\\+)\\d+");
 
   @Option(
       names = "--encoding",

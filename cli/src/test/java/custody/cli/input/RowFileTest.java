@@ -37,6 +37,7 @@ class RowFileTest {
       strings = {
         "job,zone\na,z01\né,z02\n",
         "\ufeffjob,zone\r\na,z01\r\né,z02\r\n",
+        "job,zone\r\na,z01\r\né,z02",
         "job,zone\ra,z01\ré,z02\r",
         "job;zone\na;z01\né;z02\n",
         "sep=;\njob;zone\na;z01\né;z02\n",
@@ -98,6 +99,22 @@ class RowFileTest {
         "'job\tzone\na\t\"\nb\tx\nc\t\"' | line 2: a cell in quotes may be several rows",
         "'job|zone\na|\"\nb|\"' | line 2: a cell in quotes may be several rows",
         "'job,label:sum\na,1\nTotal,1' | line 3: it may be a total",
+        "'job;state\nloan-1;300\nloan-2;400\n合計;700' | line 4: its 700 is the sum",
+        "'job;state\nann;1.250,50\nbo;400\nGesamt;1.650,5' | line 4: its 1.650,5 is the sum",
+        "'job;state\nann;€1,250.50\nbo;-€50\nRazem;€1,200.50' | line 4: its €1,200.50 is the sum",
+        "'job;state\nann;1 000 EUR\nbo;2 000 EUR\nИтого;3 000 EUR' | line 4: its 3 000 EUR is the sum",
+        "'job;state\nloan 1;3\nloan 2;4\nSumme 2027;7' | line 4: its 7 is the sum",
+        "'job;state\nTotaal;7\nloan-1;3\nloan-2;4' | line 2: its 7 is the sum",
+        "'job;state\na-1;3\na-2;4\nNord;7\nb-1;5\nb-2;6\nSüd;11\nc-1;1' | line 7: its 11 is the sum",
+        "'job;state\na-1;3\nNord;3\nb-1;5' | line 3: its 3 is the sum",
+        "'job;state\nloan-1;x\nloan-2;y\nAnzahl;2' | line 4: it ends the file",
+        "'job\nloan-1\nloan-2\nEOF' | line 4: it ends the file",
+        "'job\nann\nbo\n2' | line 4: it ends the file",
+        "'job\n=\"00123\"' | line 2: =\"00123\" is a spreadsheet",
+        "'job,state\na,#REF!' | line 2: #REF! is a spreadsheet",
+        "'job,state\na,#ЗНАЧ!' | line 2: #ЗНАЧ! is a spreadsheet",
+        "'job,label:x\na,#N/A' | line 2: #N/A is a spreadsheet",
+        "'job,state\na,1.25E+12' | line 2: 1.25E+12 is a number that a tool rounded",
         "'job\na\n\n(2 rows)' | line 4: it counts 2 rows, and the file has 1",
         "'job\n# exported 7 January\na\nb' | line 2: it may be a total or a note",
         "'job\n# exported' | line 2: it may be a total or a note",
@@ -154,12 +171,21 @@ class RowFileTest {
         .hasMessageContaining(cause);
   }
 
-  /** That row would be whole, but nothing else shows that later ones are missing. */
   @Test
-  void aFileThatIsCutInsideAnIgnoredCellIsRefused() {
-    reader.ignored = List.of("Owner name");
-    assertThatThrownBy(() -> read("job,zone,owner name\na,z01,Ann\né,z02,B"))
-        .hasMessageContaining("no line break ends it");
+  void aTotalIsFoundInAnIgnoredColumn() {
+    reader.ignored = List.of("amount");
+    assertThatThrownBy(() -> read("job,amount\nann,300\nbo,400\nSumma,700\n"))
+        .hasMessageContaining("line 4: its 700 is the sum");
+  }
+
+  @Test
+  void aRowThatIsNumberedLikeTheOthersMayEqualTheirSum() throws IOException {
+    assertThat(read("job,state\nloan-1,300\nloan-2,400\nloan-3,700\n")).hasSize(3);
+    assertThat(read("job,state\n9f3c-77a1,1\n04be-c2d9,2\ne810-5b6f,3\n")).hasSize(3);
+    assertThat(read("job,state\nann,300\nbo,300\ncy,300\n")).hasSize(3);
+    assertThat(read("job,state\nann,0\nbo,0\ncy,0\n")).hasSize(3);
+    assertThat(read("job\npayroll\nloan-1\nloan-2\n")).hasSize(3);
+    assertThat(read("job\n1001\n1002\n2003\n")).hasSize(3);
   }
 
   @Test
@@ -169,15 +195,15 @@ class RowFileTest {
         .hasMessageContaining("line 3: it may be another file");
   }
 
-  @Test
-  void aFileThatIsCutInsideARowIsRefused() {
-    String row = "b,z01,\"{\"\"owed\"\":1250}\"";
-    for (String last : List.of(row, "b,z01,1250")) {
-      for (int length = 1; length <= last.length(); length++) {
-        String cut = "job,zone,state\na,z01,7\n" + last.substring(0, length);
-        assertThatThrownBy(() -> read(cut), cut).hasMessageContaining("line 3");
-      }
-    }
+  /**
+   * A cut inside an unquoted last cell leaves a valid file, which nothing can tell from a whole
+   * one.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "b,", "b,z01", "b,z01,\"", "b,z01,\"{\"\"owed\"\":12"})
+  void aFileThatIsCutInsideARowIsRefused(String last) {
+    assertThatThrownBy(() -> read("job,zone,state\na,z01,7\n" + last))
+        .hasMessageContaining("line 3");
   }
 
   @Test
