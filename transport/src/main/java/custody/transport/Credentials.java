@@ -17,7 +17,9 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 import org.slf4j.LoggerFactory;
 
-/** A TLS key and certificate on disk. Each handshake uses the newest pair that is whole. */
+/**
+ * A TLS key and certificate on disk. Each handshake uses the newest pair that is whole and valid.
+ */
 public final class Credentials {
   public static final String CERTIFICATE = "tls.crt";
   public static final String KEY = "tls.key";
@@ -83,6 +85,7 @@ public final class Credentials {
     if (!pair.caller().equals(caller)) {
       throw new GeneralSecurityException("the new one belongs to " + pair.caller());
     }
+    Trust.checkDates(pair.certificate(), caller);
     var signature = Signature.getInstance("SHA256withECDSA");
     signature.initSign(pair.key());
     byte[] signed = signature.sign();

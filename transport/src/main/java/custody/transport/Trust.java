@@ -180,8 +180,7 @@ public final class Trust {
   }
 
   /** TLS tells the far end which of these two it was. */
-  private static void checkDates(X509Certificate certificate, Caller caller)
-      throws CertificateException {
+  static void checkDates(X509Certificate certificate, Caller caller) throws CertificateException {
     try {
       certificate.checkValidity();
     } catch (CertificateExpiredException _) {

@@ -41,6 +41,24 @@ class TrustTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, -3})
+  void aRenewalThatIsOutOfDateDoesNotReplaceAGoodCertificate(int days, @TempDir Path home)
+      throws Exception {
+    var issuer = new Issuer();
+    issuer.issue(WORKER, home);
+    Credentials credentials = Credentials.load(home);
+    var good = credentials.certificate();
+
+    issuer.start = Instant.now().plus(Duration.ofDays(days));
+    issuer.issue(WORKER, home);
+    assertThat(credentials.certificate()).isEqualTo(good);
+
+    issuer.start = Instant.now().minus(Duration.ofHours(1));
+    issuer.issue(WORKER, home);
+    assertThat(credentials.certificate()).isNotEqualTo(good);
+  }
+
   @Test
   void aSiteWarnsOfItsOwnHoldersCertificatesUntilTheyAreRenewed(@TempDir Path home)
       throws Exception {
