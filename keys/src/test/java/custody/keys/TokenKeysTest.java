@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import custody.keys.token.TokenKey;
+import custody.keys.token.TokenUri;
 import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;
 import custody.transport.KeyFiles;
@@ -12,8 +14,11 @@ import custody.transport.Pem;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("softhsm")
 class TokenKeysTest {
   private static final String MODULE = "/usr/lib/softhsm/libsofthsm2.so";
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final KeyPair PAIR = Ed25519.generate();
 
   @TempDir static Path home;
@@ -80,6 +86,36 @@ class TokenKeysTest {
     assertThat(SigningKeys.list(replica)).endsWith(added);
     assertThat(SigningKeys.load(replica).getLast().isWhole()).isTrue();
     assertThat(earlier.isWhole()).isTrue();
+  }
+
+  /** The hung key stops where a silent token would: in the middle of its use of the library. */
+  @Test
+  void aKeyThatHangsHoldsUpNoOtherKeyOfItsLibrary() throws Exception {
+    var hanging = new CompletableFuture<Boolean>();
+    var pin = new CompletableFuture<String>();
+    TokenKey hung =
+        TokenKey.at(
+            TokenUri.parse(uri("zone", "key", MODULE, "slow-pin")),
+            _ -> {
+              hanging.complete(true);
+              return pin.join();
+            });
+    TokenKey healthy = TokenKey.at(TokenUri.parse(uri("zone", "key", MODULE, "a")), _ -> "1234");
+    TokenKey absent = TokenKey.at(TokenUri.parse(uri("gone", "key", MODULE, "a")), _ -> "1234");
+    try (var threads = Executors.newCachedThreadPool()) {
+      var stuck = threads.submit(hung::publicKey);
+      try {
+        hanging.join();
+        assertThat(threads.submit(absent::publicKey))
+            .failsWithin(PATIENCE)
+            .withThrowableThat()
+            .withMessageContaining("no token");
+        assertThat(threads.submit(healthy::publicKey)).succeedsWithin(PATIENCE);
+      } finally {
+        pin.complete("1234");
+      }
+      assertThat(stuck).as("its session has not been ended").succeedsWithin(PATIENCE);
+    }
   }
 
   @Test

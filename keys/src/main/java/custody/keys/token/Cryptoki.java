@@ -16,6 +16,9 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 
 /** A PKCS#11 library. On 64-bit Unix every argument and result of its functions is one word. */
 @SuppressWarnings("restricted")
@@ -50,6 +53,7 @@ final class Cryptoki {
   private static final Map<Integer, MethodHandle> BY_ARITY = new ConcurrentHashMap<>();
 
   private final MemorySegment functions;
+  private final ReadWriteLock inUse = new ReentrantReadWriteLock();
   private long restarts;
 
   private Cryptoki(Path module) {
@@ -65,16 +69,35 @@ final class Cryptoki {
     }
   }
 
-  /** One for each library, which is the lock for every use of it. */
+  /** One object for each library. */
   static Cryptoki load(Path module) {
     return LOADED.computeIfAbsent(module, Cryptoki::new);
   }
 
-  /** Ends every session. Some libraries look for their tokens only when they are initialized. */
-  void restart() {
-    restarts++;
-    var _ = attempt(Function.FINALIZE, 0);
-    initialize();
+  /** Runs calls of the library, beside any others. No restart happens meanwhile. */
+  <T> T use(Supplier<T> calls) {
+    inUse.readLock().lock();
+    try {
+      return calls.get();
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  /**
+   * Ends every session, since some libraries look for their tokens only when they are initialized.
+   * PKCS#11 forbids that during a call, and a call may hang, so a busy library is left as it is.
+   */
+  void restartIfIdle() {
+    if (inUse.writeLock().tryLock()) {
+      try {
+        restarts++;
+        var _ = attempt(Function.FINALIZE, 0);
+        initialize();
+      } finally {
+        inUse.writeLock().unlock();
+      }
+    }
   }
 
   /** A handle from before a restart may since have been given to something else. */

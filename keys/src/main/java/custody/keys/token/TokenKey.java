@@ -41,17 +41,21 @@ public final class TokenKey implements PrivateKey {
     return use(open -> open.sign(message));
   }
 
-  private byte[] use(Function<TokenSession, byte[]> operation) {
+  private synchronized byte[] use(Function<TokenSession, byte[]> operation) {
     Cryptoki library = Cryptoki.load(uri.module());
-    synchronized (library) {
-      return use(library, operation);
+    try {
+      return library.use(() -> use(library, operation));
+    } catch (TokenSession.Unavailable _) {
+      // The token may have been attached since the library last looked.
+      library.restartIfIdle();
+      return library.use(() -> use(library, operation));
     }
   }
 
   private byte[] use(Cryptoki library, Function<TokenSession, byte[]> operation) {
     try {
       if (session == null || session.hasEnded()) {
-        session = TokenSession.open(uri, library);
+        session = new TokenSession(uri, library);
         logIn(session);
       }
       return operation.apply(session);

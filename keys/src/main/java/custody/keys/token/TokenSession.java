@@ -39,13 +39,22 @@ final class TokenSession implements AutoCloseable {
   // More than a CK_TOKEN_INFO or a public key takes.
   private static final int SCRATCH_BYTES = 512;
 
+  /** No session could be opened. */
+  static final class Unavailable extends ProviderException {
+    private static final long serialVersionUID = 1;
+
+    Unavailable(ProviderException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   private final TokenUri uri;
   private final Cryptoki library;
   private final long restarts;
   private final long session;
   private long privateKey;
 
-  private TokenSession(TokenUri uri, Cryptoki library) {
+  TokenSession(TokenUri uri, Cryptoki library) {
     this.uri = uri;
     this.library = library;
     this.restarts = library.restarts();
@@ -53,16 +62,8 @@ final class TokenSession implements AutoCloseable {
       var handle = arena.allocate(JAVA_LONG);
       library.call(OPEN_SESSION, findSlot(arena), CKF_SERIAL_SESSION, 0, 0, handle.address());
       session = handle.get(JAVA_LONG, 0);
-    }
-  }
-
-  /** Finds a token that has come back, too. */
-  static TokenSession open(TokenUri uri, Cryptoki library) {
-    try {
-      return new TokenSession(uri, library);
-    } catch (ProviderException _) {
-      library.restart();
-      return new TokenSession(uri, library);
+    } catch (ProviderException e) {
+      throw new Unavailable(e);
     }
   }
 

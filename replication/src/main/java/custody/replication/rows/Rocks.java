@@ -80,6 +80,7 @@ final class Rocks implements AutoCloseable {
   private final Consumer<CorruptionException> onDamage;
   private final WriteOptions unlogged;
   private final ReadOptions uncached;
+  private final CompactRangeOptions mergeLevels;
   private final CompactRangeOptions rewriteAll;
   private final RocksDB db;
   private boolean closed;
@@ -92,9 +93,10 @@ final class Rocks implements AutoCloseable {
     this.onDamage = onDamage;
     unlogged = own(new WriteOptions().setDisableWAL(true));
     uncached = own(new ReadOptions().setFillCache(false));
+    // setCanceled makes the flag. A compaction that began without one cannot be cancelled.
+    mergeLevels = own(new CompactRangeOptions()).setCanceled(false);
     rewriteAll =
         own(new CompactRangeOptions())
-            // This makes the flag. A compaction that began without one cannot be cancelled.
             .setCanceled(false)
             .setExclusiveManualCompaction(false)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
@@ -286,7 +288,7 @@ final class Rocks implements AutoCloseable {
 
   /** Merges every level into the last, so that deleted rows leave the files. Slow. */
   void compact() {
-    run(() -> db.compactRange());
+    run(() -> db.compactRange(db.getDefaultColumnFamily(), null, null, mergeLevels));
   }
 
   /** Makes a database of hard links to this one's files. */
@@ -326,6 +328,7 @@ final class Rocks implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (!closed) {
+      mergeLevels.setCanceled(true);
       rewriteAll.setCanceled(true);
       open.writeLock().lock();
       try {

@@ -10,6 +10,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PGPropertyUtil;
@@ -43,13 +44,14 @@ public final class Connector {
           "the setting ledger must look like jdbc:postgresql://HOST:PORT/DATABASE?user=ROLE");
     }
     Matcher parts = HOSTS.matcher(url);
-    urls =
+    List<String> eachHost =
         parts.matches()
             ? Splitter.on(',')
                 .splitToStream(parts.group(2))
                 .map(host -> parts.group(1) + host + parts.group(3))
                 .toList()
             : List.of(url);
+    urls = Stream.concat(preferred(eachHost, parsed), eachHost.stream()).toList();
     boolean local = hosts(parsed).matches(LOOPBACK_HOSTS);
     // The driver's own default takes any certificate, or none.
     PGProperty.SSL_MODE.set(defaults, local ? "prefer" : "verify-full");
@@ -61,6 +63,16 @@ public final class Connector {
     PGProperty.PREPARE_THRESHOLD.set(defaults, 0);
     // The server's details of an error quote rows, which are not for logs or other zones.
     PGProperty.LOG_SERVER_ERROR_DETAIL.set(defaults, false);
+  }
+
+  /**
+   * The driver sees one host at a time, so it cannot prefer one. A first pass therefore asks each
+   * host to be a primary. The last value of a parameter in a URL counts.
+   */
+  private static Stream<String> preferred(List<String> eachHost, Properties parsed) {
+    return "preferPrimary".equals(PGProperty.TARGET_SERVER_TYPE.getOrDefault(parsed))
+        ? eachHost.stream().map(url -> url + "&targetServerType=primary")
+        : Stream.empty();
   }
 
   private static String hosts(Properties parsed) {

@@ -37,7 +37,6 @@ public final class Sql implements AutoCloseable {
     this.connection = connection;
     int timeoutMs = connection.getNetworkTimeout();
     limitMs = timeoutMs == 0 ? Integer.MAX_VALUE : timeoutMs;
-    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     connection.setAutoCommit(false);
   }
 
@@ -49,6 +48,7 @@ public final class Sql implements AutoCloseable {
   public void begin(String name) {
     execute(
         """
+        SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
         SELECT set_config('application_name', ?, true),
           set_config('statement_timeout', ?, true),
           set_config('client_min_messages', 'warning', true)

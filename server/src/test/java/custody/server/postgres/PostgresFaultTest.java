@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsRequest;
 import custody.api.Effect;
 import custody.api.Request;
+import custody.drill.LocalPostgres;
 import custody.drill.Signals;
 import custody.lineage.HashedRecord;
 import java.io.ByteArrayOutputStream;
@@ -158,6 +159,45 @@ final class PostgresFaultTest {
 
       assertThat(sql.query("SELECT name FROM pg_prepared_statements", row -> row.getString(1)))
           .isEmpty();
+    }
+  }
+
+  /** A pooler gives the session to other programs, which rely on its isolation level. */
+  @Test
+  void theIsolationLevelIsSetForEachTransactionAndNotForTheSession() {
+    String strict = url + "&options=-c%20default_transaction_isolation=serializable";
+    try (Sql sql = new Connector(strict).connect()) {
+      sql.begin("test");
+      assertThat(isolation(sql)).containsExactly("read committed");
+      sql.commit();
+
+      assertThat(isolation(sql)).containsExactly("serializable");
+    }
+  }
+
+  private static List<String> isolation(Sql sql) {
+    return sql.query("SHOW transaction_isolation", row -> row.getString(1));
+  }
+
+  @Test
+  void aPreferredPrimaryIsChosenOverAStandbyThatIsListedFirst() {
+    try (var standby = LocalPostgres.create()) {
+      String password = url.replaceAll(".*password=([^&]*).*", "$1");
+      Databases.run(
+          standby.url("postgres"),
+          "ALTER ROLE custody PASSWORD '%s'; ALTER ROLE custody SET default_transaction_read_only = on"
+              .formatted(password));
+      String rest = "/postgres?user=custody&targetServerType=preferPrimary&password=" + password;
+      String first = "jdbc:postgresql://" + standby.address();
+
+      assertThat(isReadOnly(first + "," + DATABASES.server.address() + rest)).isFalse();
+      assertThat(isReadOnly(first + rest)).isTrue();
+    }
+  }
+
+  private static boolean isReadOnly(String url) {
+    try (Sql sql = new Connector(url).connect()) {
+      return sql.query("SHOW transaction_read_only", row -> row.getBoolean(1)).getFirst();
     }
   }
 
