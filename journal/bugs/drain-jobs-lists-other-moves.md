@@ -19,8 +19,10 @@ A paced drain is to move `a` and `b`. In one history it moves `a`, and a move by
 
 So every stored row is the same, and the right answers differ. Only the log had the field, and a zone keeps that for minutes.
 
+So each job that the search finds is marked `uncertain` in the reply, and `drain jobs` says that the list may be too long. It still exits with 0, since no job of the drain is missing.
+
 **Turned down.** Dates could exclude moves made after the drain's end, but they come from different leaders' clocks. So could the names of jobs that it left, but 0.2.0 could name a job whose count was already on its way into the log. Either could drop a job that the drain did move, and so leave it out of the file that undoes the drain.
 
-**Test.** `DrainAnswersTest.aMoveWithTheDrainsIdIsNotAmongItsJobs` and the two after it, each of which failed before its fix. `butASearchCannotTellAMoveThatTheDrainWasAboutToMake` shows what is left. `Format1Test` shows that the search misses no Seal of the evictions in 0.2.0's logs. Those logs have no Seal of an ordinary drain, whose fields we took from 0.2.0's code.
+**Test.** `DrainAnswersTest.aMoveWithTheDrainsIdIsNotAmongItsJobs` and the two after it, each of which failed before its fix. `aSearchCannotTellAMoveThatTheDrainWasAboutToMakeAndSaysSo` requires the mark. `Format1Test` shows that the search misses no Seal of the evictions in 0.2.0's logs. Those logs have no Seal of an ordinary drain, whose fields we took from 0.2.0's code.
 
 **Cost.** The listing no longer reads all later history. A search reads a row or two more for each job.

@@ -15,15 +15,18 @@ import custody.cli.input.LabelOptions;
 import custody.cli.output.Listing;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import custody.client.CustodyException;
 import custody.client.ZoneClient;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
 import custody.transport.Directory;
+import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -197,6 +200,7 @@ public final class DrainCommand implements Callable<Integer> {
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
       String from = zone == null ? zoneOf(client, id) : Sites.zone(client.directory(), zone);
+      var uncertain = new AtomicBoolean();
       listing.print(
           "job to",
           "It has moved no job.",
@@ -204,26 +208,48 @@ public final class DrainCommand implements Callable<Integer> {
               client
                   .zone(from)
                   .movedJobs(id)
-                  .forEach(it -> rows.add(it.getJob(), back ? from : it.getTo())));
+                  .forEach(it -> {
+                    rows.add(it.getJob(), back ? from : it.getTo());
+                    uncertain.compareAndSet(false, it.getUncertain());
+                  }));
+      if (uncertain.get()) {
+        System.err.println(
+            "This list may be too long. Release 0.2.0 began the drain, and did not store which moves"
+                + " were its own. A job that the same operator moved by name, with the drain's id"
+                + " and reason, is listed too.");
+      }
     }
   }
 
+  /** Asks each zone for that drain, since a zone's status lists only its recent ones. */
   private static String zoneOf(CustodyClient client, String id) {
     var found = new ArrayList<String>();
     Sites.each(
         Sites.zones(client.directory(), null),
         name -> {
-          if (await(client.zone(name).info()).getDrainsList().stream()
-              .anyMatch(it -> it.getPlan().getId().equals(id))) {
+          if (hasDrain(client.zone(name), id)) {
             found.add(name);
           }
         });
-    if (found.size() != 1) {
+    if (found.isEmpty()) {
+      throw Failure.badInput("no zone has a drain %s. See `custody drain list`", id);
+    } else if (found.size() > 1) {
       throw Failure.badInput(
-          "%s a recent drain %s. Pass --zone ZONE",
-          found.isEmpty() ? "no zone has" : "several zones have", id);
+          "several zones have a drain %s: %s. Pass --zone ZONE", id, String.join(", ", found));
     }
     return found.getFirst();
+  }
+
+  private static boolean hasDrain(ZoneClient zone, String id) {
+    try {
+      var _ = await(zone.drain(id));
+      return true;
+    } catch (CustodyException e) {
+      if (e.code() == Status.Code.NOT_FOUND) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   @Command(name = "watch", description = "Follow a drain to its end.")

@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import custody.api.DrainPlan;
 import custody.api.Policy;
 import custody.api.SetPolicyRequest;
 import custody.client.CustodyClient;
 import custody.client.ZoneClient;
+import custody.core.zone.Drains;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -92,6 +94,25 @@ class DrainIT {
     CLUSTER.ok("zone", "open", "z02");
     CLUSTER.ok("move", "--file", file);
     assertThat(held("z02")).isEqualTo(20);
+  }
+
+  @Test
+  void aDrainsIdIsLookedUpInEveryZoneHoweverOldTheDrainIs() {
+    try (CustodyClient client = CLUSTER.client()) {
+      drainNothing(client.zone("z01"), "twin");
+      drainNothing(client.zone("z02"), "twin");
+      for (int i = 0; i < 25; i++) {
+        drainNothing(client.zone("z01"), "later-" + i);
+      }
+    }
+    CLUSTER.run("drain", "jobs", "twin").exits(2).says("z01, z02", "--zone");
+    CLUSTER.ok("drain", "jobs", "later-0");
+    CLUSTER.run("drain", "jobs", "never").exits(2).says("no zone has");
+  }
+
+  private static void drainNothing(ZoneClient zone, String id) {
+    var _ = await(zone.startDrain(DrainPlan.newBuilder().setId(id).putLabels("set", id).build()));
+    eventually(() -> assertThat(Drains.hasEnded(await(zone.drain(id)))).isTrue());
   }
 
   @Test

@@ -73,7 +73,7 @@ final class SearchedPage implements Work {
         && ending.getOutcome() == RecordType.ADMIT
         && job.endedEpoch() >= seal.getEpoch()
         && !job.wasRefusedAt(leaf)) {
-      page.addMovedJobs(MovedPage.movedBy(seal));
+      page.addMovedJobs(MovedPage.movedBy(seal).setUncertain(true));
     }
   }
 

@@ -13,7 +13,6 @@ import custody.api.Policy;
 import custody.api.Request;
 import custody.api.WorkerInfo;
 import custody.core.Setting;
-import custody.knownbug.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,15 +79,15 @@ class DrainAnswersTest extends Script {
   }
 
   @Test
-  @KnownBug("drain-jobs-lists-other-moves")
-  void butASearchCannotTellAMoveThatTheDrainWasAboutToMake() {
+  void aSearchCannotTellAMoveThatTheDrainWasAboutToMakeAndSaysSo() {
     List<String> jobs = createJobs(z1, "us", 3, 5000);
     z1.operator.drain(ticket().setPerMinute(6));
     seconds(1);
     moveWithTicket(jobs.getLast(), 1, "z2", "drain");
     awaitEnd(z1, "ticket");
 
-    assertThat(movedByTicket(1)).containsExactlyInAnyOrderElementsOf(jobs.subList(0, 2));
+    assertThat(listedForTicket(1)).hasSize(3).allMatch(DrainedJob::getUncertain);
+    assertThat(listedForTicket(0)).hasSize(2).noneMatch(DrainedJob::getUncertain);
   }
 
   private static DrainPlan.Builder ticket() {
@@ -104,16 +103,16 @@ class DrainAnswersTest extends Script {
   }
 
   private List<String> movedByTicket(long cursor) {
+    return listedForTicket(cursor).stream().map(DrainedJob::getJob).toList();
+  }
+
+  private List<DrainedJob> listedForTicket(long cursor) {
     var moved = GetDrainRequest.newBuilder().setId("ticket").setMovedFrom(cursor);
-    return z1
-        .operator
+    return z1.operator
         .call(Request.newBuilder().setGetDrain(moved))
         .await()
         .getGetDrain()
-        .getMovedJobsList()
-        .stream()
-        .map(DrainedJob::getJob)
-        .toList();
+        .getMovedJobsList();
   }
 
   @Test
