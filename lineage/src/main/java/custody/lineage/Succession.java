@@ -8,6 +8,7 @@ import static custody.api.RecordType.RETIRE;
 import static custody.api.RecordType.RETURN;
 import static custody.api.RecordType.SEAL;
 
+import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
@@ -88,6 +89,22 @@ public final class Succession {
     return type == CREATE || type == ADMIT || type == RETURN || type == REASSIGN;
   }
 
+  /** Whether a record of this type is a receiver's answer to a Seal. */
+  public static boolean isVerdict(RecordType type) {
+    return type == ADMIT || type == ABORT;
+  }
+
+  /** The head as it was before this Abort, given the hash of the Seal that it answers. */
+  public static Head sealBefore(Head abort, ByteString sealHash) {
+    return abort.toBuilder()
+        .setType(SEAL)
+        .setPosition(abort.getPosition() - 1)
+        .setZone(abort.getPeer())
+        .setPeer(abort.getZone())
+        .setHash(sealHash)
+        .build();
+  }
+
   /** The highest epoch that can no longer write. */
   public static long endedEpoch(Head head) {
     return endedEpoch(new ChainEnd.Of(head));
@@ -113,7 +130,7 @@ public final class Succession {
   private static boolean mayFollow(RecordType before, RecordType after) {
     return switch (before) {
       case CREATE, ADMIT, RETURN, REASSIGN -> after == SEAL || after == REASSIGN || after == RETIRE;
-      case SEAL -> after == ADMIT || after == ABORT;
+      case SEAL -> isVerdict(after);
       case ABORT -> after == RETURN;
       case RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED -> false;
     };

@@ -14,6 +14,7 @@ import custody.core.Trust;
 import custody.core.leader.ZoneLeader;
 import custody.core.log.Presence;
 import custody.core.log.Signing;
+import custody.core.term.ComparedShards;
 import custody.core.zone.Changes;
 import custody.core.zone.RollCall;
 import custody.core.zone.ZoneState;
@@ -32,6 +33,7 @@ final class ZoneMachine implements Machine {
   private final Dialer dialer;
   private final Cosigners cosigners;
   private final Siblings siblings;
+  private final ComparedShards compared = new ComparedShards();
 
   private @Nullable SiteStreams streams;
   private volatile @Nullable ZoneState state;
@@ -96,6 +98,7 @@ final class ZoneMachine implements Machine {
             streams(),
             siblings,
             cosigners,
+            compared,
             own -> new ZoneLeader(term, led, federation, foundingRoster, settings, own));
     streams().handTo(wiring.leader(), loop);
     return wiring.leader();
@@ -133,6 +136,7 @@ final class ZoneMachine implements Machine {
       streams().keepReady(signing.getPeerLeaders());
     } else if (signing.hasRollCall()) {
       cosigners.onLedBy(from);
+      compared.addAll(signing.getComparedShards());
       Presence own = requireNonNull(rollCall).begin(signing.getRollCall());
       siblings.tellAll(Signing.newBuilder().setPresence(own).build());
     } else if (signing.hasPresence()) {

@@ -10,6 +10,7 @@ import custody.core.Host;
 import custody.core.leader.ZoneLeader;
 import custody.core.log.Entry;
 import custody.core.log.Signing;
+import custody.core.term.ComparedShards;
 import custody.core.term.Lane;
 import custody.core.term.ZoneHost;
 import custody.transport.Addresses;
@@ -32,6 +33,7 @@ final class ZoneWiring implements ZoneHost {
   private final SiteStreams streams;
   private final Siblings siblings;
   private final Cosigners cosigners;
+  private final ComparedShards compared;
   private final ZoneLeader leader;
   private final PeerStreams peerStreams;
 
@@ -42,6 +44,7 @@ final class ZoneWiring implements ZoneHost {
       SiteStreams streams,
       Siblings siblings,
       Cosigners cosigners,
+      ComparedShards compared,
       Function<ZoneHost, ZoneLeader> newLeader) {
     this.host = host;
     this.loop = loop;
@@ -49,6 +52,7 @@ final class ZoneWiring implements ZoneHost {
     this.streams = streams;
     this.siblings = siblings;
     this.cosigners = cosigners;
+    this.compared = compared;
     this.leader = newLeader.apply(this);
     this.peerStreams = new PeerStreams(leader::onPeerCall);
   }
@@ -117,7 +121,13 @@ final class ZoneWiring implements ZoneHost {
 
   @Override
   public void callRoll(long size) {
-    siblings.tellAll(Signing.newBuilder().setRollCall(size).build());
+    siblings.tellAll(
+        Signing.newBuilder().setRollCall(size).setComparedShards(compared.bits()).build());
+  }
+
+  @Override
+  public ComparedShards comparedShards() {
+    return compared;
   }
 
   @Override

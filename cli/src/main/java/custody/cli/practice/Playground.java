@@ -33,6 +33,7 @@ import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
+import custody.core.term.ComparedShards;
 import custody.core.term.Lane;
 import custody.core.term.ZoneHost;
 import custody.core.zone.Cosigning;
@@ -181,6 +182,7 @@ final class Playground {
     final WorkerCore worker = new WorkerCore(KIND, List.of(KIND), Shards.ONE, ROOM_BYTES);
     private final ZoneState state;
     private final List<NoteSigner> keys;
+    private final ComparedShards compared = new ComparedShards();
     private final Consumer<WorkerOrders> orders = this::toWorker;
 
     Zone(String name, NoteSigner root, Federation federation) {
@@ -232,6 +234,11 @@ final class Playground {
 
     @Override
     public void callRoll(long size) {}
+
+    @Override
+    public ComparedShards comparedShards() {
+      return compared;
+    }
 
     @Override
     public boolean toPeer(String zone, Lane lane, PeerCall call) {

@@ -2,6 +2,7 @@ package custody.core.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multiset;
 import custody.api.Certificate;
 import custody.api.Head;
 import custody.api.JobInfo;
@@ -134,11 +135,12 @@ record Catalogue(
   @Override
   public ZoneInfo.Builder zone() {
     ZoneState state = term.state();
+    Multiset<String> disputes = writeOffs.openDisputesByZone();
     var info =
         ZoneInfo.newBuilder()
             .setSite(requireNonNull(state.trust().site(state.name())))
             .setHeld(state.jobs().countHeld())
-            .setDisputed(writeOffs.countOpenDisputes())
+            .setDisputed(disputes.size())
             .setStranded(state.jobs().countStranded())
             .setOutOfPlace(evictor.countOutOfPlace())
             .setUnsettled(state.otherZones().stream().mapToLong(state.transfers()::countTo).sum())
@@ -153,6 +155,7 @@ record Catalogue(
             .setUnconfirmedMs(term.jobs().unconfirmedMs())
             .setFull(state.routing().isFull())
             .setClosed(state.isClosed())
+            .setRestored(state.restoration().finding())
             .setSinkReachable(sink().isReachable())
             .setPolicy(state.policy())
             .setRoster(state.roster().note())
@@ -162,13 +165,13 @@ record Catalogue(
             .setHandoffP50Ms(moves.handoffs().percentile(50))
             .setHandoffP99Ms(moves.handoffs().percentile(99));
     workers.describe(info);
-    state.otherZones().forEach(zone -> describeLink(zone, info));
+    state.otherZones().forEach(zone -> describeLink(zone, disputes.count(zone), info));
     state.drains().recent().forEach(drain -> info.addDrains(drain.getInfo()));
     sink().all().forEach(link -> info.addSinkMarks(state.sinkMarks().of(link.shard())));
     return info;
   }
 
-  private void describeLink(String zone, ZoneInfo.Builder info) {
+  private void describeLink(String zone, int disputed, ZoneInfo.Builder info) {
     PeerRow peer = term.state().peers().get(zone);
     Neighbour neighbour = moves.route(zone).neighbour();
     boolean writtenOff = writeOffs.isInForce(zone);
@@ -177,6 +180,7 @@ record Catalogue(
             .route(zone)
             .describe()
             .setZone(zone)
+            .setDisputed(disputed)
             .setSilent(neighbour.isSilent())
             .setDialling(neighbour.isDialling() && !writtenOff)
             .setWrittenOff(writtenOff)

@@ -7,6 +7,7 @@ import custody.api.CreateJobRequest;
 import custody.api.CustodyRecord;
 import custody.api.JobInfo;
 import custody.api.Limits;
+import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
@@ -144,6 +145,9 @@ final class JobDesk {
     if (term.state().jobs().find(job).hasHead()) {
       reservationsOf(job).onUsed(job);
       answerOnceConfirmed(job, answer, repeated(command, owner));
+    } else if (owner.hasCreated()) {
+      reservationsOf(job).onUsed(job);
+      answer.send(forgotten(job).reply());
     } else if (refusal(command) != null) {
       reservationsOf(job).onUsed(job);
       decide(command, answer);
@@ -153,6 +157,13 @@ final class JobDesk {
               term.decide().create(command, term.state().policy().getVersion()),
               applied -> onApplied(command, answer, applied, owner));
     }
+  }
+
+  /** Z3: the sink has this zone's Create of the job, and the zone does not. */
+  private Refused forgotten(String job) {
+    return Refused.notNow(
+        "%1$s has created %2$s before and has forgotten it, so it was probably restored from a backup; see `custody lineage show %2$s` and `custody status %1$s`"
+            .formatted(term.state().name(), job));
   }
 
   private static Refused unfinishedIn(String zone) {
@@ -186,7 +197,12 @@ final class JobDesk {
               boolean confirmed =
                   row.getUnconfirmedCount() == 0 || row.getUnconfirmed(0).getPosition() > 0;
               if (confirmed) {
-                answer.send(Reply.newBuilder().setCreateJob(reply));
+                // The Create that the zone forgot may have reached the sink after it was asked.
+                boolean isRefused =
+                    row.getStanding() == JobRow.Standing.DISPUTED
+                        && row.getHead().getType() == RecordType.CREATE;
+                answer.send(
+                    isRefused ? forgotten(job).reply() : Reply.newBuilder().setCreateJob(reply));
               }
               return confirmed;
             });

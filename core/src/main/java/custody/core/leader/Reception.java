@@ -13,6 +13,7 @@ import custody.core.moves.Arrivals;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
+import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.workers.Vacancies;
 import java.util.Map;
@@ -25,17 +26,19 @@ final class Reception {
 
   private final Term term;
   private final SinkLinks sink;
+  private final RestoreCheck restores;
   private final Queries queries;
   private final Arrivals arrivals;
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
   private long workerChanges;
 
-  Reception(Term term, SinkLinks sink, Queries queries) {
+  Reception(Term term, SinkLinks sink, RestoreCheck restores, Queries queries) {
+    this.restores = restores;
     this.term = term;
     this.sink = sink;
     this.queries = queries;
-    this.arrivals = new Arrivals(term);
+    this.arrivals = new Arrivals(term, sink);
   }
 
   Arrivals arrivals() {
@@ -45,6 +48,7 @@ final class Reception {
   void onCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
     switch (call.getCallCase()) {
       case PING -> {
+        restores.onShownByPeer(zone, call.getPing().getLastSeen());
         var listener = new Listener(call.getPing(), reply);
         listeners.put(zone, listener);
         pong(listener);

@@ -90,7 +90,7 @@ final class Reservations {
   }
 
   void flush() {
-    if (sink.isReachable()) {
+    if (sink.isReachable() && sink.hasCompared()) {
       outbox.flush();
     }
   }

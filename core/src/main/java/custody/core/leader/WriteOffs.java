@@ -1,5 +1,7 @@
 package custody.core.leader;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import custody.api.RecordType;
 import custody.api.Site;
 import custody.core.log.Command;
@@ -37,14 +39,16 @@ final class WriteOffs {
     return job.standing() == Standing.DISPUTED && isInForce(forkedBy(job));
   }
 
-  long countOpenDisputes() {
+  /** Counts the other disputes, by the zone that began each false branch. */
+  Multiset<String> openDisputesByZone() {
     Jobs jobs = term.state().jobs();
-    if (jobs.countDisputed() == 0 || inForce.isEmpty()) {
-      return jobs.countDisputed();
+    Multiset<String> zones = HashMultiset.create();
+    if (jobs.countDisputed() > 0) {
+      jobs.activeJobs().stream()
+          .filter(job -> job.standing() == Standing.DISPUTED && !hasEndedDispute(job))
+          .forEach(job -> zones.add(forkedBy(job)));
     }
-    return jobs.activeJobs().stream()
-        .filter(job -> job.standing() == Standing.DISPUTED && !hasEndedDispute(job))
-        .count();
+    return zones;
   }
 
   /** Who began a disputed job's branch. If the row does not say, it is whoever sent it here. */

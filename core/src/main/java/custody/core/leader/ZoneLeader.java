@@ -32,6 +32,7 @@ import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
 import custody.core.rows.JobRow;
 import custody.core.term.Lane;
+import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.term.ZoneHost;
 import custody.core.workers.Workers;
@@ -52,6 +53,7 @@ import java.util.function.Consumer;
 public final class ZoneLeader implements Leader {
   private final Term term;
   private final Neighbours neighbours;
+  private final RestoreCheck restores;
   private final SinkLinks sink;
   private final List<Advancer> advancers;
   private final Workers workers;
@@ -82,7 +84,8 @@ public final class ZoneLeader implements Leader {
       ZoneHost host) {
     term = new Term(number, state, host, settings);
     neighbours = new Neighbours(term);
-    sink = new SinkLinks(term, neighbours, Shards.of(federation));
+    restores = new RestoreCheck(term);
+    sink = new SinkLinks(term, neighbours, restores, Shards.of(federation));
     workers =
         new Workers(
             number,
@@ -101,7 +104,7 @@ public final class ZoneLeader implements Leader {
     writeOffs = new WriteOffs(term, sink);
     var catalogue = new Catalogue(term, moves, requests, workers, evictor, writeOffs);
     queries = new Queries(state, host, term.barriers(), catalogue);
-    reception = new Reception(term, sink, queries);
+    reception = new Reception(term, sink, restores, queries);
     jobs = new JobDesk(term, sink, catalogue, reception.arrivals());
     drains = new DrainDesk(term, moves, queries, writeOffs::hasEndedDispute);
     governance = new GovernanceDesk(term, queries, reception.arrivals(), drains);
@@ -307,6 +310,7 @@ public final class ZoneLeader implements Leader {
   public void tick() {
     if (open) {
       term.certifier().tick();
+      restores.tick();
       neighbours.tick();
       sink.all().forEach(SinkLink::tick);
       writeOffs.tick();

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
+import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Limits;
@@ -14,7 +15,6 @@ import custody.core.log.Command;
 import custody.core.log.TakenLeaves;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLink;
-import custody.core.rows.JobRow;
 import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.zone.Applied;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes every record that one shard of the sink has not confirmed to it, until it has. */
@@ -79,6 +80,9 @@ public final class Advancer {
 
   /** The jobs with lost transfers that it is asking about. It asks again only after the answer. */
   private final Set<Job> asking = new HashSet<>();
+
+  /** The jobs that the shard last lacked a record of. Z5: their next advance has older rosters. */
+  private final Set<Job> behind = new HashSet<>();
 
   private long sweepAtMs = Long.MIN_VALUE;
 
@@ -161,6 +165,10 @@ public final class Advancer {
   }
 
   public void flush() {
+    if (!sink.hasCompared()) {
+      // Z2: a restored zone's new checkpoint could displace the one that gives it away.
+      return;
+    }
     outbox.flush();
     backlog.flush();
   }
@@ -182,6 +190,9 @@ public final class Advancer {
         sink.emptyAdvance()
             .setByLeaf(sink.isReachable())
             .addAllBundles(batch.places.prove(term.state().archive(), certificate));
+    if (batch.wasBehind && sink.format().has(5)) {
+      advance.addAllOlderRosters(peersRostersOf(advance.getBundlesList()));
+    }
     Request request = Request.newBuilder().setAdvance(advance).build();
     if (request.getSerializedSize() <= MAX_BYTES) {
       return new Outbox.Letter<>(request, batch.jobs, batch::onReply);
@@ -192,12 +203,22 @@ public final class Advancer {
     return pack(line, batch.jobs.size() / 2);
   }
 
+  private List<String> peersRostersOf(List<Bundle> bundles) {
+    return bundles.stream()
+        .map(Bundle::getCertificate)
+        .filter(certificate -> !certificate.getZone().equals(term.state().name()))
+        .flatMap(certificate -> Stream.ofNullable(term.state().rosterOf(certificate)))
+        .distinct()
+        .toList();
+  }
+
   private final class Batch {
     final Certificate certificate;
     final List<Due> jobs = new ArrayList<>();
     final Places places = new Places();
 
     boolean lacksSeals;
+    boolean wasBehind;
 
     Batch(Certificate certificate) {
       this.certificate = certificate;
@@ -213,6 +234,7 @@ public final class Advancer {
 
     /** Records that the certificate does not cover are due again, from their own entry. */
     void add(Due due) {
+      wasBehind |= behind.remove(due.job());
       int before = places.count();
       List<Unconfirmed> records = firstBranch(due.job());
       if (due.omitsSeal() && areSealAndVerdict(records)) {
@@ -272,14 +294,16 @@ public final class Advancer {
         if (answer.getResult() == Advanced.Result.TAKEN) {
           closeIfMovedOn(job, answer);
         }
-      } else if (answer.getResult() == Advanced.Result.TAKEN && !isAheadOfItsHolder(answer, job)) {
-        believed.addJobs(answer);
+      } else if (answer.getResult() == Advanced.Result.BEHIND) {
+        behind.add(job);
+      } else if (answer.getResult() == Advanced.Result.TAKEN) {
+        // Earlier releases put a held job in dispute by the head's position, and still would.
+        believed.addJobs(answer.toBuilder().clearHeadPosition());
         taken.add(
             new JobView.Taken(job, answer.getHash(), answer.getEndedEpoch(), answer.getLastStep()));
         onTaken(taken.getLast(), term.nowMs());
         closeIfMovedOn(job, answer);
-      } else if (answer.getResult() == Advanced.Result.TAKEN
-          || (isFinal(answer) && !said.relayed() && sawAll)) {
+      } else if (isFinal(answer) && !said.relayed() && sawAll) {
         // Only the sink itself, having seen every record, may put a job in dispute or strand it.
         believed.addJobs(answer);
         refused.add(job);
@@ -337,12 +361,6 @@ public final class Advancer {
   private void onTaken(JobView.Taken taken, long nowMs) {
     term.jobs().onTaken(taken);
     listener.onTaken(taken.job(), taken.endedEpoch(), nowMs);
-  }
-
-  /** Only its holder extends a chain, so the log will have such a job as disputed. */
-  private static boolean isAheadOfItsHolder(Advanced answer, Job job) {
-    return job.standing() == JobRow.Standing.HELD
-        && answer.getHeadPosition() > job.head().getPosition();
   }
 
   private static boolean areSealAndVerdict(List<Unconfirmed> records) {

@@ -4,19 +4,24 @@ import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Limits;
 import custody.api.PeerAnswer;
+import custody.core.Committed;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
+import custody.core.peers.SinkLinks;
 import custody.core.term.Logged;
 import custody.core.term.Rulings;
 import custody.core.term.Term;
 import custody.core.zone.Applied;
+import custody.lineage.OpenBundle;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Takes peers' runs into the log, and answers each with its verdicts or with a refusal. */
 public final class Arrivals {
@@ -53,6 +58,7 @@ public final class Arrivals {
   }
 
   private final Term term;
+  private final SinkLinks sink;
   private final SequencedSet<Long> unanswered = new LinkedHashSet<>();
   private final Queue<Fenced> fences = new ArrayDeque<>();
   private long calls;
@@ -61,22 +67,48 @@ public final class Arrivals {
   private boolean holding;
   private long putOffBytes;
 
-  public Arrivals(Term term) {
+  public Arrivals(Term term, SinkLinks sink) {
+    this.sink = sink;
     this.term = term;
   }
 
   public void receive(String zone, Envelopes envelopes, Answerer answerer) {
-    if (envelopes.getSeals().getCertificate().getZone().equals(zone)
-        && envelopes.getSerializedSize() <= Limits.REQUEST_BYTES
-        && envelopes.getSeals().getRecordsCount() <= MAX_SEALS) {
-      unanswered.add(++calls);
-      var call = new Call(calls, zone, envelopes, new Rulings(term.state(), envelopes), answerer);
-      // A deposed leader would write the states to its disk by a policy that may have been
-      // replaced.
-      putOff(call, term.barriers()::after);
-    } else {
+    if (!envelopes.getSeals().getCertificate().getZone().equals(zone)
+        || envelopes.getSerializedSize() > Limits.REQUEST_BYTES
+        || envelopes.getSeals().getRecordsCount() > MAX_SEALS) {
       answerer.refuse(malformed());
+    } else if (sink.haveCompared()) {
+      accept(zone, envelopes, answerer);
+    } else {
+      acceptCompared(zone, envelopes, answerer);
     }
+  }
+
+  /** Z2: gives verdicts only for the shards that it has compared with. The rest are sent again. */
+  private void acceptCompared(String zone, Envelopes envelopes, Answerer answerer) {
+    OpenBundle seals = Committed.tryOpen(envelopes.getSeals());
+    if (seals == null || seals.records().size() != envelopes.getParcelsCount()) {
+      answerer.refuse(malformed());
+      return;
+    }
+    int[] offsets =
+        IntStream.range(0, seals.records().size())
+            .filter(i -> sink.of(seals.records().get(i).record().getJob()).hasCompared())
+            .toArray();
+    if (offsets.length == 0) {
+      answerer.refuse(Refused.unavailable(Destinations.notCompared(term.state().name())));
+      return;
+    }
+    Envelopes.Builder part = envelopes.toBuilder().setSeals(seals.select(offsets)).clearParcels();
+    Arrays.stream(offsets).mapToObj(envelopes::getParcels).forEach(part::addParcels);
+    accept(zone, part.build(), answerer);
+  }
+
+  private void accept(String zone, Envelopes envelopes, Answerer answerer) {
+    unanswered.add(++calls);
+    var call = new Call(calls, zone, envelopes, new Rulings(term.state(), envelopes), answerer);
+    // A deposed leader would write the states to its disk by a policy that may have been replaced.
+    putOff(call, term.barriers()::after);
   }
 
   /** Takes the call when the occasion comes, if there is room for it to wait. */

@@ -47,6 +47,10 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     return isUnfit ? lacksKind(to, job.getKind()) : null;
   }
 
+  static String notCompared(String zone) {
+    return zone + " has not heard from the sink since it restarted";
+  }
+
   private static String lacksKind(String zone, String kind) {
     return "no worker in " + zone + " has the kind " + kind;
   }
@@ -100,6 +104,9 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
   }
 
   private @Nullable String whyNotYet(Head job, String zone, long aheadBytes) {
+    if (!sink.of(job.getJob()).hasCompared()) {
+      return notCompared(term.state().name());
+    }
     if (!sink.of(job.getJob()).accepts(zone)) {
       return "the sink has not said that it knows " + zone;
     }
@@ -135,6 +142,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
    */
   long spareBytes(Head job, String to) {
     return term.pool().hasHeardAll()
+            && sink.haveCompared()
             && shardsLostIn(to, job.getKind()) == 0
             && sink.all().stream().allMatch(shard -> shard.accepts(to))
         ? neighbours.get(to).room().freeBytes(job.getKind()) - Footprint.of(Limits.STATE_BYTES)

@@ -337,10 +337,13 @@ public final class MoveRequests {
     call.displaced = false;
     Identity move = call.identity;
     Job job = term.state().jobs().find(move.job());
-    if (job.holds(move.epoch())) {
-      decideHeld(call, job, hasFreshAdvert);
-    } else if (hasSealed(move)) {
+    if (hasSealed(move)) {
       moves.follow(move.job(), move.epoch(), move.to(), call);
+    } else if (term.state().restoration().isRestored()) {
+      // Z2: no outcome would be safe to give, since the zone may have forgotten the first.
+      answer(call, term.state().restoration().refusal().reply());
+    } else if (job.holds(move.epoch())) {
+      decideHeld(call, job, hasFreshAdvert);
     } else if (job.standing() == JobRow.Standing.RETIRED) {
       awaitRetirement(call, job);
     } else {

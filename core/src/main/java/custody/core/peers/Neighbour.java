@@ -242,7 +242,11 @@ public final class Neighbour {
     if (term.nowMs() - pingedMs >= unlessWithinMs) {
       pingedMs = term.nowMs();
       pulse.onAsked();
-      var ping = Ping.newBuilder().setSentMs(pingedMs).setAdvertVersion(advertVersion());
+      var ping =
+          Ping.newBuilder()
+              .setSentMs(pingedMs)
+              .setAdvertVersion(advertVersion())
+              .setLastSeen(term.state().peers().lastSeen(zone));
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setPing(ping).build());
     }
   }

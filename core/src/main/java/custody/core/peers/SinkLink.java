@@ -11,6 +11,7 @@ import custody.api.ShardView;
 import custody.core.Format;
 import custody.core.Lru;
 import custody.core.term.Lane;
+import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class SinkLink {
 
   private final Term term;
   private final Neighbours neighbours;
+  private final RestoreCheck restores;
   private final int shard;
   private final Testimony testimony;
   private final MarkKeeper marks;
@@ -66,7 +68,8 @@ public final class SinkLink {
   private long calendarMs;
   private long calendarHeardMs;
 
-  SinkLink(Term term, Neighbours neighbours, int shard) {
+  SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, int shard) {
+    this.restores = restores;
     this.testimony = new Testimony(term);
     this.shard = shard;
     this.term = term;
@@ -106,6 +109,17 @@ public final class SinkLink {
 
   public Mark mark() {
     return marks.newest();
+  }
+
+  /** Z2: until it has, the zone creates, seals and judges none of the shard's jobs. */
+  public boolean hasCompared() {
+    return restores.hasCompared(shard);
+  }
+
+  private void compare(Reply toProbe) {
+    if (toProbe.hasAdvance()) {
+      restores.onShownByShard(shard, toProbe.getAdvance().getLastSeen());
+    }
   }
 
   public Pulse pulse() {
@@ -287,6 +301,7 @@ public final class SinkLink {
       return;
     }
     pulse.onEcho(probe.sentMs());
+    compare(reply);
     if (reply.hasAdvance()) {
       // A shard that is waiting gives no mark, so for the marks that is no answer.
       if (reply.hasMark()) {
@@ -318,7 +333,10 @@ public final class SinkLink {
     if (probe == null) {
       marks.onRelayed(reply);
       answer(relayed.computeIfAbsent(peer, this::channelThrough), new Said(reply, true));
-    } else if (reply.hasAdvance() && probe.sentMs() >= rumouredMs) {
+      return;
+    }
+    compare(reply);
+    if (reply.hasAdvance() && probe.sentMs() >= rumouredMs) {
       // The shard leaves out a view that the zone has.
       rumoured =
           (reply.getAdvance().hasView() ? reply.getAdvance().getView() : view).getZonesList();

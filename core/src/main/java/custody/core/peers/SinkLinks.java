@@ -2,17 +2,18 @@ package custody.core.peers;
 
 import custody.api.Inventory;
 import custody.api.Shards;
+import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** The link to each of the sink's shards. */
 public record SinkLinks(Shards shards, List<SinkLink> all) {
-  public SinkLinks(Term term, Neighbours neighbours, Shards shards) {
+  public SinkLinks(Term term, Neighbours neighbours, RestoreCheck restores, Shards shards) {
     this(
         shards,
         IntStream.range(0, shards.count())
-            .mapToObj(i -> new SinkLink(term, neighbours, i))
+            .mapToObj(i -> new SinkLink(term, neighbours, restores, i))
             .toList());
   }
 
@@ -31,6 +32,11 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   /** R14: takes the marks of a worker. */
   public void onInventory(Inventory inventory) {
     all.forEach(link -> link.onInventory(inventory));
+  }
+
+  /** Z2: whether the zone has compared its history with every shard's. */
+  public boolean haveCompared() {
+    return all.stream().allMatch(SinkLink::hasCompared);
   }
 
   /** A peer may name any number. */

@@ -5,23 +5,31 @@ import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Advanced.Result;
 import custody.api.Bundle;
+import custody.api.Certificate;
+import custody.api.CustodyRecord;
+import custody.api.Head;
+import custody.api.LastSeen;
 import custody.api.RecordType;
 import custody.api.ShardView;
 import custody.api.Shards;
 import custody.api.SinkInfo;
+import custody.api.SinkJob;
 import custody.api.Site;
 import custody.core.Committed;
+import custody.core.Format;
 import custody.core.Trust;
 import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
+import custody.lineage.Roster;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The rules of `advance`: which records extend their jobs' chains. */
 record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals) {
@@ -48,8 +56,20 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     view.setFormat(totals.getFormat());
     // A zone is never forgotten, a write-off is never undone, and a format never falls.
     view.setVersion(1 + view.getZonesCount() + 2 * view.getWrittenOffCount() + view.getFormat());
-    var reply = AdvanceReply.newBuilder();
+    var reply = AdvanceReply.newBuilder().setLastSeen(lastSeen(request));
     return view.getVersion() == request.getViewVersion() ? reply : reply.setView(view);
+  }
+
+  private LastSeen.Builder lastSeen(AdvanceRequest request) {
+    var seen = LastSeen.newBuilder().setCheckpoint(ledger.checkpoints().of(request.getZone()));
+    Roster roster = trust.roster(request.getZone());
+    return roster == null || roster.note().equals(request.getRoster())
+        ? seen
+        : seen.setRoster(roster.note());
+  }
+
+  private boolean hasFormat5() {
+    return Format.orV4(totals.getFormat()).has(5);
   }
 
   AdvanceReply.Builder apply(SinkCall call, Committed entry) {
@@ -62,19 +82,33 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
         LinkedHashMap.newLinkedHashMap(request.getBundles(0).getRecordsCount());
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = entry.opened(bundle);
-      if (open == null || !trust.certifies(bundle.getCertificate())) {
+      if (open == null) {
         continue;
       }
+      Predicate<CustodyRecord> counts = certified(bundle.getCertificate(), call);
       boolean byLeaf =
           request.getByLeaf() && bundle.getCertificate().getZone().equals(request.getZone());
       for (int i = 0; i < open.records().size(); i++) {
-        sort(new Sent(open.records().get(i), byLeaf ? bundle.getIndexes(i) : NO_LEAF), byJob);
+        if (counts.test(open.records().get(i).record())) {
+          sort(new Sent(open.records().get(i), byLeaf ? bundle.getIndexes(i) : NO_LEAF), byJob);
+        }
       }
     }
     ledger.expect(new ArrayList<>(byJob.keySet()));
     var reply = AdvanceReply.newBuilder();
     byJob.forEach((id, records) -> extend(id, records, call, reply));
     return reply;
+  }
+
+  /** Says which of a bundle's records count, and keeps its checkpoint if they all do. */
+  private Predicate<CustodyRecord> certified(Certificate certificate, SinkCall call) {
+    if (!trust.certifies(certificate)) {
+      return hasFormat5() ? new OlderRosters(trust, call).vouchingFor(certificate) : _ -> false;
+    }
+    if (hasFormat5()) {
+      ledger.checkpoints().keep(certificate);
+    }
+    return _ -> true;
   }
 
   private void sort(Sent sent, Map<String, List<Sent>> byJob) {
@@ -96,13 +130,15 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     for (int i = 0; i < records.size() && result == Result.TAKEN; i++) {
       last = records.get(i);
       HashedRecord record = last.record();
+      if (replacesAbort(job, record)) {
+        append(id, job, record, ledger.previousRecordNumber(job.headNumber()));
+      }
       result = judge(job, record);
       if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
         if (!job.hasHead() && call.getAnchorMs() != 0) {
           job.beginSchedule(call.getAnchorMs(), call.getLeaptMs());
         }
-        job.extend(
-            record, ledger.addRecordHash(id, last.position(), record.hash(), job.headNumber()));
+        append(id, job, record, job.headNumber());
       }
     }
     if (job.headNumber() != headNumber) {
@@ -112,6 +148,8 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       totals.setForksRefused(totals.getForksRefused() + 1);
     } else if (job.isStranded(trust)) {
       result = Result.STRANDED;
+    } else if (result == Result.TAKEN && lacksReturn(job, last, call)) {
+      result = Result.BEHIND;
     }
     long endedEpoch = job.hasHead() ? Succession.endedEpoch(job) : 0;
     if (result == Result.TAKEN && last.leaf() != NO_LEAF && last.position() == job.position()) {
@@ -132,6 +170,38 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
               .setLastStep(job.lastStep())
               .setDueMs(Steps.nextDueMs(job, ledger.leaptMs())));
     }
+  }
+
+  private void append(String id, Job job, HashedRecord record, long previousNumber) {
+    long position = record.record().getPosition();
+    job.extend(record, ledger.addRecordHash(id, position, record.hash(), previousNumber));
+  }
+
+  /**
+   * Z1: an Abort is final only with its Return. Until then another verdict on the same Seal takes
+   * its place, since the sender may have heard only that one. A sound zone never writes two.
+   */
+  private boolean replacesAbort(Job job, HashedRecord record) {
+    if (!endsInOpenAbort(job)
+        || record.record().getPosition() != job.position()
+        || job.hasHash(record.hash())
+        || job.isStranded(trust)) {
+      return false;
+    }
+    SinkJob row = job.row();
+    Head seal = Succession.sealBefore(row.getHead(), ledger.recordHash(row, job.position() - 1));
+    return Succession.objection(seal, record) == null;
+  }
+
+  /** Z1: only its writer may forget such an Abort. The others must bring it with its Return. */
+  private boolean lacksReturn(Job job, Sent last, SinkCall call) {
+    return endsInOpenAbort(job)
+        && last.position() == job.position()
+        && !job.zone().equals(call.getRequest().getAdvance().getZone());
+  }
+
+  private boolean endsInOpenAbort(Job job) {
+    return job.hasHead() && job.type() == RecordType.ABORT && hasFormat5();
   }
 
   private Result judge(Job job, HashedRecord record) {

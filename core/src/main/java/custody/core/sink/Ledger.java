@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
- * answered. It has the tables a, c, e, f, i, j, k, l, n, o, q, r, w and z. 0.2.0 also had h, m, p
- * and s.
+ * answered. It has the tables C, a, c, e, f, i, j, k, l, n, o, q, r, w and z. 0.2.0 also had h, m,
+ * p and s.
  */
 public class Ledger {
   /** So small that any test makes it forget. */
@@ -28,6 +28,7 @@ public class Ledger {
   private final Store store;
   private final JobTable jobs;
   private final RecordHashes hashes;
+  private final ZoneCheckpoints checkpoints;
   private final Payments payments;
   private final History history;
   private final HeldRow<SinkInfo> storedTotals;
@@ -46,6 +47,7 @@ public class Ledger {
     totals = storedTotals.read(totals);
     jobs = new JobTable(store, cacheBytes);
     hashes = new RecordHashes(store);
+    checkpoints = new ZoneCheckpoints(store);
     payments = new Payments(store, totals.getPayments());
     history = new History(store);
     note = store.get(NOTE, ShardNote.parser());
@@ -142,6 +144,15 @@ public class Ledger {
   /** Takes the job's {@code head_number}, and returns its next. */
   public long addRecordHash(String job, long position, ByteString hash, long previous) {
     return hashes.add(job, position, hash, previous);
+  }
+
+  /** Takes a job's {@code head_number}, and returns the one that it had before. */
+  long previousRecordNumber(long number) {
+    return hashes.previous(number);
+  }
+
+  ZoneCheckpoints checkpoints() {
+    return checkpoints;
   }
 
   public Payments payments() {

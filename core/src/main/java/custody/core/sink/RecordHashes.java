@@ -47,13 +47,20 @@ final class RecordHashes {
     return count;
   }
 
+  /** The number of the job's record before this one, or 0 if either is not here. */
+  long previous(long number) {
+    return number == 0
+        ? 0
+        : pages.get(number - 1).asReadOnlyByteBuffer().slice().getLong(Hashes.BYTES);
+  }
+
   /** Of a record at or before the job's head. */
   ByteString get(SinkJob job, long position) {
     long head = job.getHead().getPosition();
     long at = Milestones.startFor(position + 1, head + 1) - 1;
     long number = at == head ? job.getHeadNumber() : milestones.link(job.getJob(), at + 1);
     for (; at > position && number != 0; at--) {
-      number = pages.get(number - 1).asReadOnlyByteBuffer().slice().getLong(Hashes.BYTES);
+      number = previous(number);
     }
     return number == 0
         ? Format1Ledger.recordHash(store, job.getJob(), position)

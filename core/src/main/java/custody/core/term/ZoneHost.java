@@ -13,6 +13,9 @@ public interface ZoneHost extends Host {
   /** Has the replicas compare their roots at this size, and say which formats they can apply. */
   void callRoll(long size);
 
+  /** The same object in each of this process's terms. */
+  ComparedShards comparedShards();
+
   /** Returns false if the message was dropped at once. */
   boolean toPeer(String zone, Lane lane, PeerCall call);
 

@@ -119,7 +119,7 @@ public final class Confirmations {
     switch (answer.getResult()) {
       case TAKEN -> {
         job.unconfirmed = Few.without(records, 0, about + 1);
-        // Only its holder extends a chain, so this zone has lost records that it once wrote.
+        // Only entries of releases up to 0.3.1 have a head's position here.
         if (job.standing == Standing.HELD && answer.getHeadPosition() > headPosition) {
           dispute(job, answer);
           job.unconfirmed = List.of();

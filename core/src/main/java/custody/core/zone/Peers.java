@@ -4,6 +4,8 @@ import custody.api.Advert;
 import custody.api.Alarm;
 import custody.api.Certificate;
 import custody.api.ConsistencyReply;
+import custody.api.LastSeen;
+import custody.core.Checkpoints;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
@@ -12,13 +14,16 @@ import custody.lineage.LineageException;
 import custody.lineage.Proofs;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** What the zone has logged about each other zone: its advert, its checkpoint and the traffic. */
 public final class Peers {
   private final Store store;
+  private final Supplier<Format> ownFormat;
   private final Map<String, PeerRow> rows = new HashMap<>();
 
-  Peers(Store store) {
+  Peers(Store store, Supplier<Format> ownFormat) {
+    this.ownFormat = ownFormat;
     this.store = store;
     store.forEach(Key.of(Keys.PEERS), PeerRow.parser(), (key, row) -> rows.put(Key.name(key), row));
   }
@@ -37,11 +42,30 @@ public final class Peers {
     put(zone, get(zone).toBuilder().setAdvert(advert.toBuilder().clearSite().clearRoster()));
   }
 
-  void countSettled(String zone, int admitted, int returned) {
-    var row = get(zone).toBuilder();
+  /** Z2: what this zone shows the peer, so that the peer finds out if it was restored. */
+  public LastSeen lastSeen(String zone) {
+    PeerRow row = get(zone);
+    return LastSeen.newBuilder()
+        .setCheckpoint(row.getLargest())
+        .setAdvertVersion(row.getAdvert().getVersion())
+        .setAdvertTag(row.getAdvert().getTag())
+        .build();
+  }
+
+  /** Takes the certificate of the verdicts that settled them. */
+  void countSettled(Certificate verdicts, int admitted, int returned) {
+    PeerRow.Builder row = having(verdicts);
     put(
-        zone,
+        verdicts.getZone(),
         row.setAdmitted(row.getAdmitted() + admitted).setReturned(row.getReturned() + returned));
+  }
+
+  /** The row of the checkpoint's zone, which keeps it if it is the largest. */
+  private PeerRow.Builder having(Certificate checkpoint) {
+    PeerRow.Builder row = get(checkpoint.getZone()).toBuilder();
+    return ownFormat.get().has(5) && Checkpoints.isLarger(checkpoint, row.getLargest())
+        ? row.setLargest(checkpoint)
+        : row;
   }
 
   /**
@@ -60,7 +84,7 @@ public final class Peers {
         Proofs.checkConsistency(
             kept.getSize(), kept.getRoot(), next.getSize(), next.getRoot(), later.getProofList());
       }
-      put(next.getZone(), row.toBuilder().setWitnessed(next));
+      put(next.getZone(), having(next).setWitnessed(next));
     } catch (LineageException _) {
       String description =
           "%s's tree of size %d does not extend its tree of size %d"

@@ -52,7 +52,9 @@ public final class Routing {
 
   /** The same, if this zone had that policy. */
   public @Nullable Obstacle obstacle(Head job, String to, Policy own) {
-    if (to.equals(zone.name())) {
+    if (zone.restoration().isRestored()) {
+      return new Obstacle(Outcome.FORBIDDEN, zone.restoration().objection(), false);
+    } else if (to.equals(zone.name())) {
       return new Obstacle(Outcome.ALREADY_THERE, "", false);
     }
     Advert advert = zone.peers().get(to).getAdvert();
@@ -78,6 +80,8 @@ public final class Routing {
   public @Nullable String objectionToArrival(String from, boolean reclaimed) {
     if (reclaimed) {
       return reclaimedMessage(from);
+    } else if (zone.restoration().isRestored()) {
+      return zone.restoration().objection();
     } else if (isFull()) {
       return zone.name() + " is full";
     }
@@ -92,6 +96,9 @@ public final class Routing {
 
   /** Throws {@link Refused} if the zone would not hold this new job. */
   public void checkMayCreate(CreateJob job) {
+    if (zone.restoration().isRestored()) {
+      throw zone.restoration().refusal();
+    }
     if (zone.isClosed()) {
       throw Refused.notNow(
           closedMessage(zone.name()) + "; reopen it, or create the job in another zone");

@@ -86,9 +86,11 @@ record Sender(ZoneState zone, Scribe scribe) {
     for (int offset = 0; offset < verdicts.records().size(); offset++) {
       settled[settle(verdicts, copy, offset, workers).getNumber()]++;
     }
-    String peer = verdicts.bundle().getCertificate().getZone();
     zone.peers()
-        .countSettled(peer, settled[RecordType.ADMIT_VALUE], settled[RecordType.ABORT_VALUE]);
+        .countSettled(
+            verdicts.bundle().getCertificate(),
+            settled[RecordType.ADMIT_VALUE],
+            settled[RecordType.ABORT_VALUE]);
   }
 
   /** Returns the verdict's type, if it has settled a transfer. */

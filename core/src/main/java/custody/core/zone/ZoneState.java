@@ -50,6 +50,7 @@ public final class ZoneState {
   private final Dates dates;
   private final Pieces pieces;
   private final RefusedMoves refusedMoves;
+  private final Restoration restoration;
   private final HopRecords hopRecords = new HopRecords();
   private final Routing routing = new Routing(this);
   private final Format1 format1 = new Format1(this);
@@ -76,11 +77,12 @@ public final class ZoneState {
     history = new History(store);
     Format2Transfers.moveIntoJobs(store, this::adopt);
     workers = new Workforce(store, stored);
-    peers = new Peers(store);
+    peers = new Peers(store, this::format);
     drains = new Drains(store, this::usesFormat4);
     dates = new Dates(store);
     pieces = new Pieces(store);
     refusedMoves = new RefusedMoves(store, row);
+    restoration = new Restoration(this, row);
     store.holdBack(this::writeRow);
     Keys.WITH_SECRETS.forEach(store::purgeDeletedFrom);
   }
@@ -148,6 +150,10 @@ public final class ZoneState {
 
   public RefusedMoves refusedMoves() {
     return refusedMoves;
+  }
+
+  public Restoration restoration() {
+    return restoration;
   }
 
   public Sizes sizes() {
@@ -232,6 +238,8 @@ public final class ZoneState {
         }
       }
       case REFUSE_MOVE -> refusedMoves.add(command.getRefuseMove(), archive.tree().size());
+      case NOTE_RESTORED -> restoration.log(command.getNoteRestored(), entry.timeMs());
+      case START_ADVERT_TAGS -> restoration.startTags(command.getStartAdvertTags());
       case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
       case SINK_CALL,
           LEDGER_MARK,
@@ -303,7 +311,8 @@ public final class ZoneState {
         .setSite(Objects.requireNonNull(trust.site(name)))
         .setRoster(roster().note())
         .setPolicy(policy())
-        .setClosed(isClosed())
+        .setClosed(isClosed() || restoration.isLogged())
+        .setTag(restoration.tag(advertVersion()))
         .setFormat(format().has(5) ? format().number() : 0)
         .build();
   }

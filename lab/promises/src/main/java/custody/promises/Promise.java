@@ -37,6 +37,12 @@ public enum Promise {
   RESIDENCY,
   /** An honest federation disputes no job and raises no alarm. */
   NO_FALSE_ALARM,
+  /**
+   * Z2: a zone that has lost records which the sink has finds out before it creates or moves a job.
+   */
+  RESTORE_IS_NOTICED,
+  /** R8, Z3: a zone that has forgotten its Create does not write another. */
+  CREATED_ONCE,
   /** Replaying a site's log gives the rows that its leaders had, through every restart. */
   REPLICAS_AGREE,
   /** The core throws nothing. */

@@ -71,6 +71,12 @@ final class Books {
       return;
     }
     Promise.ONE_CHAIN.require(!hash.isEmpty(), "the sink changed branches after %s", account.head);
+    if (account.head != null
+        && account.head.getType() == RecordType.ABORT
+        && hash.equals(account.head.getPrevious())) {
+      // Z1: an Abort is final only with its Return, so another verdict may follow its Seal.
+      return;
+    }
     CustodyRecord record = lineages.withHash(hash);
     Promise.SIGNED_IS_COMMITTED.require(
         record != null, "the sink took a record that no zone has committed");

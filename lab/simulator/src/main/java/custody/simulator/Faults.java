@@ -93,11 +93,13 @@ final class Faults {
     site.onNextProposal(() -> depose(site, old -> kill(site, old)));
   }
 
-  /** Every other time, the sink's followers die with it. */
+  /** Every other time, its followers die with it. */
   private static void kill(SimulatedSite<?> site, Term leader) {
     leader.loop().kill();
     if (site instanceof SimulatedSink sink && leader.number % 2 == 0) {
       sink.restartProcesses();
+    } else if (site instanceof SimulatedZone zone && leader.number % 2 == 0) {
+      zone.restartProcesses();
     }
   }
 
@@ -237,20 +239,67 @@ final class Faults {
     }
   }
 
-  /** Backs a zone up now, and puts it back later. */
+  /** Backs a zone up now, and puts it back later. Every other time, a second zone goes with it. */
   void restoreFromBackup() {
-    SimulatedZone zone = anyZone();
-    SimulatedSite.Backup backup = zone.backUp();
-    later(dice.spread(100, 10_000), () -> zone.restore(backup));
+    int ageMs = dice.spread(100, 10_000);
+    for (int zones = dice.between(1, 2); zones > 0; zones--) {
+      SimulatedZone zone = anyZone();
+      SimulatedSite.Backup backup = zone.backUp();
+      later(ageMs + dice.spread(1, 1000), () -> restore(zone, backup));
+    }
   }
 
-  /**
-   * The same, but to a backup from before the sink fell silent, so that no branch is judged yet.
-   */
+  /** Restores a zone that has aborted moves, and whose senders may not have heard so. */
+  void restoreAfterAborts() {
+    SimulatedZone zone = anyZone();
+    SimulatedSite.Backup backup = zone.backUp();
+    Network.Tap held =
+        world.network.hold(
+            packet -> packet.isEnvelope() && !packet.isReclaim() && packet.to().equals(zone.name));
+    Network.Tap verdicts =
+        world.network.hold(packet -> packet.isVerdict() && packet.from().equals(zone.name));
+    int ageMs = dice.spread(1000, 10_000);
+    later(
+        ageMs / 2,
+        () -> {
+          for (SimulatedZone sender : world.zones()) {
+            sender.view().unsettledSeals().forEach(seal -> sender.operator.abort(seal.getJob()));
+          }
+        });
+    later(
+        ageMs,
+        () -> {
+          restore(zone, backup);
+          held.deliver();
+          later(dice.spread(1, 2000), dice.percent(30) ? verdicts::deliver : verdicts::remove);
+        });
+  }
+
+  /** Its workers may run on, its keys may be rotated at once, and its callers may ask again. */
+  private void restore(SimulatedZone zone, SimulatedSite.Backup backup) {
+    switch (dice.between(0, 5)) {
+      case 0 -> zone.restoreRunning(backup);
+      case 1 -> zone.restoreUnnoticed(backup);
+      default -> zone.restore(backup);
+    }
+    if (dice.percent(50)) {
+      zone.workers().forEach(SimulatedWorker::kill);
+      zone.addWorker();
+    }
+    if (dice.percent(30)) {
+      later(dice.spread(1, 5000), zone.operator::rotateKeys);
+    }
+    world.calls.reversed().stream()
+        .limit(dice.spread(1, 20))
+        .toList()
+        .forEach(call -> world.calls.add(call.again()));
+  }
+
+  /** Restores a zone to before the sink fell silent, so that no branch is judged yet. */
   void restoreWhileTheSinkIsSilent(SimulatedZone zone) {
     SimulatedSite.Backup backup = zone.backUp();
     int restoreMs = dice.spread(200, 3000);
-    later(restoreMs, () -> zone.restore(backup));
+    later(restoreMs, () -> zone.restoreUnnoticed(backup));
     for (SimulatedZone each : world.zones()) {
       Network.Tap held =
           world.network.hold(packet -> packet.isAdvance() && packet.from().equals(each.name));

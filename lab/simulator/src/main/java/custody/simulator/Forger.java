@@ -24,6 +24,7 @@ final class Forger {
   Forger(String zone, Keyring keys) {
     this.zone = zone;
     this.keys = keys;
+    keys.misuse();
   }
 
   /** A record that is well formed to follow the head, but for who writes it. */

@@ -2,6 +2,7 @@ package custody.simulator;
 
 import com.google.protobuf.ByteString;
 import custody.api.Site;
+import custody.lineage.Descriptions;
 import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
 import java.security.GeneralSecurityException;
@@ -26,11 +27,28 @@ final class Keyring {
   private final String owner;
   private final NoteSigner root;
   private final Map<Long, List<NoteSigner>> signersByVersion = new HashMap<>();
+  private boolean areMisused;
 
   Keyring(String zone, String owner) {
     this.zone = zone;
     this.owner = owner;
     this.root = signer(owner + "/root");
+  }
+
+  /** They are about to sign what the zone never committed. */
+  void misuse() {
+    areMisused = true;
+  }
+
+  boolean areMisused() {
+    return areMisused;
+  }
+
+  /** A later description, in which these keys certify nothing. */
+  Site revoking(long rosterVersion) {
+    var site = site().toBuilder().setVersion(2);
+    signers(rosterVersion).forEach(key -> site.addRevokedKeys(key.verifierKey()));
+    return Descriptions.sign(site.build(), root);
   }
 
   Site site() {

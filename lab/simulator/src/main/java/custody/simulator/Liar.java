@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.CustodyRecord;
 import custody.api.Head;
+import custody.api.LastSeen;
 import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Ping;
 import custody.api.RecordType;
 import custody.lineage.HashedRecord;
 import java.util.List;
@@ -32,6 +35,7 @@ final class Liar {
     world.expectForks();
     SimulatedZone victim =
         dice.pick(world.zones().stream().filter(other -> !other.equals(zone)).toList());
+    accuse(victim);
     List<Head> undecided = victim.view().unsettledSeals();
     List<Head> heads = world.zones().stream().flatMap(any -> any.view().heads().stream()).toList();
     if (!undecided.isEmpty() && dice.percent(60)) {
@@ -47,6 +51,14 @@ final class Liar {
       }
       victim.hearCall(zone.name, forger.envelope(told(seal), LOOT));
     }
+  }
+
+  /** Tells the victim of a checkpoint and an advert that it never made. */
+  private void accuse(SimulatedZone victim) {
+    LastSeen.Builder seen = zone.view().lastSeenOf(victim.name).toBuilder();
+    seen.setAdvertVersion(seen.getAdvertVersion() + 1000).getCheckpointBuilder().setSize(1_000_000);
+    victim.hearCall(
+        zone.name, PeerCall.newBuilder().setPing(Ping.newBuilder().setLastSeen(seen)).build());
   }
 
   private CustodyRecord.Builder told(CustodyRecord.Builder record) {

@@ -26,15 +26,27 @@ final class Lineages {
   private final Map<String, Chain> chains = new TreeMap<>();
   private final Map<ByteString, Seen> byHash = new HashMap<>();
   private boolean honest = true;
+  private boolean anythingGoes;
 
   Lineages(Timeline time, Trace trace) {
     this.time = time;
     this.trace = trace;
   }
 
-  /** A zone lies or has lost its past. From here on only containment is checked. */
+  /** A site may do anything. From here on only containment is checked. */
   void expectForks() {
     honest = false;
+    anythingGoes = true;
+  }
+
+  /** From here on {@link RestoredZones} says what may go wrong. */
+  void expectRestoredZone() {
+    honest = false;
+  }
+
+  /** Whether nothing worse than the restore of a zone has happened. */
+  boolean hasOnlyRestoredZones() {
+    return !anythingGoes;
   }
 
   boolean isHonest() {

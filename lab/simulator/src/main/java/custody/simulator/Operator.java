@@ -143,7 +143,7 @@ final class Operator {
   Call rotateKeys() {
     world.trace.reachIf(
         zone.view().countUnconfirmed() > 0, Rarity.ROTATED_WITH_RECORDS_UNCONFIRMED);
-    String roster = zone.keys.roster(zone.view().roster().version() + 1);
+    String roster = zone.keys.roster(zone.newestRoster() + 1);
     return call(Request.newBuilder().setSetRoster(SetRosterRequest.newBuilder().setRoster(roster)));
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import custody.api.AdvanceRequest;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
+import custody.api.Reply;
 import custody.api.Request;
 
 /** A message between two sites, and what its arrival does. */
@@ -36,6 +37,12 @@ record Packet(String from, String to, Message body, Runnable arrival) {
     return message instanceof Request request
         ? request.getAdvance()
         : AdvanceRequest.getDefaultInstance();
+  }
+
+  /** Whether it is a shard's answer to a probe, directly or through a peer. */
+  boolean showsLastSeen() {
+    Message message = body instanceof PeerAnswer answer ? answer.getRelayed() : body;
+    return message instanceof Reply reply && reply.getAdvance().hasLastSeen();
   }
 
   boolean isVerdict() {

@@ -114,6 +114,11 @@ abstract class SimulatedSite<T extends Term> {
         : leader;
   }
 
+  /** Whether a caller may still find a leader that has been replaced. */
+  boolean hasDeposedLeader() {
+    return deposed.stream().anyMatch(term -> !term.loop().isKilled());
+  }
+
   /** Gives an input to the leader that a caller finds. With none, it is lost. */
   void deliver(Consumer<T> input) {
     T term = find();
@@ -143,6 +148,7 @@ abstract class SimulatedSite<T extends Term> {
                 showWrites();
               }
               world.answers.onReply(name, request, reply);
+              world.restoredZones.onReply(name, request, reply);
               onReply(reply);
               sendBack.accept(reply);
             });
@@ -205,8 +211,13 @@ abstract class SimulatedSite<T extends Term> {
     log.clear();
     log.addAll(backup.log());
     var _ = restart(backup.rows());
-    world.expectForks();
+    expectForks();
     elect();
+  }
+
+  /** Tells the checks that the site has been restored. */
+  void expectForks() {
+    world.expectForks();
   }
 
   Consumer<Committed> restart(Map<ByteString, ByteString> rows) {

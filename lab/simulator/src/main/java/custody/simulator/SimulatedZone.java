@@ -13,6 +13,7 @@ import custody.api.RecordType;
 import custody.core.Committed;
 import custody.core.MemoryStore;
 import custody.core.log.Command;
+import custody.core.term.ComparedShards;
 import custody.core.zone.Changes;
 import custody.core.zone.Cosigning;
 import custody.core.zone.Rules;
@@ -26,6 +27,7 @@ import custody.promises.Promise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A real zone, with its keys, workers and operator. It shows each record to the checks. */
@@ -40,6 +42,9 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   private boolean canSign = true;
   private long salts;
   private boolean omitsNextSalt;
+  private ComparedShards compared = new ComparedShards();
+  private boolean isShownNothing;
+  private long newestRosterBeforeRestore;
 
   SimulatedZone(World world, String name) {
     super(world, name);
@@ -64,6 +69,56 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   void addWorker(long roomBytes) {
     workers.add(new SimulatedWorker(world, this, name + "-w" + (workers.size() + 1), roomBytes));
     workers.getLast().start();
+  }
+
+  /** What all of its processes have in memory. */
+  ComparedShards comparedShards() {
+    return compared;
+  }
+
+  /** The next leader finds that every replica has restarted. */
+  void restartProcesses() {
+    compared = new ComparedShards();
+  }
+
+  /** Stops every replica, and starts it on an old disk. */
+  @Override
+  void restore(Backup backup) {
+    restartProcesses();
+    putBack(backup, /* mustNotice= */ true);
+  }
+
+  /** Puts back a snapshot of running machines, so the zone acts before it compares again. */
+  void restoreRunning(Backup backup) {
+    putBack(backup, /* mustNotice= */ false);
+  }
+
+  /** Until the heal, the sink and the peers show it nothing, as those of 0.3.1 do not. */
+  void restoreUnnoticed(Backup backup) {
+    isShownNothing = true;
+    restoreRunning(backup);
+  }
+
+  private void putBack(Backup backup, boolean mustNotice) {
+    newestRosterBeforeRestore = newestRoster();
+    Set<ByteString> forgotten = view().recordHashes();
+    super.restore(backup);
+    forgotten.removeAll(view().recordHashes());
+    world.restoredZones.onRestored(this, forgotten, mustNotice && !isShownNothing);
+  }
+
+  @Override
+  void expectForks() {
+    world.expectRestoredZone();
+  }
+
+  boolean isShownNothing() {
+    return isShownNothing;
+  }
+
+  /** The highest version that its root key has signed, which a restore does not take back. */
+  long newestRoster() {
+    return Math.max(newestRosterBeforeRestore, view().roster().version());
   }
 
   /** Its next job is created as 0.2.0 did. */
@@ -146,6 +201,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   @Override
   void heal() {
     super.heal();
+    isShownNothing = false;
     if (workers().stream().allMatch(SimulatedWorker::isLeaving)) {
       addWorker();
     }
@@ -199,6 +255,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   private void onRecord(HashedRecord hashed) {
     CustodyRecord record = hashed.record();
     world.lineages.onCommitted(hashed);
+    world.restoredZones.onCommitted(this, hashed);
     world.trace.reachIf(
         !view().hasRoomForRecords(record.getJob()), Rarity.UNCONFIRMED_LIMIT_REACHED);
     Policy policy = view().policy();

@@ -87,8 +87,12 @@ public final class Simulation {
     scatter(crowding * dice.spread(5, 60), durationMs, List.of(workload::move));
     scatter(crowding * dice.spread(3, 40), durationMs, someOf(workload.kinds()));
     scatter(crowding * dice.spread(2, 30), durationMs, someOf(faults.kinds()));
-    if (dice.percent(10)) {
-      scatter(1, durationMs, List.of(faults::restoreFromBackup));
+    if (dice.percent(20)) {
+      scatter(
+          dice.between(1, 2),
+          durationMs,
+          List.of(
+              faults::restoreFromBackup, faults::restoreFromBackup, faults::restoreAfterAborts));
     }
     if (forks) {
       world.time.after(

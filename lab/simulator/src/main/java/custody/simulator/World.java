@@ -33,6 +33,7 @@ final class World {
   final Books books;
   final Runners runners;
   final Answers answers;
+  final RestoredZones restoredZones = new RestoredZones(this);
   final Shards shards;
   final List<SimulatedSink> sinks;
   final int tickMs;
@@ -114,9 +115,14 @@ final class World {
     return sites;
   }
 
-  /** A zone has been restored, or is about to lie. */
+  /** A site may now do anything, as one that lies does. */
   void expectForks() {
     lineages.expectForks();
+    expectRestoredZone();
+  }
+
+  void expectRestoredZone() {
+    lineages.expectRestoredZone();
     if (!zones().stream().allMatch(zone -> zone.view().usesFormat4())) {
       answers.excuseFalseBranches();
     }
@@ -132,5 +138,6 @@ final class World {
   void settle() {
     heal();
     new Settling(this).check();
+    restoredZones.settle();
   }
 }

@@ -3,9 +3,12 @@ package custody.simulator;
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Caller;
+import custody.api.PeerAnswer;
 import custody.api.PeerCall;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.core.leader.ZoneLeader;
+import custody.core.term.ComparedShards;
 import custody.core.term.Lane;
 import custody.core.term.ZoneHost;
 import custody.core.zone.ZoneState;
@@ -27,11 +30,13 @@ final class ZoneTerm extends Term implements ZoneHost {
   final List<String> notes = new ArrayList<>();
 
   private final SimulatedZone zone;
+  private final ComparedShards compared;
   private final ZoneLeader leader;
 
   ZoneTerm(World world, SimulatedZone zone, ZoneState state, long number) {
     super(world, zone, number);
     this.zone = zone;
+    this.compared = zone.comparedShards();
     this.leader =
         new ZoneLeader(
             number,
@@ -88,6 +93,11 @@ final class ZoneTerm extends Term implements ZoneHost {
   public void callRoll(long size) {}
 
   @Override
+  public ComparedShards comparedShards() {
+    return compared;
+  }
+
+  @Override
   public boolean toSink(int shard, Request request) {
     if (world.network.drops()) {
       return false;
@@ -100,7 +110,7 @@ final class ZoneTerm extends Term implements ZoneHost {
             zone.name,
             new Caller(zone.name, Caller.Role.PEER, "1"),
             request,
-            reply -> loop().run(() -> leader.onSinkReply(shard, reply)));
+            reply -> loop().run(() -> leader.onSinkReply(shard, shown(reply))));
     return true;
   }
 
@@ -139,7 +149,7 @@ final class ZoneTerm extends Term implements ZoneHost {
   private void answer(ZoneTerm caller, PeerCall call) {
     leader.onPeerCall(
         caller.zone.name,
-        call,
+        shown(call),
         answer -> {
           if (answer.hasVerdicts()) {
             checkSigned(answer.getVerdicts());
@@ -148,8 +158,29 @@ final class ZoneTerm extends Term implements ZoneHost {
               zone.name,
               caller.zone.name,
               answer,
-              () -> caller.loop().run(() -> caller.leader.onPeerAnswer(zone.name, answer)));
+              () ->
+                  caller
+                      .loop()
+                      .run(() -> caller.leader.onPeerAnswer(zone.name, caller.shown(answer))));
         });
+  }
+
+  private Reply shown(Reply reply) {
+    return zone.isShownNothing() && reply.hasAdvance()
+        ? reply.toBuilder().setAdvance(reply.getAdvance().toBuilder().clearLastSeen()).build()
+        : reply;
+  }
+
+  private PeerCall shown(PeerCall call) {
+    return zone.isShownNothing() && call.hasPing()
+        ? call.toBuilder().setPing(call.getPing().toBuilder().clearLastSeen()).build()
+        : call;
+  }
+
+  private PeerAnswer shown(PeerAnswer answer) {
+    return answer.hasRelayed()
+        ? answer.toBuilder().setRelayed(shown(answer.getRelayed())).build()
+        : answer;
   }
 
   private void checkSigned(Bundle bundle) {

@@ -6,9 +6,12 @@ import custody.api.Alarm;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.Head;
+import custody.api.LastSeen;
 import custody.api.LeftJob;
 import custody.api.Policy;
+import custody.api.RecordType;
 import custody.core.rows.DrainRow;
+import custody.core.rows.Episode;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.PeerRow;
 import custody.core.zone.Job;
@@ -16,8 +19,11 @@ import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.Roster;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +100,12 @@ final class ZoneView {
     return !state.transfers().of(job).isEmpty();
   }
 
+  /** Whether the zone has logged that its Seal of this epoch was admitted. */
+  boolean hasHeardAdmit(String job, long epoch) {
+    Episode ending = state.ending(job, epoch);
+    return ending != null && ending.getOutcome() == RecordType.ADMIT;
+  }
+
   int countUnsettledTo(String zone) {
     return state.transfers().countTo(zone);
   }
@@ -147,6 +159,17 @@ final class ZoneView {
     return state.usesFormat4();
   }
 
+  boolean isRestored() {
+    return state.restoration().isRestored();
+  }
+
+  Set<ByteString> recordHashes() {
+    return LongStream.range(0, treeSize())
+        .filter(leaf -> record(leaf) != null)
+        .mapToObj(state.archive().tree()::leafHash)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
   boolean isClosed() {
     return state.isClosed();
   }
@@ -165,6 +188,10 @@ final class ZoneView {
 
   Advert advert() {
     return state.advert();
+  }
+
+  LastSeen lastSeenOf(String peer) {
+    return state.peers().lastSeen(peer);
   }
 
   Advert advertOf(String peer) {

@@ -47,7 +47,7 @@ class FalseSealsTest extends Script {
   /** Returns the advance that has the Create alone. */
   private Network.Tap restoreZ1(SimulatedSite.Backup backup) {
     Network.Tap old = network.hold(packet -> packet.isAdvance() && packet.from().equals("z1"));
-    z1.restore(backup);
+    z1.restoreUnnoticed(backup);
     awaitPacket(old);
     old.remove();
     return old;

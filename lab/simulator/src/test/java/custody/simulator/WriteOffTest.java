@@ -505,7 +505,7 @@ class WriteOffTest extends Script {
     moveAndWait(z1, z2);
     z1.workers().getFirst().pause();
     Network.Tap advances = network.hold(Packet::isAdvance);
-    z1.restore(backup);
+    z1.restoreUnnoticed(backup);
     z1.operator.move(JOB, "z3");
     until(() -> holds(z3));
     return advances;
@@ -558,7 +558,7 @@ class WriteOffTest extends Script {
     z1.operator.retire(JOB).await();
     z1.workers().getFirst().pause();
     Network.Tap advances = network.hold(Packet::isAdvance);
-    z1.restore(backup);
+    z1.restoreUnnoticed(backup);
     z1.operator.move(JOB, "z3");
     until(() -> holds(z3));
     z3.operator.move(JOB, 2, "z2", 10_000);
@@ -606,7 +606,7 @@ class WriteOffTest extends Script {
     seconds(2);
     SimulatedSite.Backup backup = z2.backUp();
     moveAndWait(z2, z3);
-    z2.restore(backup);
+    z2.restoreUnnoticed(backup);
     z2.operator.retire(JOB);
     until(() -> z2.view().disputes(JOB));
 

@@ -18,6 +18,7 @@ import static custody.server.health.Problem.Kind.SINK_WAITING;
 import static custody.server.health.Problem.Kind.TRANSFER_STUCK;
 import static custody.server.health.Problem.Kind.WORKER_NOT_PAYING;
 import static custody.server.health.Problem.Kind.ZONE_FULL;
+import static custody.server.health.Problem.Kind.ZONE_RESTORED;
 import static java.util.Comparator.comparing;
 
 import custody.api.Alarm;
@@ -41,10 +42,12 @@ public final class Health {
   private static final long DATABASE_LAG_PAYMENTS = 100_000;
 
   private final Map<String, Long> newestVersions;
+  private final RestoredZones restored;
 
   /** Each site's knowledge of the others is compared with the newest that any of these has. */
   public Health(List<SiteReport> sites) {
     newestVersions = KeyProblems.versionsKnownTo(sites);
+    restored = new RestoredZones(sites);
   }
 
   /** The worst first. A site is well only if there are none. */
@@ -53,14 +56,29 @@ public final class Health {
     ReplicaProblems.find(site, problems);
     KeyProblems.find(site, newestVersions, problems);
     if (site.zone() != null) {
-      checkJobs(site.zone(), problems);
-      checkLinks(site.zone(), problems);
+      ZoneInfo zone = restored.withoutTheirFaults(site.zone());
+      checkRestored(zone, problems);
+      checkJobs(zone, problems);
+      checkLinks(zone, problems);
     }
     if (site.sink() != null) {
       checkSink(site.sink(), problems);
     }
     problems.sort(comparing(Problem::kind));
     return problems;
+  }
+
+  private void checkRestored(ZoneInfo zone, List<Problem> problems) {
+    if (!zone.getRestored().isEmpty()) {
+      long disputed = restored.countDisputesCausedBy(zone.getSite().getName());
+      problems.add(
+          ZONE_RESTORED.saying(
+              "it was restored from a backup: %s. It creates and moves no job, and those that it has forgotten pay nowhere.%s Start it on its true disks, or else write it off. See \"A zone was restored\" in the runbook",
+              zone.getRestored(),
+              disputed == 0
+                  ? ""
+                  : " It has put " + jobs(disputed) + " in dispute in other zones."));
+    }
   }
 
   private static void checkJobs(ZoneInfo zone, List<Problem> problems) {

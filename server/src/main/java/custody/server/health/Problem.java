@@ -18,6 +18,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     NO_ANSWER(Severity.FAILING),
     SINK_HALTED(Severity.FAILING),
     SINK_WAITING(Severity.FAILING),
+    ZONE_RESTORED(Severity.FAILING),
     ALARM(Severity.FAILING),
     JOBS_DISPUTED(Severity.FAILING),
     CANNOT_SIGN(Severity.FAILING),

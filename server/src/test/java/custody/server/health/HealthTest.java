@@ -3,6 +3,7 @@ package custody.server.health;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Alarm;
 import custody.api.DrainInfo;
 import custody.api.ExpiringCertificate;
 import custody.api.LinkInfo;
@@ -116,6 +117,26 @@ class HealthTest {
 
     assertThat(new Health(List.of(witness, moved)).of(moved))
         .anyMatch(problem -> problem.text().contains("the federation file has an old description"));
+  }
+
+  @Test
+  void aRestoredZoneIsBlamedForTheAlarmAndTheDisputeThatItCausedInASoundOne() {
+    zone.setDisputed(1).addAlarms(Alarm.newBuilder().setZone("z09"));
+    zone.clearLinks().addLinksBuilder().setZone("z09").setDisputed(1);
+    var sound = new SiteReport(site, replicas(), zone.build(), null, "");
+    ZoneInfo.Builder z09 =
+        zone.clone().clearDisputed().clearLinks().clearAlarms().setRestored("it lacks X");
+    z09.getSiteBuilder().setName("z09");
+    var restored = new SiteReport(site, replicas(), z09.build(), null, "");
+    var health = new Health(List.of(sound, restored));
+
+    assertThat(health.of(sound)).isEmpty();
+    assertThat(health.of(restored))
+        .filteredOn(it -> it.kind() == Kind.ZONE_RESTORED)
+        .singleElement()
+        .satisfies(
+            it -> assertThat(it.text()).contains("it lacks X", "1 job in dispute", "write it off"));
+    assertKinds(Kind.ALARM, Kind.JOBS_DISPUTED);
   }
 
   @Test

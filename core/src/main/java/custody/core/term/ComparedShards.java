@@ -1,0 +1,28 @@
+package custody.core.term;
+
+/**
+ * Z2: the shards that the zone has compared its history with since its last cold start.
+ *
+ * <p>A process keeps this in memory through every term, and the leader tells its followers. So an
+ * election loses nothing. A restore stops every replica, and so does lose it.
+ */
+public final class ComparedShards {
+  private long bits;
+
+  public boolean has(int shard) {
+    return (bits >> shard & 1) != 0;
+  }
+
+  public void add(int shard) {
+    bits |= 1L << shard;
+  }
+
+  /** A bit for each shard, the first in the lowest. */
+  public long bits() {
+    return bits;
+  }
+
+  public void addAll(long leadersBits) {
+    bits |= leadersBits;
+  }
+}

@@ -1,0 +1,129 @@
+package custody.core.zone;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import custody.api.Certificate;
+import custody.api.LastSeen;
+import custody.core.Refused;
+import custody.core.rows.ZoneRow;
+import custody.lineage.LineageException;
+import custody.lineage.MerkleTree;
+import custody.lineage.Roster;
+import java.security.MessageDigest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Z2: whether the zone was restored from a backup, and what proves that.
+ *
+ * <p>The zone believes only what it made itself: a checkpoint that its replicas signed, a roster
+ * that its root key signed, or the tag of one of its adverts.
+ */
+public final class Restoration {
+  private final ZoneState zone;
+  private final ZoneRow.Builder row;
+
+  /** What this process has found as leader. No entry is applied by it. */
+  private String unlogged = "";
+
+  Restoration(ZoneState zone, ZoneRow.Builder row) {
+    this.zone = zone;
+    this.row = row;
+  }
+
+  /** How the zone knows that it was restored, or "". */
+  public String finding() {
+    return isLogged() ? row.getRestored() : unlogged;
+  }
+
+  public boolean isRestored() {
+    return !finding().isEmpty();
+  }
+
+  public boolean isLogged() {
+    return !row.getRestored().isEmpty();
+  }
+
+  /** Why a restored zone does not create, send or admit a job. */
+  public String objection() {
+    return zone.name() + " was restored from a backup";
+  }
+
+  public Refused refusal() {
+    return Refused.notNow(
+        "%s, so it creates and moves no job; see `custody status %s`"
+            .formatted(objection(), zone.name()));
+  }
+
+  /** The leader acts on a finding at once. A zone that is not finalized can never log it. */
+  public void onFound(String finding) {
+    unlogged = finding;
+  }
+
+  /**
+   * Peers ignore an advert whose version is below one that they have, as this zone's now may be.
+   * The time is above every version that was counted, and above an earlier restore's.
+   */
+  void log(String finding, long timeMs) {
+    row.setRestored(finding).setAdvertVersion(Math.max(row.getAdvertVersion() + 1, timeMs));
+  }
+
+  public boolean tagsAdverts() {
+    return !row.getAdvertTagKey().isEmpty();
+  }
+
+  void startTags(ByteString key) {
+    if (!tagsAdverts()) {
+      row.setAdvertTagKey(key);
+    }
+  }
+
+  /** Empty until the zone has logged a key. */
+  ByteString tag(long advertVersion) {
+    if (!tagsAdverts()) {
+      return ByteString.EMPTY;
+    }
+    byte[] key = row.getAdvertTagKey().toByteArray();
+    return ByteString.copyFrom(Hashing.hmacSha256(key).hashLong(advertVersion).asBytes());
+  }
+
+  /**
+   * Names what another site has from this zone and this replica lacks, or returns null. Only a
+   * leader that has passed a barrier can conclude from it that the whole zone lacks it.
+   */
+  public @Nullable String lacking(LastSeen seen) {
+    if (lacks(seen.getCheckpoint())) {
+      return "its own checkpoint of size " + seen.getCheckpoint().getSize();
+    } else if (lacksRoster(seen.getRoster())) {
+      return "its newest roster of signing keys";
+    }
+    return lacksAdvert(seen) ? "a change of its own policy, keys or closure" : null;
+  }
+
+  /** Only the present keys are believed, since retired ones may be in other hands. */
+  private boolean lacks(Certificate checkpoint) {
+    MerkleTree tree = zone.archive().tree();
+    long size = checkpoint.getSize();
+    return size > 0
+        && checkpoint.getZone().equals(zone.name())
+        && (size > tree.size() || !tree.root(size).equals(checkpoint.getRoot()))
+        && zone.trust().certifies(checkpoint);
+  }
+
+  private boolean lacksRoster(String note) {
+    String rootKey = Objects.requireNonNull(zone.trust().site(zone.name())).getRootKey();
+    try {
+      return !note.isEmpty()
+          && Roster.open(note, zone.name(), rootKey).version() > zone.roster().version();
+    } catch (LineageException _) {
+      return false;
+    }
+  }
+
+  private boolean lacksAdvert(LastSeen seen) {
+    return seen.getAdvertVersion() > row.getAdvertVersion()
+        && tagsAdverts()
+        && MessageDigest.isEqual(
+            tag(seen.getAdvertVersion()).toByteArray(), seen.getAdvertTag().toByteArray());
+  }
+}

@@ -1,0 +1,238 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.api.Alarm;
+import custody.api.CustodyRecord;
+import custody.api.DrainedJob;
+import custody.api.MoveReply;
+import custody.api.MoveRequest;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.lineage.HashedRecord;
+import custody.lineage.Succession;
+import custody.promises.Promise;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Checks what must still hold after whole zones have been restored from backups.
+ *
+ * <p>Only these may go wrong. Two zones may compute one epoch. A move may return after "done", if
+ * both of its ends were restored. A restored zone may give a request a new outcome. And a job may
+ * stay stopped, if a restored zone has it, sealed it, or has lost the Admit that its sender heard.
+ */
+final class RestoredZones {
+  private static final int REST_MS = 300_000;
+  private static final int LATE_MS = 30_000;
+  private static final int STEP_MS = 250;
+  private static final Set<RecordType> AWAIT_COMPARISON =
+      Set.of(RecordType.CREATE, RecordType.SEAL, RecordType.ADMIT);
+
+  /** A zone's first restore, if these shards had taken records that it lost. */
+  private record Exposed(Set<String> shards, long rosterVersion) {}
+
+  private record Done(String job, long epoch, String from, String to) {}
+
+  private record Asked(String zone, MoveRequest move) {}
+
+  private record Link(String zone, String job, ByteString previous) {}
+
+  private final World world;
+  private final Set<String> restored = new HashSet<>();
+  private final Map<String, Exposed> exposed = new HashMap<>();
+  private final Set<String> jobs = new TreeSet<>();
+  private final Set<Link> links = new HashSet<>();
+  private final Set<String> forgottenCreates = new HashSet<>();
+  private final List<Done> done = new ArrayList<>();
+  private final Map<Asked, MoveReply.Outcome> outcomes = new HashMap<>();
+
+  RestoredZones(World world) {
+    this.world = world;
+  }
+
+  void onRestored(SimulatedZone zone, Set<ByteString> forgotten, boolean mustNotice) {
+    var shards = new HashSet<String>();
+    for (ByteString hash : forgotten) {
+      CustodyRecord record = requireNonNull(world.lineages.withHash(hash));
+      String job = record.getJob();
+      world.trace.reachIf(record.getType() == RecordType.ABORT, Rarity.ABORT_FORGOTTEN);
+      if (world.books.hasTaken(job, hash)) {
+        shards.add(world.shards.siteOf(job));
+        if (record.getType() == RecordType.CREATE) {
+          forgottenCreates.add(job);
+        }
+      }
+    }
+    // A shard that is not finalized keeps no checkpoint, and a deposed leader may have an old one.
+    shards.removeAll(world.startingFormats.keySet());
+    world.sinks.stream()
+        .filter(SimulatedSite::hasDeposedLeader)
+        .forEach(it -> shards.remove(it.name));
+    exposed.remove(zone.name);
+    if (restored.add(zone.name) && mustNotice) {
+      exposed.put(zone.name, new Exposed(shards, zone.view().roster().version()));
+    }
+    world.trace.reachIf(hasOldKeys(zone), Rarity.RESTORED_BEFORE_ROTATION);
+  }
+
+  private static boolean hasOldKeys(SimulatedZone zone) {
+    return zone.view().roster().version() < zone.newestRoster();
+  }
+
+  /** A zone believes only its present keys, so it may miss its restore if it rotates them first. */
+  private Set<String> shardsThatExpose(SimulatedZone zone) {
+    Exposed by = exposed.get(zone.name);
+    return by == null || by.rosterVersion() != zone.view().roster().version()
+        ? Set.of()
+        : by.shards();
+  }
+
+  void onCommitted(SimulatedZone zone, HashedRecord hashed) {
+    CustodyRecord record = hashed.record();
+    String job = record.getJob();
+    jobs.add(job);
+    if (!world.lineages.hasOnlyRestoredZones()) {
+      return;
+    }
+    Promise.ONE_CHAIN.require(
+        links.add(new Link(zone.name, job, record.getPrevious())) || restored.contains(zone.name),
+        "%s forked %s, though it was never restored",
+        zone.name,
+        job);
+    Promise.RESTORE_IS_NOTICED.require(
+        !AWAIT_COMPARISON.contains(record.getType())
+            || !shardsThatExpose(zone).contains(world.shards.siteOf(job)),
+        "%s wrote a %s of %s, though the sink had records that it had lost",
+        zone.name,
+        record.getType(),
+        job);
+    Promise.CREATED_ONCE.require(
+        record.getType() != RecordType.CREATE || !forgottenCreates.contains(job),
+        "%s created %s again, though the sink had its first Create",
+        zone.name,
+        job);
+  }
+
+  void onReply(String zone, Request request, Reply reply) {
+    MoveRequest move = request.getMove();
+    MoveReply.Outcome outcome = reply.getMove().getOutcome();
+    if (outcome == MoveReply.Outcome.DONE) {
+      done.add(new Done(move.getJob(), move.getEpoch(), zone, move.getTo()));
+    }
+    for (DrainedJob moved : reply.getWatchDrain().getDoneList()) {
+      done.add(new Done(moved.getJob(), moved.getEpoch() - 1, zone, moved.getTo()));
+    }
+    if (reply.hasMove() && outcome != MoveReply.Outcome.STRANDED) {
+      MoveReply.Outcome first = outcomes.computeIfAbsent(new Asked(zone, move), _ -> outcome);
+      Promise.TRUTHFUL_ANSWERS.require(
+          outcome == first || restored.contains(zone) || !world.lineages.hasOnlyRestoredZones(),
+          "%s heard %s, and then %s",
+          move.getRequestId(),
+          first,
+          outcome);
+    }
+  }
+
+  /** Call it once every fault has ended. */
+  void settle() {
+    if (world.lineages.hasOnlyRestoredZones()) {
+      checkSettles();
+    }
+    for (SimulatedZone zone : world.zones()) {
+      Promise.NO_FALSE_ALARM.require(
+          !zone.view().isRestored() || restored.contains(zone.name) || zone.keys.areMisused(),
+          "%s takes itself for restored",
+          zone.name);
+    }
+  }
+
+  private void checkSettles() {
+    if (!restored.isEmpty()) {
+      world.zones().stream().filter(it -> restored.contains(it.name)).forEach(this::followRunbook);
+      boolean isAtRest = world.time.runUntil(() -> stopped().isEmpty(), STEP_MS, REST_MS);
+      Promise.SETTLES.require(isAtRest, "after a restore, these do not pay: %s", stopped());
+      done.forEach(this::checkKept);
+    }
+    world.zones().forEach(this::checkBlame);
+  }
+
+  private void followRunbook(SimulatedZone zone) {
+    zone.workers().forEach(SimulatedWorker::kill);
+    zone.addWorker();
+    if (hasOldKeys(zone)) {
+      zone.operator.rotateKeys().await();
+    }
+  }
+
+  private List<String> stopped() {
+    return jobs.stream().filter(job -> !pays(job) && !mayStayStopped(job)).toList();
+  }
+
+  private boolean pays(String job) {
+    CustodyRecord head = world.books.head(job);
+    if (head == null || !Succession.opensEpoch(head.getType())) {
+      return false;
+    }
+    ZoneView holder = world.zone(head.getZone()).view();
+    return holder.holds(job)
+        && head.equals(world.lineages.withHash(holder.head(job).getHash()))
+        && world.runners.wasReady(job, head.getEpoch())
+        && world.books.dueMs(job) + LATE_MS >= World.START_OF_TIME_MS + world.time.nowMs();
+  }
+
+  private boolean mayStayStopped(String job) {
+    CustodyRecord head = world.books.head(job);
+    if (head == null) {
+      return world.zones().stream()
+          .noneMatch(zone ->
+              zone.view().holds(job)
+                  && !restored.contains(zone.name)
+                  && zone.view().head(job).getType() == RecordType.CREATE);
+    }
+    return switch (head.getType()) {
+      case RETIRE -> true;
+      case SEAL -> mayStayUnsettled(job, head.getZone(), head.getPeer());
+      case ABORT -> mayStayUnsettled(job, head.getPeer(), head.getZone());
+      default -> restored.contains(head.getZone());
+    };
+  }
+
+  private boolean mayStayUnsettled(String job, String from, String to) {
+    return restored.contains(from)
+        || (restored.contains(to)
+            && world.zone(from).view().hasHeardAdmit(job, world.books.endedEpoch(job)));
+  }
+
+  private void checkKept(Done move) {
+    boolean areBothRestored = restored.contains(move.from()) && restored.contains(move.to());
+    world.trace.reachIf(areBothRestored, Rarity.BOTH_ENDS_RESTORED);
+    Promise.DONE_IS_DURABLE.require(
+        areBothRestored
+            || !world.books.hasTaken(
+                move.job(),
+                it -> it.getType() == RecordType.RETURN && it.getEpoch() == move.epoch() + 1),
+        "%s was called done, and has returned",
+        move);
+  }
+
+  private void checkBlame(SimulatedZone zone) {
+    boolean knows = zone.view().isRestored();
+    world.trace.reachIf(knows, Rarity.RESTORE_NOTICED);
+    Promise.RESTORE_IS_NOTICED.require(
+        knows || shardsThatExpose(zone).isEmpty(),
+        "%s does not know that it was restored",
+        zone.name);
+    for (Alarm alarm : zone.view().alarms()) {
+      Promise.NO_FALSE_ALARM.require(
+          restored.contains(alarm.getZone()), "%s suspects %s", zone.name, alarm.getZone());
+    }
+  }
+}

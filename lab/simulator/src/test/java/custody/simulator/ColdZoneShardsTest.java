@@ -1,0 +1,66 @@
+package custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.MoveReply.Outcome;
+import custody.api.PeerCall;
+import custody.api.Shards;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Z2: a shard that a zone cannot compare with after a cold start holds up only its own jobs. */
+class ColdZoneShardsTest extends Script {
+  ColdZoneShardsTest() {
+    super(new Shards(2));
+  }
+
+  private String idOn(int shard, String prefix) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> prefix + i)
+        .filter(id -> world.shards.indexOf(id) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void cutOffSecondShard() {
+    world.zones().forEach(zone -> network.cut(zone.name, world.shards.site(1)));
+  }
+
+  @Test
+  void theOtherShardsJobsAreCreatedAndMoved() {
+    cutOffSecondShard();
+    z1.restartProcesses();
+    z1.replaceLeader();
+    String live = idOn(0, "live-");
+
+    assertThat(z1.operator.create(live, "eu").await().getCreateJob().getCreated()).isTrue();
+
+    assertThat(z1.operator.move(live, "z2").outcome()).isEqualTo(Outcome.DONE);
+    assertThat(z2.operator.move(live, "z1").outcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void theirSealsAreJudgedThoughTheyShareAnEnvelopeWithTheDeadShards() {
+    String live = idOn(0, "live-");
+    String held = idOn(1, "held-");
+    z1.operator.create(live, "eu").await();
+    z1.operator.create(held, "eu").await();
+    Network.Tap lost = network.hold(Packet::isEnvelope);
+    Call liveMove = z1.operator.move(live, "z2");
+    Call heldMove = z1.operator.move(held, "z2");
+    until(() -> z1.view().countUnsettledTo("z2") == 2);
+    cutOffSecondShard();
+    z2.restartProcesses();
+    z2.replaceLeader();
+    z1.replaceLeader();
+    lost.remove();
+    Network.Tap sent = network.record(Packet::isEnvelope);
+
+    assertThat(liveMove.outcome()).isEqualTo(Outcome.DONE);
+    assertThat(((PeerCall) sent.packets().getFirst().body()).getEnvelopes().getParcelsCount())
+        .isEqualTo(2);
+    assertThat(z2.view().judgedEpoch(held)).isZero();
+    network.heal();
+    assertThat(heldMove.outcome()).isEqualTo(Outcome.DONE);
+  }
+}

@@ -1,0 +1,460 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.AdvanceReply;
+import custody.api.AdvanceRequest;
+import custody.api.Advanced;
+import custody.api.Bundle;
+import custody.api.Caller;
+import custody.api.Certificate;
+import custody.api.DrainPlan;
+import custody.api.LastSeen;
+import custody.api.LeftJob;
+import custody.api.LinkInfo;
+import custody.api.MoveReply.Outcome;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Ping;
+import custody.api.Policy;
+import custody.api.RecordType;
+import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SetSiteRequest;
+import custody.api.ZoneInfo;
+import custody.lineage.HashedRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Z1, Z2, Z3 and Z5: a whole zone is restored from a backup. */
+class RestoredZoneTest extends Script {
+  private static ZoneInfo info(SimulatedZone zone) {
+    return zone.operator.getZone().await().getGetZone();
+  }
+
+  private static void assertRefused(Call call, String words) {
+    Refusal refusal = call.await().getRefusal();
+    assertThat(refusal.getCode()).isEqualTo(Refusal.Code.FAILED_PRECONDITION);
+    assertThat(refusal.getMessage()).contains(words);
+  }
+
+  private RecordType headAtSink() {
+    return requireNonNull(world.books.head(JOB)).getType();
+  }
+
+  private static void startCold(SimulatedZone zone) {
+    zone.restartProcesses();
+    zone.replaceLeader();
+  }
+
+  /** Returns a backup of z1 that lacks the job "later", which the sink has. */
+  private SimulatedSite.Backup backUpAndCreate() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "eu").await();
+    return backup;
+  }
+
+  /** Returns the move, which z2 has aborted. The sink has the Abort, and z1 has not heard. */
+  private Call abortUnheard(Network.Tap verdicts) {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call move = z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    envelopes.remove();
+    z1.operator.abort(JOB);
+    awaitPacket(verdicts);
+    return move;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobReturnsFromAZoneThatHasForgottenItsAbort(boolean isFirstAbortHeard) {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = abortUnheard(verdicts);
+    until(() -> headAtSink() == RecordType.ABORT);
+    Packet first = verdicts.packets().getFirst();
+
+    z2.restore(backup);
+    z1.replaceLeader();
+    until(() -> world.lineages.count() == 4);
+    seconds(1);
+    if (isFirstAbortHeard) {
+      z1.hearAnswer("z2", (PeerAnswer) first.body());
+      seconds(1);
+    }
+    verdicts.deliver();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+    assertPaysIn(z1);
+    assertThat(info(z1).getDisputed()).isZero();
+    assertThat(info(z2).getRestored()).contains("checkpoint");
+  }
+
+  /** Otherwise a sender could forget the Abort, and a second one could replace it for good. */
+  @Test
+  void onlyItsWriterHearsThatAnAbortWithNoReturnIsTaken() {
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    var _ = abortUnheard(verdicts);
+    until(() -> headAtSink() == RecordType.ABORT);
+    Bundle abort = ((PeerAnswer) verdicts.packets().getFirst().body()).getVerdicts();
+
+    assertThat(advance(z2, abort).getJobs(0).getResult()).isEqualTo(Advanced.Result.TAKEN);
+    assertThat(advance(z1, abort).getJobs(0).getResult()).isEqualTo(Advanced.Result.BEHIND);
+  }
+
+  @Test
+  void noVerdictReplacesAnAbortThatHasItsReturn() {
+    world.lineages.expectForks();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = abortUnheard(verdicts);
+    Bundle admit =
+        new Forger("z2", z2.keys).verdict(z1.view().head(JOB), RecordType.ADMIT).getVerdicts();
+    verdicts.deliver();
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+
+    assertThat(advance(z2, admit).getJobs(0).getResult()).isEqualTo(Advanced.Result.FORKED);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  @StartsWithFormat(sites = "sink")
+  void aShardThatIsNotFinalizedKeepsTheFirstAbortAsItsOlderReplicasDo() {
+    world.lineages.expectForks();
+    var _ = abortUnheard(network.hold(Packet::isVerdict));
+    until(() -> headAtSink() == RecordType.ABORT);
+    Bundle admit =
+        new Forger("z2", z2.keys).verdict(z1.view().head(JOB), RecordType.ADMIT).getVerdicts();
+
+    assertThat(advance(z2, admit).getJobs(0).getResult()).isEqualTo(Advanced.Result.FORKED);
+  }
+
+  @Test
+  void aRestoredZoneSaysSoAndRefusesCreatesAndMovesWhileItsJobsPay() {
+    z1.restore(backUpAndCreate());
+    Call create = z1.operator.create("new", "eu");
+    Call move = z1.operator.move(JOB, "z2");
+
+    assertRefused(create, "z1 was restored from a backup");
+    assertRefused(move, "z1 was restored from a backup");
+    assertThat(info(z1).getRestored()).contains("checkpoint", "sink");
+    assertPaysIn(z1);
+    z2.operator.create("other", "eu").await();
+    assertThat(z2.operator.move("other", "z1").outcome()).isEqualTo(Outcome.DESTINATION_CLOSED);
+    z1.operator.drain(DrainPlan.newBuilder().setId("out"));
+    assertThat(awaitEnd(z1, "out").getLeftJobsList()).extracting(LeftJob::getJob).contains(JOB);
+  }
+
+  @Test
+  void itStaysRestoredThoughNobodyShowsItTheProofAgain() {
+    z1.restore(backUpAndCreate());
+    until(() -> z1.view().isRestored());
+    seconds(1);
+
+    z1.restoreUnnoticed(z1.backUp());
+
+    assertThat(info(z1).getRestored()).isNotEmpty();
+  }
+
+  @Test
+  @StartsWithFormat(sites = "z1")
+  void aZoneThatIsNotFinalizedNoticesTooAndLogsItOnceItIs() {
+    z1.restore(backUpAndCreate());
+
+    assertRefused(z1.operator.create("new", "eu"), "restored");
+    assertThat(z1.view().advert().getClosed()).isFalse();
+    z1.finalizeFormat();
+    until(() -> z1.view().advert().getClosed());
+  }
+
+  @Test
+  void aSnapshotOfRunningMachinesNoticesAtItsNextProbe() {
+    z1.restoreRunning(backUpAndCreate());
+
+    within(1000, () -> z1.view().isRestored());
+  }
+
+  @Test
+  void aZoneThatIsCutOffFromTheSinkComparesThroughAPeer() {
+    SimulatedSite.Backup backup = backUpAndCreate();
+    network.cut("z1", SINK);
+
+    z1.restore(backup);
+
+    until(() -> z1.view().isRestored());
+  }
+
+  @Test
+  void andASoundOneCanThenBeDrained() {
+    network.cut("z1", SINK);
+
+    startCold(z1);
+
+    moveAndWait(z1, z2);
+  }
+
+  @Test
+  void aPeerShowsAZoneThePolicyThatItHasLost() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    seconds(1);
+
+    z1.restore(backup);
+
+    until(() -> z1.view().isRestored());
+    assertThat(info(z1).getRestored()).contains("policy");
+  }
+
+  @Test
+  void aSenderShowsAZoneTheAdmitThatNeverReachedTheSink() {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap advances = network.hold(it -> it.isAdvance() && it.from().equals("z2"));
+    moveAndWait(z1, z2);
+
+    z2.restore(backup);
+    advances.remove();
+
+    within(5000, () -> z2.view().isRestored());
+    assertThat(info(z2).getRestored()).contains("checkpoint", "z1");
+  }
+
+  @Test
+  void theSinkShowsAZoneTheRotationThatItHasLost() {
+    SimulatedSite.Backup backup = z1.backUp();
+    network.cut("z1", "z2");
+    network.cut("z1", "z3");
+    z1.operator.rotateKeys().await();
+    seconds(2);
+
+    z1.restore(backup);
+
+    until(() -> z1.view().isRestored());
+    assertThat(info(z1).getRestored()).contains("roster");
+  }
+
+  @Test
+  void aDisputeIsCountedAgainstTheZoneThatBeganItsBranch() {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> headAtSink() == RecordType.ADMIT);
+
+    z2.restore(backup);
+    verdicts.remove();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.DISPUTED);
+    assertThat(info(z1).getLinksList())
+        .filteredOn(it -> it.getDisputed() == 1)
+        .extracting(LinkInfo::getZone)
+        .containsExactly("z2");
+  }
+
+  @Test
+  void aBackupThatLacksNothingIsNoRestore() {
+    seconds(2);
+
+    z1.restore(z1.backUp());
+
+    moveAndWait(z1, z2);
+    assertThat(info(z1).getRestored()).isEmpty();
+  }
+
+  @Test
+  void afterAColdStartAZoneSealsNothingUntilItHasComparedAndItsJobsPay() {
+    Network.Tap answers = network.hold(it -> it.to().equals("z1") && it.showsLastSeen());
+    startCold(z1);
+
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(5);
+
+    assertThat(count(RecordType.SEAL)).isZero();
+    assertPaysIn(z1);
+    answers.remove();
+    assertThat(move.outcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void anElectionWaitsForNoComparison() {
+    var _ = network.hold(it -> it.to().equals("z1") && it.showsLastSeen());
+
+    z1.replaceLeader();
+
+    moveAndWait(z1, z2);
+  }
+
+  @Test
+  void aDeposedLeaderDoesNotTakeItsSuccessorsCheckpointForARestore() {
+    ZoneTerm deposed = z1.depose();
+    z1.elect();
+
+    z1.operator.create("later", "eu").await();
+    z1.operator.rotateKeys().await();
+    seconds(5);
+
+    assertThat(deposed.notes).noneMatch(note -> note.contains("restored"));
+    assertThat(info(z1).getRestored()).isEmpty();
+  }
+
+  @Test
+  void nobodyCanMakeUpTheProofOfARestore() {
+    z1.operator.rotateKeys().await();
+    seconds(2);
+    var record = new Forger("z1", z1.keys).after(z1.view().head(JOB), RecordType.RETIRE);
+    var thief = new Keyring("z1", "thief");
+    Certificate byRetiredKeys = new Forger("z1", z1.keys).certify(record).getCertificate();
+    Certificate byOtherKeys =
+        new Forger("z1", thief)
+            .certify(record).getCertificate().toBuilder().setRosterVersion(2).build();
+    Certificate ofAnotherZone = new Forger("z3", z3.keys).certify(record).getCertificate();
+    long version = z1.view().advert().getVersion() + 1;
+    List<LastSeen.Builder> lies =
+        List.of(
+            LastSeen.newBuilder().setCheckpoint(byRetiredKeys),
+            LastSeen.newBuilder().setCheckpoint(byOtherKeys),
+            LastSeen.newBuilder().setCheckpoint(byOtherKeys.toBuilder().setSize(-1)),
+            LastSeen.newBuilder().setCheckpoint(ofAnotherZone),
+            LastSeen.newBuilder().setRoster(thief.roster(9)),
+            LastSeen.newBuilder().setRoster(z3.keys.roster(9)),
+            LastSeen.newBuilder().setRoster(z1.foundingRoster),
+            LastSeen.newBuilder().setRoster("nonsense"),
+            LastSeen.newBuilder().setAdvertVersion(version).setAdvertTag(ByteString.EMPTY),
+            LastSeen.newBuilder()
+                .setAdvertVersion(version)
+                .setAdvertTag(z1.view().advert().getTag()));
+
+    for (LastSeen.Builder lie : lies) {
+      z1.hearCall("z3", PeerCall.newBuilder().setPing(Ping.newBuilder().setLastSeen(lie)).build());
+      answerNextProbeWith(lie);
+    }
+
+    seconds(1);
+    assertThat(info(z1).getRestored()).isEmpty();
+    moveAndWait(z1, z2);
+  }
+
+  private void answerNextProbeWith(LastSeen.Builder lie) {
+    Network.Tap answers = network.hold(it -> it.goes(SINK, "z1") && it.showsLastSeen());
+    awaitPacket(answers);
+    answers.remove();
+    Reply told =
+        ((Reply) answers.packets().getFirst().body())
+            .toBuilder().setAdvance(AdvanceReply.newBuilder().setLastSeen(lie)).build();
+    z1.deliver(term -> term.leader().onSinkReply(0, told));
+  }
+
+  @Test
+  void aZoneDoesNotCreateAgainWhatItHasForgotten() {
+    z1.restoreUnnoticed(backUpAndCreate());
+
+    assertRefused(z1.operator.create("later", "eu"), "has forgotten it");
+    assertThat(z1.view().head("later").getEpoch()).isZero();
+  }
+
+  @Test
+  void norSaysCreatedIfItsFirstCreateReachesTheSinkLate() {
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap first = network.hold(Packet::isAdvance);
+    Call create = z1.operator.create("later", "eu");
+    awaitPacket(first);
+    first.remove();
+    z1.restoreUnnoticed(backup);
+    Network.Tap second = network.hold(Packet::isAdvance);
+    awaitPacket(second);
+
+    first.deliver();
+    seconds(1);
+    second.deliver();
+
+    assertRefused(create, "has forgotten it");
+  }
+
+  /** Returns the move. Only z1 has its Abort, which z2 signed with keys that it has replaced. */
+  private Call returnUnderOldKeys(Runnable afterRotation) {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap ofReceiver = network.hold(it -> it.isAdvance() && it.from().equals("z2"));
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = abortUnheard(verdicts);
+    until(() -> headAtSink() == RecordType.SEAL);
+    Network.Tap ofSender = network.hold(it -> it.isAdvance() && it.from().equals("z1"));
+    verdicts.deliver();
+    until(() -> holds(z1));
+    z2.restore(backup);
+    z2.operator.rotateKeys().await();
+    seconds(2);
+    afterRotation.run();
+    ofReceiver.remove();
+    ofSender.remove();
+    return move;
+  }
+
+  @Test
+  void aJobReturnsThoughItsRestoredReceiverHasChangedItsKeys() {
+    Call move = returnUnderOldKeys(() -> {});
+
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void butNotOnceThoseKeysAreRevoked() {
+    world.lineages.expectForks();
+    var revoke = SetSiteRequest.newBuilder().setSite(z2.keys.revoking(1));
+    Call move =
+        returnUnderOldKeys(() ->
+            assertThat(
+                    callSink("z2", Caller.Role.OPERATOR, Request.newBuilder().setSetSite(revoke))
+                        .hasSetSite())
+                .isTrue());
+
+    seconds(10);
+
+    assertThat(move.isAnswered()).isFalse();
+    assertThat(headAtSink()).isEqualTo(RecordType.SEAL);
+  }
+
+  @Test
+  void anOlderRosterCountsOnlyForAVerdictThatItsSenderBrings() {
+    world.lineages.expectForks();
+    z2.operator.create("own", "eu").await();
+    var _ = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    until(() -> headAtSink() == RecordType.SEAL);
+    z2.operator.rotateKeys().await();
+    seconds(2);
+    var oldKeys = new Forger("z2", z2.keys);
+    var abort = oldKeys.after(z1.view().head(JOB), RecordType.ABORT).setPeer("z1");
+    var seal = oldKeys.seal(z2.view().head("own"), "z1", ByteString.EMPTY);
+    world.lineages.onCommitted(HashedRecord.of(abort.build()));
+
+    bringUnderOldRoster("z3", oldKeys.certify(abort));
+    bringUnderOldRoster("z1", oldKeys.certify(seal));
+    assertThat(headAtSink()).isEqualTo(RecordType.SEAL);
+    assertThat(world.books.endedEpoch("own")).isZero();
+
+    bringUnderOldRoster("z1", oldKeys.certify(abort));
+    assertThat(headAtSink()).isEqualTo(RecordType.ABORT);
+  }
+
+  /** The request says that it is z1's, whoever the caller is. */
+  private void bringUnderOldRoster(String caller, Bundle bundle) {
+    var advance =
+        AdvanceRequest.newBuilder()
+            .setZone("z1")
+            .setRoster(z1.foundingRoster)
+            .addBundles(bundle)
+            .addOlderRosters(z2.foundingRoster);
+    assertThat(
+            callSink(caller, Caller.Role.PEER, Request.newBuilder().setAdvance(advance))
+                .hasAdvance())
+        .isTrue();
+  }
+
+  private Reply callSink(String site, Caller.Role role, Request.Builder request) {
+    return new Call(world, world.sinks.getFirst(), new Caller(site, role, "1"), request.build())
+        .await();
+  }
+}
