@@ -2,12 +2,14 @@ package custody.cli.e2e;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import custody.cli.RepeatedCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Runs the real command, as built, in processes of its own.
@@ -23,8 +25,19 @@ public record Custody(Path launcher, Path directory) {
     return new Custody(ROOT.resolve("cli/src/main/sh/custody"), directory);
   }
 
-  /** Runs a command to its end, whatever its exit code. */
+  /** Runs a command to its end, whatever its exit code. See {@link RepeatedCommands} for where. */
   public Result run(Object... args) {
+    String[] words = Stream.of(args).map(Object::toString).toArray(String[]::new);
+    return isThisBuild()
+        ? RepeatedCommands.run(directory, words).orElseGet(() -> launch(args))
+        : launch(args);
+  }
+
+  private boolean isThisBuild() {
+    return equals(in(directory));
+  }
+
+  private Result launch(Object... args) {
     try (Running running = start(args)) {
       return running.await();
     }
@@ -70,7 +83,7 @@ public record Custody(Path launcher, Path directory) {
       Path err = Files.createTempFile(directory, "stderr", ".txt");
       var builder = new ProcessBuilder(command).directory(directory.toFile());
       builder.environment().keySet().removeIf(name -> name.equals("CUSTODY_HOME"));
-      if (equals(in(directory))) {
+      if (isThisBuild()) {
         builder.environment().put("CUSTODY_LIB", ROOT.toRealPath() + "/cli/target/lib");
       } else {
         builder.environment().remove("CUSTODY_JAVA_OPTS");
