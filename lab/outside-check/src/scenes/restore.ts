@@ -31,7 +31,10 @@ export const restoredSink: Scene = {
     const { payments: count } = await info();
     await sleep(3000);
     expect('payments since the halt', 0, (await info()).payments - count);
-    const kept = (await paid()).payments;
+    const { payments: kept } = await client.read(shard, 'listPayments', {
+      job: jobs[0],
+      allowIncomplete: true,
+    });
     expect('the restore lost payments', true, kept.length < before.length);
     expect('none was made again', true, isDeepStrictEqual(kept, before.slice(0, kept.length)));
     await client.expectExit(this.check, 1, 'status');

@@ -88,7 +88,8 @@ public final class Errors {
     String message = Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
     return switch (status.getCode()) {
       case INVALID_ARGUMENT, NOT_FOUND -> new Failure(Exit.BAD_INPUT, message);
-      case DEADLINE_EXCEEDED, UNAVAILABLE -> new Failure(Exit.NO_ANSWER, message);
+      case DEADLINE_EXCEEDED, UNAVAILABLE, RESOURCE_EXHAUSTED, DATA_LOSS ->
+          new Failure(Exit.NO_ANSWER, message);
       default -> new Failure(Exit.FAILED, message);
     };
   }

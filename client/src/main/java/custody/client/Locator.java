@@ -4,10 +4,8 @@ import static custody.client.CustodyClient.await;
 
 import com.google.common.collect.Comparators;
 import custody.api.GetHeadsRequest;
-import custody.api.GetSinkRequest;
 import custody.api.Head;
 import custody.api.JobInfo;
-import custody.api.Losses;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
@@ -52,24 +50,19 @@ final class Locator {
   }
 
   /**
-   * Null if the job's shard does not answer soon, or has halted and so may be out of date. Throws
-   * if it has never heard of the job, and cannot have lost it.
+   * Null if the job's shard does not answer soon, or refuses because it may be out of date. Throws
+   * if it has never heard of the job.
    */
   @Nullable SinkJob askSink(String job) {
     var request = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(job));
     Reply reply = askShard(job, request);
-    if (reply == null || reply.getGetHeads().getHalted()) {
+    if (reply == null) {
       return null;
     }
     List<SinkJob> heads = reply.getGetHeads().getJobsList();
     if (heads.isEmpty()
         || heads.getFirst().getReleased()
         || (heads.getFirst().getReservedBy().isEmpty() && !heads.getFirst().hasHead())) {
-      Reply info =
-          askShard(job, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
-      if (info == null || Losses.possibleIn(info.getGetSink()).isPresent()) {
-        return null;
-      }
       throw unknown(job);
     }
     if (!heads.getFirst().getStrandedBy().isEmpty()) {

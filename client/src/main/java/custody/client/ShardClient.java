@@ -2,6 +2,8 @@ package custody.client;
 
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
+import custody.api.ExcuseZonesReply;
+import custody.api.ExcuseZonesRequest;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.HeadsReply;
@@ -27,13 +29,16 @@ import java.util.stream.Stream;
 
 /**
  * The calls of one of the sink's shards, typed. A sink that is not divided is its own only shard. A
- * stream blocks for each page, so never read one on a network thread.
+ * stream blocks for each page, so never read one on a network thread. Reads fail as {@link
+ * SinkClient} describes.
  */
 public final class ShardClient {
   private final CustodyClient client;
   private final String name;
+  private final boolean allowIncomplete;
 
-  ShardClient(CustodyClient client, String name) {
+  ShardClient(CustodyClient client, String name, boolean allowIncomplete) {
+    this.allowIncomplete = allowIncomplete;
     this.client = client;
     this.name = name;
   }
@@ -49,7 +54,7 @@ public final class ShardClient {
 
   /** Every job of this shard, in order of id. */
   public Stream<SinkJob> heads() {
-    var list = ListHeadsRequest.newBuilder();
+    var list = ListHeadsRequest.newBuilder().setAllowIncomplete(allowIncomplete);
     return Pages.of(
         "",
         after -> call(Request.newBuilder().setListHeads(list.setAfter(after)), Reply::getListHeads),
@@ -60,7 +65,8 @@ public final class ShardClient {
   /**
    * This shard's ledger in order of sequence, from its start if that is 0. It has every payment
    * made before this call, and ends however fast more arrive. To follow the ledger, call it again
-   * with the last sequence that it gave.
+   * with the last sequence that it gave. It fails with {@code OUT_OF_RANGE} if the ledger lacks
+   * that.
    */
   public Stream<Payment> paymentsAfter(long sequence) {
     return payments("", sequence);
@@ -85,29 +91,38 @@ public final class ShardClient {
     return call(Request.newBuilder().setWriteOff(request), Reply::getWriteOff);
   }
 
+  /** Ends this shard's wait for these zones after a cold start. Read the runbook first. */
+  public CompletableFuture<ExcuseZonesReply> excuse(List<String> zones) {
+    var excuse = ExcuseZonesRequest.newBuilder().addAllZones(zones);
+    return call(Request.newBuilder().setExcuseZones(excuse), Reply::getExcuseZones);
+  }
+
   public CompletableFuture<SetSiteReply> setSite(Site site) {
     var set = SetSiteRequest.newBuilder().setSite(site);
     return call(Request.newBuilder().setSetSite(set), Reply::getSetSite);
   }
 
   CompletableFuture<List<SinkJob>> heads(List<String> jobs) {
-    var get = GetHeadsRequest.newBuilder().addAllJobs(jobs);
+    var get = GetHeadsRequest.newBuilder().addAllJobs(jobs).setAllowIncomplete(allowIncomplete);
     return call(Request.newBuilder().setGetHeads(get), reply -> reply.getGetHeads().getJobsList());
   }
 
   Stream<Payment> payments(String job, long start) {
-    CompletableFuture<SinkInfo> atStart = info();
-    var list = ListPaymentsRequest.newBuilder().setJob(job);
+    var list = ListPaymentsRequest.newBuilder().setJob(job).setAllowIncomplete(allowIncomplete);
+    var lastAtStart = new CompletableFuture<Long>();
+    Function<Reply, ListPaymentsReply> read =
+        reply -> {
+          ListPaymentsReply page = reply.getListPayments();
+          lastAtStart.complete(page.hasLastSequence() ? page.getLastSequence() : Long.MAX_VALUE);
+          return page;
+        };
     return Pages.of(
             start,
-            after ->
-                call(
-                    Request.newBuilder().setListPayments(list.setAfter(after)),
-                    Reply::getListPayments),
+            after -> call(Request.newBuilder().setListPayments(list.setAfter(after)), read),
             // The last page's next is 0, and Pages ends on the cursor that it began with.
             page -> page.getNext() == 0 ? start : page.getNext(),
             ListPaymentsReply::getPaymentsList)
-        .takeWhile(payment -> payment.getSequence() <= CustodyClient.await(atStart).getPayments());
+        .takeWhile(payment -> payment.getSequence() <= lastAtStart.join());
   }
 
   private <T> CompletableFuture<T> call(Request.Builder request, Function<Reply, T> result) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
 import custody.api.Payment;
 import custody.api.SetSiteReply;
 import custody.api.SinkInfo;
@@ -23,6 +24,10 @@ import java.util.stream.Stream;
  * The sink as a whole, however many shards it has. A call about some jobs needs only their shards,
  * and any other fails unless every shard answers. A stream blocks for each page, so never read one
  * on a network thread.
+ *
+ * <p>A shard that may have lost payments refuses to be read. If it is waiting after a cold start, a
+ * read waits too, and then fails with {@code RESOURCE_EXHAUSTED}. If it has halted, a read fails
+ * with {@code DATA_LOSS}. {@link #info} always answers, and tells of both.
  */
 public final class SinkClient {
   /** The order of a list of heads. It is not that of {@link String#compareTo}. */
@@ -33,9 +38,20 @@ public final class SinkClient {
   public static final Comparator<Payment> BY_TIME = Comparator.comparingLong(Payment::getTimeMs);
 
   private final CustodyClient client;
+  private final boolean allowIncomplete;
 
   SinkClient(CustodyClient client) {
+    this(client, false);
+  }
+
+  private SinkClient(CustodyClient client, boolean allowIncomplete) {
     this.client = client;
+    this.allowIncomplete = allowIncomplete;
+  }
+
+  /** A view that also reads a shard that is waiting or has halted. Its lists may lack anything. */
+  public SinkClient allowingIncomplete() {
+    return new SinkClient(client, true);
   }
 
   public List<ShardClient> shards() {
@@ -44,10 +60,13 @@ public final class SinkClient {
 
   /** Takes a site's name: {@code sink}, or one like {@code sink-1-of-4}. */
   public ShardClient shard(String name) {
-    return new ShardClient(client, name);
+    return new ShardClient(client, name, allowIncomplete);
   }
 
-  /** The shards' totals added up, with the federation as the first of them knows it. */
+  /**
+   * The shards' totals added up. It has every kind of problem that any shard has, in the words of
+   * the first that has it, and the federation as the first shard knows it.
+   */
   public CompletableFuture<SinkInfo> info() {
     return all(shards(), ShardClient::info).thenApply(SinkClient::total);
   }
@@ -87,7 +106,7 @@ public final class SinkClient {
     return all(shards(), shard -> shard.setSite(site)).thenApply(List::getFirst);
   }
 
-  private static SinkInfo total(List<SinkInfo> shards) {
+  static SinkInfo total(List<SinkInfo> shards) {
     var total = shards.getFirst().toBuilder();
     for (SinkInfo shard : shards.subList(1, shards.size())) {
       total
@@ -96,16 +115,33 @@ public final class SinkClient {
           .setArchived(total.getArchived() + shard.getArchived())
           .setStaleRejected(total.getStaleRejected() + shard.getStaleRejected())
           .setForksRefused(total.getForksRefused() + shard.getForksRefused())
-          .setHalted(total.getHalted().isEmpty() ? shard.getHalted() : total.getHalted())
-          .setClocksDisagree(total.getClocksDisagree() || shard.getClocksDisagree())
-          .setArchiveProblem(
-              total.getArchiveProblem().isEmpty()
-                  ? shard.getArchiveProblem()
-                  : total.getArchiveProblem())
-          .addAllStrangers(shard.getStrangersList())
-          .clearDatabase();
+          .clearLateness();
+      addProblems(total, shard);
+      if (total.getDatabase().getProblem().isEmpty()) {
+        total.clearDatabase();
+        if (!shard.getDatabase().getProblem().isEmpty()) {
+          total.setDatabase(shard.getDatabase());
+        }
+      }
     }
     return total.build();
+  }
+
+  /** Every text and flag of a shard tells of a problem, so no new one can be forgotten here. */
+  private static void addProblems(SinkInfo.Builder total, SinkInfo shard) {
+    shard
+        .getAllFields()
+        .forEach((field, value) -> {
+          if (field.getJavaType() != JavaType.STRING && field.getJavaType() != JavaType.BOOLEAN) {
+            return;
+          }
+          if (value instanceof List<?> names) {
+            var both = Stream.concat(((List<?>) total.getField(field)).stream(), names.stream());
+            total.setField(field, both.distinct().toList());
+          } else if (!total.hasField(field)) {
+            total.setField(field, value);
+          }
+        });
   }
 
   private <T> Stream<T> merge(Function<ShardClient, Stream<T>> listing, Comparator<T> order) {

@@ -18,7 +18,6 @@ import custody.api.RecordsReply;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
 import io.grpc.Status;
@@ -191,10 +190,13 @@ class MoverTest {
     assertThat(failure(client.locate("j")).code()).isEqualTo(Status.Code.UNAVAILABLE);
   }
 
+  private static Reply.Builder refusing(Refusal.Code code) {
+    return Reply.newBuilder().setRefusal(Refusal.newBuilder().setCode(code));
+  }
+
   @Test
   void norCanAHaltedOne() {
-    var heads = HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j")).setHalted(true);
-    sites.serve("sink", _ -> Reply.newBuilder().setGetHeads(heads));
+    sites.serve("sink", _ -> refusing(Refusal.Code.DATA_LOSS));
     serve("z01", JobInfo.Status.DEPARTED);
     serve("z02", JobInfo.Status.RUNNING);
 
@@ -203,14 +205,7 @@ class MoverTest {
 
   @Test
   void norOneThatHasYetToHearThatItLostNothing() {
-    var heads = HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"));
-    var info = SinkInfo.newBuilder().setAwaiting("has restarted");
-    sites.serve(
-        "sink",
-        request ->
-            request.hasGetSink()
-                ? Reply.newBuilder().setGetSink(info)
-                : Reply.newBuilder().setGetHeads(heads));
+    sites.serve("sink", _ -> refusing(Refusal.Code.RESOURCE_EXHAUSTED));
     serve("z01", JobInfo.Status.DEPARTED);
     serve("z02", JobInfo.Status.RUNNING);
 

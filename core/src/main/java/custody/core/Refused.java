@@ -31,6 +31,14 @@ public final class Refused extends RuntimeException {
     return new Refused(Refusal.Code.FAILED_PRECONDITION, message);
   }
 
+  public static Refused outOfRange(String message) {
+    return new Refused(Refusal.Code.OUT_OF_RANGE, message);
+  }
+
+  public static Refused dataLoss(String message) {
+    return new Refused(Refusal.Code.DATA_LOSS, message);
+  }
+
   public static Refused overloaded(String what) {
     return new Refused(Refusal.Code.RESOURCE_EXHAUSTED, "too many " + what + "; try again shortly");
   }

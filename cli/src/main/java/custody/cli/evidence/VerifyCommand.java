@@ -3,10 +3,6 @@ package custody.cli.evidence;
 import com.google.common.base.Throwables;
 import custody.api.CustodyRecord;
 import custody.api.Federation;
-import custody.api.GetHeadsRequest;
-import custody.api.HeadsReply;
-import custody.api.Losses;
-import custody.api.Request;
 import custody.api.SinkJob;
 import custody.cli.Connection;
 import custody.cli.Errors;
@@ -23,9 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,8 +45,6 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Mixin Connection connection = new Connection();
   @Mixin Output output = new Output();
-
-  private final Set<String> checkedShards = new HashSet<>();
 
   /**
    * Offline, nothing shows that the chain ends at its last record, so that is not called its head.
@@ -104,17 +96,8 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private SinkJob requireHead(Chain chain, CustodyClient client) {
-    String shard = client.directory().shards().siteOf(chain.job());
-    if (checkedShards.add(shard)) {
-      WholeLedger.require(client, shard);
-    }
-    var get = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(chain.job()));
-    HeadsReply reply = CustodyClient.await(client.call(shard, get.build())).getGetHeads();
-    if (reply.getHalted()) {
-      throw new Failure(Exit.NO_ANSWER, Losses.ofHeads(shard));
-    }
-    SinkJob atSink = reply.getJobs(0);
+  private static SinkJob requireHead(Chain chain, CustodyClient client) {
+    SinkJob atSink = CustodyClient.await(client.sink().heads(List.of(chain.job()))).getFirst();
     if (!atSink.getHead().getHash().equals(chain.head().getHash())) {
       throw Failure.failed(
           "the export of %s ends at record %d, which is not the sink's head. See `custody lineage show`",

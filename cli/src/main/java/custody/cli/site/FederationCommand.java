@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "federation",
     description = "Keep the list of sites, and tell running sites of changes to it.",
-    subcommands = {WriteOffCommand.class, TargetsCommand.class},
+    subcommands = {ExcuseCommand.class, WriteOffCommand.class, TargetsCommand.class},
     synopsisSubcommandLabel = "COMMAND")
 public final class FederationCommand {
   @Command(

@@ -5,12 +5,14 @@ import static custody.client.CustodyClient.await;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import custody.api.Effect;
 import custody.api.Shards;
 import custody.cli.local.LedgerCheck;
 import custody.client.CustodyClient;
+import custody.client.CustodyException;
 import custody.client.worker.Job;
 import custody.client.worker.Step;
 import custody.client.worker.Worker;
@@ -19,6 +21,7 @@ import custody.drill.LocalCluster;
 import custody.drill.LocalPostgres;
 import custody.drill.Node;
 import custody.drill.job.SettlementJob;
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -69,11 +73,19 @@ class RestoredSinkIT {
 
       zones.forEach(processes::start);
       eventually(() -> cluster.run("status", "sink").says("has halted"));
-      cluster.run("payments", "--csv").exits(3).says("job,1,1,z01", "has halted");
+      cluster.run("payments", "--csv").exits(3).says("has halted");
+      cluster.ok("payments", "--csv", "--allow-incomplete").says("job,1,1,z01");
+      for (Supplier<Stream<?>> list :
+          List.<Supplier<Stream<?>>>of(client.sink()::heads, () -> client.sink().payments(""))) {
+        assertThatThrownBy(() -> list.get().toList())
+            .isInstanceOfSatisfying(
+                CustodyException.class, e -> assertThat(e.code()).isEqualTo(Status.Code.DATA_LOSS));
+      }
       cluster.run("lineage", "where", "job", "--at=now").exits(3).says("has halted");
       cluster.run("payments", "newer").exits(3).says("has halted");
       cluster.run("verify", "job.jsonl", "--ask-sink").exits(3).says("has halted");
 
+      processes.nodes("z02").forEach(processes::kill);
       sink.subList(0, 2).forEach(processes::wipe);
       for (Node replica : sink.subList(0, 2)) {
         Files.move(trueData(cluster, replica), processes.layout().data(replica), REPLACE_EXISTING);
@@ -83,7 +95,12 @@ class RestoredSinkIT {
       processes.wipe(sink.getLast());
       processes.start(sink.getLast());
 
+      eventually(() -> cluster.run("status", "sink").says("custody federation excuse z02"));
+      cluster.run("federation", "excuse", "z02").exits(2).says("--accept-risk");
+      cluster.ok("federation", "excuse", "z02", "--accept-risk").says("sink has excused z02");
       awaitPayments(client);
+      processes.nodes("z02").forEach(processes::start);
+      eventually(() -> cluster.ok("status"));
       cluster.ok("move", "job", "--to=z02");
       awaitPayments(client);
       LedgerCheck.check(STATE, client.sink().payments("job").toList());
@@ -103,12 +120,12 @@ class RestoredSinkIT {
           LocalCluster processes = cluster.processes()) {
         restoreUnderLoans(cluster, client, processes, "sink");
         lastSteps.putAll(lastSteps(database));
-        long restored = client.sink().payments("").count();
+        long restored = client.sink().allowingIncomplete().payments("").count();
         assertThat(lastSteps.values().stream().mapToLong(it -> it).sum()).isGreaterThan(restored);
 
         assertThat(listLoans(cluster)).isEqualTo(LOANS);
         finishElsewhere(lastSteps);
-        assertThat(client.sink().payments("")).hasSize((int) restored);
+        assertThat(client.sink().allowingIncomplete().payments("")).hasSize((int) restored);
       }
       assertThat(lastSteps(database)).isEqualTo(lastSteps);
     }
@@ -127,11 +144,12 @@ class RestoredSinkIT {
       assertThat(others).isNotEmpty().hasSizeLessThan(LOANS.size());
       others.forEach(job -> cluster.ok("job", "retire", job));
       others.forEach(job -> books.put(job, client.sink().payments(job).count()));
-      cluster.run("payments", "--csv").exits(3).says(LOANS.toArray(String[]::new));
+      cluster.run("payments", "--csv").exits(3).says("has halted");
+      cluster.ok("payments", "--csv", "--allow-incomplete").says(LOANS.toArray(String[]::new));
 
-      long paid = client.sink().payments("").count();
+      long paid = client.sink().allowingIncomplete().payments("").count();
       finishElsewhere(books);
-      assertThat(client.sink().payments("")).hasSize((int) paid);
+      assertThat(client.sink().allowingIncomplete().payments("")).hasSize((int) paid);
     }
   }
 

@@ -42,7 +42,6 @@ final class Audit {
   }
 
   AuditReport run(Auditor.Progress progress) {
-    var _ = Inquiry.concurrently(inquiry.shards().sites(), inquiry::doubt);
     long total =
         Inquiry.concurrently(inquiry.shards().sites(), this::jobsAt).stream().reduce(0L, Long::sum);
     progress.passed(0, total);
@@ -58,8 +57,6 @@ final class Audit {
           tally(checked);
           progress.passed(passed, Math.max(passed, total));
         });
-    // A shard that was in doubt can show a fault, so it is given up on only now.
-    inquiry.shards().sites().forEach(inquiry::vet);
     SortedMap<String, String> unreachable = inquiry.unreachable();
     return new AuditReport(
         findingCount > 0

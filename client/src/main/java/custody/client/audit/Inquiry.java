@@ -1,26 +1,21 @@
 package custody.client.audit;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
-import custody.api.GetSinkRequest;
-import custody.api.Losses;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Site;
-import custody.client.Polling;
 import custody.lineage.Rosters;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -50,7 +45,6 @@ final class Inquiry {
   private final Duration patience;
   private final Set<String> writtenOff = ConcurrentHashMap.newKeySet();
   private final Map<String, String> unreachable = new ConcurrentHashMap<>();
-  private final Map<String, Optional<String>> doubts = new ConcurrentHashMap<>();
 
   Inquiry(Auditor.Calls calls, Federation federation, Rosters rosters, Duration patience) {
     this.calls = calls;
@@ -127,29 +121,6 @@ final class Inquiry {
     return null;
   }
 
-  /** Gives up on a shard that is in {@link #doubt}, and says why. */
-  Optional<String> vet(String shard) {
-    Optional<String> doubt = doubt(shard);
-    doubt.ifPresent(why -> unreachable.putIfAbsent(shard, why));
-    return doubt;
-  }
-
-  /** Waits out a cold start, once, and says why the shard may have been restored. */
-  Optional<String> doubt(String shard) {
-    var get = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
-    return doubts.computeIfAbsent(
-        shard,
-        _ ->
-            Losses.whyNoWitness(
-                shard,
-                Polling.until(
-                    () ->
-                        requireNonNullElse(ask(shard, get), Reply.getDefaultInstance())
-                            .getGetSink(),
-                    not(Losses::mayYetBeCleared),
-                    patience)));
-  }
-
   /** What the sink has for each job, leaving out those whose shard is unreachable. */
   List<SinkJob> heads(Collection<String> jobs) {
     Map<String, List<String>> byShard = jobs.stream().collect(groupingBy(shards::siteOf));
@@ -163,10 +134,6 @@ final class Inquiry {
     var request = GetHeadsRequest.newBuilder().addAllJobs(jobs);
     Reply reply = ask(shard, Request.newBuilder().setGetHeads(request));
     if (reply == null) {
-      return List.of();
-    }
-    if (reply.getGetHeads().getHalted()) {
-      unreachable.putIfAbsent(shard, Losses.ofHeads(shard));
       return List.of();
     }
     List<SinkJob> heads = reply.getGetHeads().getJobsList();

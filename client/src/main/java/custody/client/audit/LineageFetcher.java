@@ -33,14 +33,14 @@ final class LineageFetcher {
     this.inquiry = inquiry;
   }
 
-  /** The sink's row of each job, in order. It is empty if the job's shard is no witness. */
+  /**
+   * The sink's row of each job, in order. It is empty if the job's shard does not answer, or
+   * refuses.
+   */
   List<SinkJob> heads(List<String> jobs) {
     if (jobs.stream().anyMatch(job -> job.isEmpty() || job.length() > Limits.NAME_CHARS)) {
       throw new IllegalArgumentException("a job id has 1 to " + Limits.NAME_CHARS + " characters");
     }
-    var _ =
-        Inquiry.concurrently(
-            jobs.stream().map(inquiry.shards()::siteOf).distinct().toList(), inquiry::vet);
     var found = new HashMap<String, SinkJob>();
     inquiry.heads(jobs).forEach(job -> found.put(job.getJob(), job));
     return jobs.stream()

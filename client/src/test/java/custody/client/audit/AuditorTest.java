@@ -14,6 +14,7 @@ import custody.api.Head;
 import custody.api.HeadsReply;
 import custody.api.JobInfo;
 import custody.api.RecordType;
+import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.SinkJob;
 import custody.api.Site;
@@ -204,26 +205,30 @@ class AuditorTest {
 
   @Test
   void aHaltedSinkIsNoWitness() {
-    Lineage lineage = auditor(heads(0, "a").setHalted(true)).lineage("a");
+    Auditor.Calls calls =
+        (_, _) -> completedFuture(refusal(Refusal.Code.DATA_LOSS, "the sink has halted"));
+    Lineage lineage = new Auditor(calls, FEDERATION, Duration.ofMinutes(1)).lineage("a");
     assertThat(lineage.status()).isEqualTo(Lineage.Status.INCOMPLETE);
     assertThat(lineage.problem()).contains("sink has halted");
     assertThat(lineage.bySink()).isNull();
   }
 
-  /** It knows of no job, and awaits a zone for so many answers to GetSink. */
+  private static Reply refusal(Refusal.Code code, String message) {
+    return Reply.newBuilder()
+        .setRefusal(Refusal.newBuilder().setCode(code).setMessage(message))
+        .build();
+  }
+
+  /** It knows of no job, and refuses so many reads while it awaits a zone. */
   private static Auditor atAWaitingSink(int answers, Duration patience) {
     var left = new AtomicInteger(answers);
     var heads = HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("a"));
     Auditor.Calls calls =
-        (_, request) -> {
-          var reply = Reply.newBuilder().setGetHeads(heads);
-          if (request.hasGetSink()) {
-            reply
-                .getGetSinkBuilder()
-                .setAwaiting(left.getAndDecrement() > 0 ? "has restarted" : "");
-          }
-          return completedFuture(reply.build());
-        };
+        (_, request) ->
+            completedFuture(
+                (request.hasGetHeads() || request.hasListHeads()) && left.getAndDecrement() > 0
+                    ? refusal(Refusal.Code.RESOURCE_EXHAUSTED, "the sink has restarted")
+                    : Reply.newBuilder().setGetHeads(heads).build());
     return new Auditor(calls, FEDERATION, patience);
   }
 

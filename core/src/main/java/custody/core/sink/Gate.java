@@ -93,7 +93,7 @@ final class Gate {
   /** Why it is not open. A caller should try again, unless the shard has halted. */
   Refused refusal() {
     if (isHalted()) {
-      return Refused.notNow("the sink has halted: " + history.halted());
+      return Refused.dataLoss("the sink has halted: " + history.halted());
     }
     String awaiting = describe();
     if (awaiting.isEmpty()) {

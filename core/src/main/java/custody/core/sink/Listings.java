@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import static java.util.Objects.requireNonNullElse;
+
 import custody.api.GetHeadsRequest;
 import custody.api.HeadsReply;
 import custody.api.ListPaymentsReply;
@@ -92,6 +94,21 @@ final class Listings {
       reply.setNext(page.last);
     }
     return reply;
+  }
+
+  /** A reader that is ahead of the ledger must not hear that nothing is new. */
+  static void requireReached(Ledger ledger, ListPaymentsRequest request) {
+    String id = idOrEmpty("a job's id", request.getJob());
+    long last =
+        id.isEmpty()
+            ? ledger.totals().getPayments()
+            : requireNonNullElse(ledger.job(id), SinkJob.getDefaultInstance()).getLastStep();
+    if (request.getAfter() > last) {
+      throw Refused.outOfRange(
+          ("after is %d, but %s ends at %d. If you did read that far, this is another shard, or"
+                  + " the sink has lost payments: see \"The sink has halted\" in the runbook")
+              .formatted(request.getAfter(), id.isEmpty() ? "the ledger" : "the job " + id, last));
+    }
   }
 
   private static void visit(

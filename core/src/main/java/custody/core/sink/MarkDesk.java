@@ -2,6 +2,7 @@ package custody.core.sink;
 
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
+import custody.api.Losses;
 import custody.api.Mark;
 import custody.api.Reply;
 import custody.api.Request;
@@ -84,6 +85,19 @@ final class MarkDesk {
           () -> proposals.submit(Command.newBuilder().setJudgeMark(shown), _ -> judging = false));
     }
     throw Refused.unavailable(JUDGING);
+  }
+
+  /**
+   * A shard that has lost all of its data has lost the key of its marks too, so it cannot halt. It
+   * can only see that callers hold marks which it never gave, and must not tell readers that it is
+   * empty.
+   */
+  void requireNoStrangers(Caller caller) {
+    forgetOldStrangers();
+    if (!holdsMarks(caller) && !strangersSeenMs.isEmpty()) {
+      throw Refused.dataLoss(
+          "the sink is empty, but " + Losses.ofStrangers(strangersSeenMs.keySet()));
+    }
   }
 
   /** Whether it has been shown a mark that it seems to have lost, and so is about to halt. */

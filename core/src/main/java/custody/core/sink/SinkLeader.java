@@ -165,7 +165,12 @@ public final class SinkLeader implements Leader {
   /** R14: every call passes the gate here. */
   private void admit(Caller caller, Request marked, Answer answer) {
     Request request = marks.admit(caller, marked);
-    if (gate.isOpen() || SinkRequests.passesShutGate(request)) {
+    if (SinkRequests.passesShutGate(request)) {
+      serve(caller, request, answer);
+    } else if (gate.isOpen()) {
+      if (state.ledger().totals().getJobs() == 0) {
+        marks.requireNoStrangers(caller);
+      }
       serve(caller, request, answer);
     } else if (request.hasAdvance()) {
       // It takes no record. A zone of 0.3.1 answers the inquiry only if that is not a refusal.
@@ -268,6 +273,8 @@ public final class SinkLeader implements Leader {
     Ledger ledger = state.ledger();
     try {
       var page = ledger.payments().inSlice(() -> Listings.page(ledger, request.getListPayments()));
+      Listings.requireReached(ledger, request.getListPayments());
+      page.setLastSequence(ledger.totals().getPayments());
       answer.send(Reply.newBuilder().setListPayments(page));
     } catch (SliceOver _) {
       return true;

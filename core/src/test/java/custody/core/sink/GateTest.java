@@ -22,6 +22,7 @@ import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.WriteOffRequest;
 import custody.core.Key;
+import custody.core.MemoryStore;
 import custody.core.log.Awaited;
 import custody.core.rows.TrustRow;
 import custody.lineage.Ed25519;
@@ -29,6 +30,7 @@ import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
 import java.security.KeyPair;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -230,6 +232,51 @@ final class GateTest {
         assertThat(replies.getFirst().hasRefusal()).as("%s", read).isEqualTo(!allow);
       }
     }
+  }
+
+  @Test
+  void aHaltedShardRefusesItsReadersUnlessTheyAllowForThat() {
+    assertPays();
+    PayingSink backup = sink.restarted();
+    assertThat(sink.write(step("a", 2, 0)).getResult()).isEqualTo(PAID);
+    Mark later = probe(ZONE, 0, Mark.getDefaultInstance()).getMark();
+    sink = backup.restartedAs(4, 5, 6);
+    probe(ZONE, 0, later);
+
+    var all = ListPaymentsRequest.newBuilder();
+    assertThat(list(all).getRefusal().getCode()).isEqualTo(Refusal.Code.DATA_LOSS);
+    assertThat(excuse(ZONE).getRefusal().getCode()).isEqualTo(Refusal.Code.DATA_LOSS);
+    assertThat(list(all.setAllowIncomplete(true)).getListPayments().getPaymentsCount()).isOne();
+  }
+
+  @Test
+  void aReaderThatIsBeyondTheLedgerIsToldSo() {
+    assertPays();
+    for (String job : List.of("", "a")) {
+      var after = ListPaymentsRequest.newBuilder().setJob(job);
+      assertThat(list(after.setAfter(1)).hasListPayments()).isTrue();
+      assertThat(list(after.setAfter(2)).getRefusal().getCode())
+          .isEqualTo(Refusal.Code.OUT_OF_RANGE);
+    }
+    var ofLostJob = ListPaymentsRequest.newBuilder().setJob("lost").setAfter(1);
+    assertThat(list(ofLostJob).getRefusal().getCode()).isEqualTo(Refusal.Code.OUT_OF_RANGE);
+  }
+
+  @Test
+  void aShardThatLostEverythingDoesNotListNothingWhileAZoneShowsAnOldMark() {
+    Mark old = probe(ZONE, 0, Mark.getDefaultInstance()).getMark();
+    sink = new PayingSink(new MemoryStore(), new HashMap<>(), 1);
+    assertThat(list(ListPaymentsRequest.newBuilder()).hasListPayments()).isTrue();
+
+    probe(ZONE, 0, old);
+    assertThat(list(ListPaymentsRequest.newBuilder()).getRefusal().getMessage())
+        .contains("never gave");
+  }
+
+  private Reply list(ListPaymentsRequest.Builder request) {
+    var replies = sink.ask(Request.newBuilder().setListPayments(request));
+    sink.settle();
+    return replies.getFirst();
   }
 
   @Test

@@ -194,10 +194,19 @@ public final class Health {
                     : to.contains(link.getZone()) && Collections.disjoint(to, open));
   }
 
+  private static String waysOutOfWaiting(SinkInfo sink) {
+    return sink.getAwaitedZonesCount() == 0
+        ? "See \"The sink is waiting\" in the runbook"
+        : ("Without an off-site log, one zone that is down keeps every job waiting. Start these"
+                + " zones, or read \"The sink is waiting\" in the runbook and run `custody"
+                + " federation excuse %s`")
+            .formatted(String.join(" ", sink.getAwaitedZonesList()));
+  }
+
   private static void checkSink(SinkInfo sink, List<Problem> problems) {
     Losses.in(sink).ifPresent(loss -> problems.add(SINK_HALTED.saying("%s", loss)));
     if (!sink.getAwaiting().isEmpty() && sink.getHalted().isEmpty()) {
-      problems.add(SINK_WAITING.saying("it %s. See the runbook", sink.getAwaiting()));
+      problems.add(SINK_WAITING.saying("it %s. %s", sink.getAwaiting(), waysOutOfWaiting(sink)));
     }
     if (sink.getClocksDisagree()) {
       problems.add(CLOCKS_DISAGREE.saying("no majority of its clocks agrees, so steps may wait"));

@@ -66,7 +66,7 @@ public record Response(int status, String body, Map<String, String> headers) {
 
   private static int httpStatus(Status.Code code) {
     return switch (code) {
-      case INVALID_ARGUMENT, FAILED_PRECONDITION -> 400;
+      case INVALID_ARGUMENT, FAILED_PRECONDITION, OUT_OF_RANGE -> 400;
       case UNAUTHENTICATED -> 401;
       case PERMISSION_DENIED -> 403;
       case NOT_FOUND, UNIMPLEMENTED -> 404;
